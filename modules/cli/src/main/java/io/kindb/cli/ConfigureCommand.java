@@ -1,9 +1,9 @@
 package io.kindb.cli;
 
 import io.kindb.cli.client.AdminClient;
-import io.kindb.cli.client.CommandException;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.ClusterSettings;
+import io.kindb.server.process.UsageException;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,7 @@ final class ConfigureCommand extends HostCommand {
             cascadeWaitMillis,
             slowStatementMillis)
         .allMatch(Objects::isNull)) {
-      throw new CommandException("no setting was given; see 'kindb configure --help'");
+      throw new UsageException("no setting was given; see 'kindb configure --help'");
     }
     try (AdminClient client = openAdminClient()) {
       client.send(

@@ -2,6 +2,8 @@ package io.kindb.cli;
 
 import io.kindb.server.process.Credentials;
 import io.kindb.server.process.Secret;
+import io.kindb.server.process.UsageException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -27,8 +29,22 @@ final class CredentialOptions {
   }
 
   private static Secret readSecret(@Nullable Path file, String variableName) {
-    return file == null
-        ? Secret.create(System.getenv().getOrDefault(variableName, ""))
-        : Secret.readFile(file);
+    return file == null ? Secret.create(readVariable(variableName)) : Secret.readFile(file);
+  }
+
+  /** The JVM decodes variables in the locale's charset, with U+FFFD for what that cannot decode. */
+  private static String readVariable(String name) {
+    String value = System.getenv().getOrDefault(name, "");
+    String charsetName = System.getProperty("sun.jnu.encoding");
+    boolean isExact =
+        "UTF-8".equals(charsetName)
+            ? !value.contains("\uFFFD")
+            : StandardCharsets.US_ASCII.newEncoder().canEncode(value);
+    if (!isExact) {
+      throw new UsageException(
+          "%s must be ASCII, or valid UTF-8 in a UTF-8 locale; the locale's charset is %s"
+              .formatted(name, charsetName));
+    }
+    return value;
   }
 }

@@ -2,6 +2,7 @@ package io.kindb.cli;
 
 import io.kindb.cli.client.CommandException;
 import io.kindb.runtime.UnknownFormatException;
+import io.kindb.server.process.UsageException;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -72,6 +73,8 @@ public final class Main {
       throw exception;
     }
     command.getErr().println("error: " + exception.getMessage());
-    return CommandLine.ExitCode.SOFTWARE;
+    return exception instanceof UsageException
+        ? CommandLine.ExitCode.USAGE
+        : CommandLine.ExitCode.SOFTWARE;
   }
 }

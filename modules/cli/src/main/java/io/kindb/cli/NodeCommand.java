@@ -10,6 +10,7 @@ import io.kindb.server.process.ResourceBudget;
 import io.kindb.server.process.ServerOptions;
 import io.kindb.server.process.ThreadPlacement;
 import io.kindb.server.process.TlsFiles;
+import io.kindb.server.process.UsageException;
 import io.netty.handler.ssl.JdkSslContext;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -109,8 +110,8 @@ final class NodeCommand extends Subcommand {
     checkRange("--loops", loopCount, 1, ResourceBudget.MAX_LOOP_COUNT);
     InetAddress advertisedAddress = resolveHost("--advertise", advertisedHost);
     if (advertisedAddress.isAnyLocalAddress()) {
-      throw new CommandException(
-          "--advertise needs an address that other nodes can reach, but is %s", advertisedHost);
+      throw new UsageException(
+          "--advertise needs an address that other nodes can reach, but is " + advertisedHost);
     }
     Credentials credentials = credentialOptions.readCredentials();
     InetAddress listenAddress =
@@ -136,7 +137,7 @@ final class NodeCommand extends Subcommand {
     } else if (cpuList.equals("none")) {
       return ThreadPlacement.NONE;
     } else if (!cpuList.matches("\\d{1,3}(,\\d{1,3})*")) {
-      throw new CommandException("--cpus needs numbers with commas or 'none', but is %s", cpuList);
+      throw new UsageException("--cpus needs numbers with commas or 'none', but is " + cpuList);
     }
     return ThreadPlacement.divideCpus(
         Stream.of(cpuList.split(",")).map(Integer::valueOf).toList(), loopCount);
@@ -147,7 +148,7 @@ final class NodeCommand extends Subcommand {
       return null;
     }
     if (certificateFile == null || keyFile == null) {
-      throw new CommandException("--tls-cert-file and --tls-key-file must be given together");
+      throw new UsageException("--tls-cert-file and --tls-key-file must be given together");
     }
     return new TlsFiles(certificateFile, keyFile).createContext();
   }

@@ -6,6 +6,7 @@ import io.kindb.runtime.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,11 @@ class CommandLineTest {
           init --host 127.0.0.1:99999               | 2 | expected HOST:PORT
           init --partitions 0                       | 2 | --partitions must be between
           node --data-dir DIR --password-file DIR/x | 1 | cannot read
+          node --data-dir DIR --cpus abc            | 2 | --cpus needs numbers
+          node --data-dir DIR --loops 2 --cpus 0    | 2 | need at least 3 distinct CPUs
+          node --data-dir DIR --tls-cert-file DIR/x | 2 | must be given together
+          node --data-dir DIR --advertise 0.0.0.0   | 2 | --advertise needs an address
+          configure                                 | 2 | no setting was given
           """)
   void explainsInvalidArguments(String commandLine, int exitStatus, String message) {
     TestCluster.Result result =
@@ -44,6 +50,34 @@ class CommandLineTest {
     Files.writeString(directory.resolve("notes.txt"), "");
     assertThat(TestCluster.runCommand("node", "--data-dir", directory).output())
         .contains("neither empty nor a KinDB data directory");
+  }
+
+  /** The shell sets the variable, because this JVM would encode its value in its own locale. */
+  @ParameterizedTest
+  @CsvSource({
+    "C, KINDB_PASSWORD, \\321\\217",
+    "C, KINDB_CLUSTER_SECRET, \\321\\217",
+    "C.UTF-8, KINDB_PASSWORD, \\377"
+  })
+  void refusesASecretThatTheLocaleCannotDecode(String locale, String name, String octalBytes)
+      throws Exception {
+    Files.writeString(directory.resolve("notes.txt"), "");
+    String output =
+        Programs.runProgram(
+            List.of(
+                "sh",
+                "-c",
+                "LC_ALL=%s %s=$(printf '%s') \"$@\"; echo status=$?"
+                    .formatted(locale, name, octalBytes),
+                "sh",
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "node",
+                "--data-dir=" + directory));
+
+    assertThat(output).contains(name + " must be ASCII", "status=2");
   }
 
   @ParameterizedTest

@@ -44,7 +44,7 @@ public final class NodeProcess {
   public static void run(ServerOptions options) {
     options.checkExposure();
     if (isRemoved(options.dataDirectory())) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           "the node in "
               + options.dataDirectory()
               + " was removed from its cluster; use an empty directory to join again");

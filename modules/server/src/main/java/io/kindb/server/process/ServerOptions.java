@@ -17,10 +17,10 @@ public record ServerOptions(
     ThreadPlacement threadPlacement,
     Credentials credentials,
     @Nullable JdkSslContext tlsContext) {
-  /** Throws an {@link IllegalArgumentException} if the node would be exposed without secrets. */
+  /** Throws a {@link UsageException} if the node would be exposed without secrets. */
   void checkExposure() {
     if (!listenAddress.isLoopbackAddress() && !credentials.isComplete()) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           "listening on %s needs a client password (KINDB_PASSWORD or --password-file) and a cluster secret (KINDB_CLUSTER_SECRET or --cluster-secret-file)"
               .formatted(listenAddress.getHostAddress()));
     }

@@ -21,7 +21,7 @@ public record ThreadPlacement(List<Integer> loopCpus, List<Integer> spareCpus) {
   /** The first {@code loopCount} of {@code cpus} are for the loops. */
   public static ThreadPlacement divideCpus(List<Integer> cpus, int loopCount) {
     if (cpus.size() <= loopCount || cpus.stream().distinct().count() < cpus.size()) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           "%d event loops need at least %d distinct CPUs, but the list is %s"
               .formatted(loopCount, loopCount + 1, cpus));
     }
