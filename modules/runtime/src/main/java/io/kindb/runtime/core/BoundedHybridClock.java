@@ -22,6 +22,7 @@ import java.util.function.LongSupplier;
 public final class BoundedHybridClock implements HybridClock {
   private static final String FILE_NAME = "clock";
   private static final int FORMAT_VERSION = 1;
+  private static final int FILE_BYTES = 1 + 2 * Long.BYTES;
   private static final long WALL_CLOCK_MARGIN = 4_000_000L << LOGICAL_BITS;
 
   /** Smaller than the other margin, because each restart advances the clock by the margin. */
@@ -136,7 +137,9 @@ public final class BoundedHybridClock implements HybridClock {
     if (content == null) {
       return 0;
     }
-    if (content.length < 1 + 2 * Long.BYTES
+    // The complement does not cover the version, so a later format must have another length.
+    if (content.length < FILE_BYTES
+        || (content.length == FILE_BYTES && content[0] != FORMAT_VERSION)
         || Bytes.getLong(content, 1) != ~Bytes.getLong(content, 1 + Long.BYTES)) {
       throw new CorruptDataException("file \"" + FILE_NAME + "\" is corrupt");
     }

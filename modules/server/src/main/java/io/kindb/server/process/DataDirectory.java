@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An invalid store is moved aside, never deleted, since it may hold the last copy of some data.
  * The move begins with one durable marker and is repeated until it has finished, so a node never
- * starts on part of a store.
+ * starts on part of a store. The result is a data directory itself, without a format file.
  */
 final class DataDirectory implements AutoCloseable {
   static final String REMOVED_FILE_NAME = "removed";
@@ -36,6 +36,8 @@ final class DataDirectory implements AutoCloseable {
   private static final String STORAGE_DIRECTORY_NAME = "storage";
   private static final String DISCARDED_PREFIX = "discarded";
   private static final String MARKER_FILE_NAME = DISCARDED_PREFIX + "/reason";
+
+  private static final String IDENTITY_FILE_NAME = "control/identity";
 
   /** The addresses of the former peers, through which the node joins again. */
   private static final String PEERS_FILE_NAME = "control/peers";
@@ -57,19 +59,34 @@ final class DataDirectory implements AutoCloseable {
 
   static DataDirectory open(Path root) {
     Path formatFile = root.resolve(FORMAT_FILE_NAME);
-    if (Files.isDirectory(root) && !Files.exists(formatFile) && !listStoreEntries(root).isEmpty()) {
-      throw new IllegalArgumentException(root + " is neither empty nor a KinDB data directory");
+    if (Files.isDirectory(root)
+        && !Files.exists(formatFile)
+        && !hasIdentity(root)
+        && !listStoreEntries(root).isEmpty()) {
+      throw new UsageException(root + " is neither empty nor a KinDB data directory");
     }
     FileSystemDisk disk = FileSystemDisk.open(root);
+    var directory = new DataDirectory(root, disk);
     byte[] format = disk.readFile(FORMAT_FILE_NAME);
     if (format == null || Arrays.equals(format, encodeFormat(1))) {
+      disk.replaceFile(FORMAT_FILE_NAME, encodeFormat(FORMAT_VERSION));
+    } else if (hasIdentity(root) && !isWellFormed(format)) {
+      directory.markStoreInvalid("file " + FORMAT_FILE_NAME + " is corrupt");
       disk.replaceFile(FORMAT_FILE_NAME, encodeFormat(FORMAT_VERSION));
     } else if (!Arrays.equals(format, encodeFormat(FORMAT_VERSION))) {
       disk.close();
       throw new IllegalArgumentException(
           formatFile + " names a format that this version cannot read");
     }
-    return new DataDirectory(root, disk);
+    return directory;
+  }
+
+  private static boolean hasIdentity(Path root) {
+    return Files.exists(root.resolve(IDENTITY_FILE_NAME));
+  }
+
+  private static boolean isWellFormed(byte[] format) {
+    return new String(format, StandardCharsets.UTF_8).matches(FORMAT_PREFIX + "[1-9]\\d*\n");
   }
 
   private static byte[] encodeFormat(int version) {
@@ -115,7 +132,7 @@ final class DataDirectory implements AutoCloseable {
     String finalName = DISCARDED_PREFIX + "-" + Instant.now().toEpochMilli();
     disk.rename(DISCARDED_PREFIX, finalName);
     LOGGER.warn(
-        "moved the invalid store to {}; delete it once the cluster is healthy",
+        "moved the invalid store to {}; keep it until 'kindb check' succeeds",
         root.resolve(finalName));
   }
 

@@ -1,8 +1,10 @@
 package io.kindb.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,5 +34,50 @@ class DataDirectoryTest {
     try (Stream<Path> entries = Files.list(root)) {
       assertThat(entries).filteredOn(entry -> Files.exists(entry.resolve("wal/1"))).hasSize(1);
     }
+  }
+
+  @Test
+  void discardedStoreOpensBesideItsReplacement() throws IOException {
+    try (DataDirectory replacement = DataDirectory.open(root)) {
+      replacement.getDisk().replaceFile("control/identity", new byte[] {1});
+      replacement.markStoreInvalid("WAL is missing");
+      replacement.discardStoreIfInvalid();
+      replacement.getDisk().replaceFile("control/identity", new byte[] {2});
+
+      try (DirectoryStream<Path> paths = Files.newDirectoryStream(root, "discarded-*");
+          DataDirectory discarded = DataDirectory.open(paths.iterator().next())) {
+        discarded.discardStoreIfInvalid();
+
+        assertThat(discarded.getDisk().readFile("control/identity")).containsExactly(1);
+        assertThat(replacement.getDisk().readFile("control/identity")).containsExactly(2);
+      }
+    }
+  }
+
+  @Test
+  void corruptFormatFileDiscardsTheStore() throws IOException {
+    createStore("KinDB dAta directory, version 2\n");
+
+    try (DataDirectory directory = DataDirectory.open(root)) {
+      directory.discardStoreIfInvalid();
+    }
+
+    assertThat(root.resolve("control/identity")).doesNotExist();
+    assertThat(root).isDirectoryRecursivelyContaining("glob:**/discarded-*/control/identity");
+  }
+
+  @Test
+  void laterFormatIsRefusedAndKept() throws IOException {
+    createStore("KinDB data directory, version 3\n");
+
+    assertThatThrownBy(() -> DataDirectory.open(root)).hasMessageContaining("format");
+
+    assertThat(root.resolve("control/identity")).exists();
+    assertThat(root.resolve("format")).hasContent("KinDB data directory, version 3");
+  }
+
+  private void createStore(String format) throws IOException {
+    Files.createFile(Files.createDirectory(root.resolve("control")).resolve("identity"));
+    Files.writeString(root.resolve("format"), format);
   }
 }

@@ -10,12 +10,14 @@ import java.io.IOError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
@@ -40,9 +42,11 @@ public final class RocksStorage implements Storage {
   /** The reads from the disk that all loops together run at once. */
   private static final int MAX_LOAD_COUNT = 24;
 
-  /** RocksDB gives the formats of its later versions the same status code as damaged files. */
-  private static final Pattern UNKNOWN_FORMAT_MESSAGE =
-      Pattern.compile("(?i)\\b(unsupported|not supported|unknown (tag|checksum type))\\b");
+  /**
+   * RocksDB gives the formats of its later versions the same status code as damaged files. Only a
+   * record of the manifest has passed a checksum before its format is examined.
+   */
+  private static final Pattern UNKNOWN_FORMAT_MESSAGE = Pattern.compile("(?i)\\bunknown tag\\b");
 
   private final RocksConfiguration configuration;
   private final RocksDB database;
@@ -88,7 +92,7 @@ public final class RocksStorage implements Storage {
         throw new UnknownFormatException(
             directory.toString(), String.valueOf(exception.getMessage()));
       }
-      throw isCorruption(exception)
+      throw isCorruption(exception) || isManifestMissing(directory)
           ? new CorruptDataException(message)
           : new UncheckedIOException(message, new IOException(exception));
     }
@@ -149,6 +153,20 @@ public final class RocksStorage implements Storage {
   private static boolean isUnknownFormat(RocksDBException exception) {
     return isCorruption(exception)
         && UNKNOWN_FORMAT_MESSAGE.matcher(String.valueOf(exception.getMessage())).find();
+  }
+
+  /** RocksDB reports this as an I/O error. {@code CURRENT} holds the name of the manifest. */
+  private static boolean isManifestMissing(Path directory) {
+    Path current = directory.resolve("CURRENT");
+    try (Stream<Path> files = Files.list(directory)) {
+      if (!Files.exists(current)) {
+        return false;
+      }
+      String name = Files.readString(current, StandardCharsets.ISO_8859_1).strip();
+      return files.noneMatch(file -> file.getFileName().toString().equals(name));
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot read " + current + ": " + exception, exception);
+    }
   }
 
   private static boolean isCorruption(RocksDBException exception) {

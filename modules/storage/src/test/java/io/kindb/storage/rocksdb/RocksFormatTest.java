@@ -16,6 +16,8 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -47,15 +49,13 @@ class RocksFormatTest {
   }
 
   @Test
-  void laterTableFormatIsNoCorruption() throws IOException {
+  void damagedVersionInATableFooterIsCorruption() throws IOException {
     Path file = findFile("*.sst");
     byte[] table = Files.readAllBytes(file);
     table[table.length - VERSION_OFFSET_FROM_END] = 99;
     Files.write(file, table);
 
-    assertThatThrownBy(this::openStore)
-        .isInstanceOf(UnknownFormatException.class)
-        .hasMessageContaining("later release");
+    assertThatThrownBy(this::openStore).isInstanceOf(CorruptDataException.class);
     assertThat(file).hasBinaryContent(table);
   }
 
@@ -78,6 +78,21 @@ class RocksFormatTest {
     Files.write(file, new byte[(int) Files.size(file)]);
 
     assertThatThrownBy(this::openStore).isInstanceOf(CorruptDataException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CURRENT", "MANIFEST-*", "*.sst"})
+  void missingFileIsCorruptionAndTheStoreOpensOnceItIsBack(String glob) throws IOException {
+    Path table = findFile("*.sst");
+    Path file = findFile(glob);
+    byte[] content = Files.readAllBytes(file);
+    Files.delete(file);
+
+    assertThatThrownBy(this::openStore).isInstanceOf(CorruptDataException.class);
+
+    Files.write(file, content);
+    openStore();
+    assertThat(table).exists();
   }
 
   private void openStore() {
