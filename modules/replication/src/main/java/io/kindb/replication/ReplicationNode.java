@@ -7,6 +7,8 @@ import io.kindb.replication.peer.PeerMonitor;
 import io.kindb.replication.snapshot.SnapshotFile;
 import io.kindb.replication.store.RecoveredStore;
 import io.kindb.replication.store.StampRenewer;
+import io.kindb.replication.store.StoreIdentity;
+import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.LoopCalls;
 import io.kindb.runtime.NodeRuntime;
@@ -22,6 +24,7 @@ import java.util.function.Consumer;
 /** The replicas of one node, on all its event loops. Thread-safe. */
 public final class ReplicationNode implements AutoCloseable {
   private final NodeServices services;
+  private final StoreIdentity identity;
   private final PeerMonitor monitor;
   private final List<LoopHost> hosts;
   private final Consumer<InvalidStoreException> invalidStoreListener;
@@ -36,6 +39,7 @@ public final class ReplicationNode implements AutoCloseable {
       RecoveredStore store) {
     this.invalidStoreListener = invalidStoreListener;
     services = new NodeServices(runtime, storage, options, store.wal(), factory, this::invalidate);
+    identity = store.identity();
     monitor = new PeerMonitor(runtime, options, store, this::invalidate);
     hosts =
         runtime.getEventLoops().stream()
@@ -64,7 +68,11 @@ public final class ReplicationNode implements AutoCloseable {
         new SplittableRandom(runtime.getWallClockMicros() ^ runtime.getClock().nextTimestamp());
     RecoveredStore store =
         RecoveredStore.recover(
-            runtime.getDisk(), storage.getSession(runtime.getEventLoop(0)), options, random);
+            runtime.getDisk(),
+            storage.getSession(runtime.getEventLoop(0)),
+            options,
+            random,
+            runtime.getClusterVersion().getActive());
     try {
       SnapshotFile.deleteOtherFiles(runtime.getDisk(), store.listSnapshotFileIds());
       var node =
@@ -78,14 +86,22 @@ public final class ReplicationNode implements AutoCloseable {
     }
   }
 
+  /** Blocks to find out whether {@code disk} may hold replicas. */
+  public static boolean isStoreUsed(Disk disk) {
+    return StoreIdentity.isStoreUsed(disk);
+  }
+
   public ReplicaHost getHost(EventLoop loop) {
     return hosts.get(loop.getIndex());
   }
 
-  /** Closes the WAL's files. Called after the event loops have stopped. */
+  /** Closes the WAL's files and records the stop. Called after the event loops have stopped. */
   @Override
   public void close() {
     services.wal().close();
+    if (!isInvalid.get()) {
+      identity.recordStop();
+    }
   }
 
   private void start(RecoveredStore store) {

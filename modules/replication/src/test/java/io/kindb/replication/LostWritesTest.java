@@ -6,6 +6,7 @@ import io.kindb.runtime.Disk;
 import io.kindb.simulator.runtime.SimulatedNetwork;
 import io.kindb.simulator.runtime.SimulatedNode.DiskImage;
 import io.kindb.simulator.runtime.Simulation;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,17 @@ final class LostWritesTest {
   void copyOfARunningNodeRestoredInPlaceFormsNoMajority() {
     assertNoServiceWithoutTheWrites(
         () -> simulation.runFor(11_000), nodeB.machine::restoreDiskInPlace);
+  }
+
+  @Test
+  void copyFromJustBeforeTheCrashRestoredInPlaceFormsNoMajority() {
+    assertNoServiceWithoutTheWrites(nodeB.machine::restoreDiskInPlace);
+  }
+
+  @Test
+  @ExpectedFailure("a block-level rollback passes as a restart while no peer can disprove it")
+  void blockLevelRollbackFormsNoMajorityWithANodeThatMissedTheWrites() {
+    assertNoServiceWithoutTheWrites(nodeB.machine::rollBackDisk);
   }
 
   @Test

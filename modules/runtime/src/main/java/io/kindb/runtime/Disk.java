@@ -39,11 +39,28 @@ public interface Disk {
   void replaceFile(String name, byte[] content);
 
   /**
-   * Durably creates an empty file, in place of any other, and returns its fingerprint: a value that
-   * no copy of the file has. The file must not be modified.
+   * Durably creates a stamp, an entry without content, in place of any other. Returns its
+   * fingerprint: a value that no copy of the stamp has, also if the copy consists of hard links.
    */
   long createStamp(String name);
 
   /** Returns whether {@code name} exists, and is the very file that had {@code fingerprint}. */
   boolean hasFingerprint(String name, long fingerprint);
+
+  /** Returns the sorted relative paths of the stamps in {@code directory}. */
+  List<String> listStamps(String directory);
+
+  /** Durably deletes a stamp, so that nothing has its fingerprint any more. */
+  void deleteStamp(String name);
+
+  /** Returns the part of a stamp's fingerprint that {@link #renameStamp} never changes. */
+  long readStampId(String name);
+
+  /**
+   * Atomically renames a stamp within its directory. A power loss before {@link #syncDirectory} may
+   * leave it under an earlier name.
+   */
+  void renameStamp(String sourceName, String targetName);
+
+  void syncDirectory(String directory);
 }

@@ -12,6 +12,7 @@ import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.replication.InvalidStoreException;
+import io.kindb.replication.ReplicationNode;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.NodeRuntime;
@@ -68,7 +69,8 @@ public final class Membership {
     loop = runtime.getEventLoop(0);
     identityFile = new RecordFile<>(runtime, "control/identity", StoreIdentity.class);
     identity = identityFile.readValue();
-    if (identity == null && imageStore.findImage() != null) {
+    if (identity == null
+        && (imageStore.findImage() != null || ReplicationNode.isStoreUsed(runtime.getDisk()))) {
       throw new InvalidStoreException("file %s is missing".formatted(identityFile.name()));
     }
     joinAddresses = new LinkedHashSet<>(options.joinAddresses());

@@ -93,4 +93,9 @@ final class ReplicaEffects implements RaftContext {
   public byte @Nullable [] createHandoverCommand() {
     return replica.createHandoverCommand();
   }
+
+  @Override
+  public int getClusterVersion() {
+    return services.node.runtime().getClusterVersion().getActive();
+  }
 }

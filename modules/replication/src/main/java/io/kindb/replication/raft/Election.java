@@ -159,6 +159,7 @@ final class Election {
    */
   private boolean canLead() {
     return isCampaignEnabled
+        && !state.isDiverged
         && restoreGuard.isSatisfiedBy(state.log.getLastEntryId())
         && (getVoters().contains(state.localNodeId)
             || state.log.getCommittedConfiguration().isVoter(state.localNodeId));

@@ -50,7 +50,9 @@ final class Follower {
         state.saveEntry(index, entry);
       }
     }
-    matchIndex = Math.max(matchIndex, Math.max(index, log.getCommitIndex()));
+    // Only this leader creates entries of its term, so it has them unless the logs have diverged.
+    boolean isCommitOfLeader = log.getTerm(log.getCommitIndex()) == state.getTerm();
+    matchIndex = Math.max(matchIndex, Math.max(index, isCommitOfLeader ? log.getCommitIndex() : 0));
     advanceCommitIndex(append.commitIndex(), append.replicatedIndex());
     state.context.sendWhenDurable(
         leaderNodeId, new AppendAccepted(state.getTerm(), matchIndex, append.isDeferrable()));

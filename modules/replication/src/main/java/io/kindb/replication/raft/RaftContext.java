@@ -39,4 +39,6 @@ public interface RaftContext {
   byte @Nullable [] createHandoverCommand();
 
   RandomGenerator getRandom();
+
+  int getClusterVersion();
 }

@@ -1,7 +1,5 @@
 package io.kindb.replication.raft;
 
-import static io.kindb.runtime.Invariants.checkInvariant;
-
 import io.kindb.replication.Configuration;
 import io.kindb.replication.GroupStatus;
 import io.kindb.replication.raft.RaftMessage.Append;
@@ -10,6 +8,7 @@ import io.kindb.replication.raft.RaftMessage.AppendRejected;
 import io.kindb.replication.raft.RaftMessage.CommitNotice;
 import io.kindb.replication.raft.RaftMessage.ConfirmRequest;
 import io.kindb.replication.raft.RaftMessage.ConfirmResponse;
+import io.kindb.replication.raft.RaftMessage.Diverged;
 import io.kindb.replication.raft.RaftMessage.LeaderQuery;
 import io.kindb.replication.raft.RaftMessage.LogQuery;
 import io.kindb.replication.raft.RaftMessage.LogReport;
@@ -36,6 +35,7 @@ public final class RaftGroup {
   private final RaftState state;
   private final RaftLog log;
   private final RestoreGuard restoreGuard;
+  private final DivergenceGuard divergenceGuard;
   private final Election election;
   private @Nullable Leader leader;
   private @Nullable Follower follower;
@@ -50,6 +50,7 @@ public final class RaftGroup {
     state =
         new RaftState(groupId, localNodeId, context, log, initial.term(), initial.votedForNodeId());
     restoreGuard = new RestoreGuard(state, initial.isRestored());
+    divergenceGuard = new DivergenceGuard(state);
     election = new Election(state, restoreGuard);
   }
 
@@ -130,6 +131,9 @@ public final class RaftGroup {
   }
 
   public boolean needsTick() {
+    if (state.isDiverged) {
+      return false;
+    }
     return leader != null ? leader.needsTick() : follower == null || follower.needsTick();
   }
 
@@ -170,6 +174,10 @@ public final class RaftGroup {
   }
 
   public void handleMessage(int sourceNodeId, RaftMessage message) {
+    if (!divergenceGuard.admitMessage(sourceNodeId, message, leader != null)) {
+      abandonLeader();
+      return;
+    }
     if (message.term() > state.getTerm()) {
       state.saveVote(message.term(), Network.NO_NODE);
       abandonLeader();
@@ -215,7 +223,7 @@ public final class RaftGroup {
         handleLeaderlessPeer(source);
         election.repeatPreVote(source);
       }
-      case MembershipQuery _, RemovalNotice _, LogQuery _, LogReport _, StaleTerm _ ->
+      case MembershipQuery _, RemovalNotice _, LogQuery _, LogReport _, StaleTerm _, Diverged _ ->
           handleInAnyTerm(source, message);
     }
   }
@@ -255,6 +263,7 @@ public final class RaftGroup {
           ConfirmResponse _,
           VoteGranted _,
           StaleTerm _,
+          Diverged _,
           ReplicaAbsent _ -> {}
     }
   }
@@ -313,13 +322,6 @@ public final class RaftGroup {
 
   private Follower followLeader(int nodeId) {
     if (follower == null) {
-      checkInvariant(
-          leader == null,
-          "nodeId=%d and nodeId=%d both lead groupId=%d in term=%d",
-          nodeId,
-          state.localNodeId,
-          state.groupId,
-          state.getTerm());
       election.finish();
       follower = new Follower(state, nodeId);
     }

@@ -123,6 +123,13 @@ public final class RaftLog {
     return index <= commitIndex || (index <= lastIndex && getTerm(index) == term);
   }
 
+  /** Returns whether a log with this entry cannot hold the committed entries of this one. */
+  boolean contradictsCommittedEntry(long term, long index) {
+    return index < compactedIndex
+        ? term > getTerm(compactedIndex)
+        : index <= commitIndex && term != getTerm(index);
+  }
+
   /**
    * Returns the greatest index up to {@code maxIndex} whose term is at most {@code maxTerm}, or a
    * number below the compacted index if the log has none.

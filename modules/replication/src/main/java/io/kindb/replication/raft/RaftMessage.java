@@ -83,6 +83,9 @@ public sealed interface RaftMessage extends Deferrable {
   /** The sender has no replica of the group. */
   record ReplicaAbsent(long term) implements RaftMessage {}
 
+  /** The group's replicas disagree about a committed entry. Sent from cluster version 4 on. */
+  record Diverged(long term) implements RaftMessage {}
+
   /** Sent by a replica whose store was restored from a copy. */
   record LogQuery(long term) implements RaftMessage {}
 

@@ -6,6 +6,7 @@ import io.kindb.replication.raft.RaftMessage.AppendRejected;
 import io.kindb.replication.raft.RaftMessage.CommitNotice;
 import io.kindb.replication.raft.RaftMessage.ConfirmRequest;
 import io.kindb.replication.raft.RaftMessage.ConfirmResponse;
+import io.kindb.replication.raft.RaftMessage.Diverged;
 import io.kindb.replication.raft.RaftMessage.LeaderQuery;
 import io.kindb.replication.raft.RaftMessage.LogQuery;
 import io.kindb.replication.raft.RaftMessage.LogReport;
@@ -40,6 +41,7 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
   private static final int LOG_QUERY = 14;
   private static final int LOG_REPORT = 15;
   private static final int MEMBERSHIP_QUERY = 16;
+  private static final int DIVERGED = 17;
 
   @Override
   public void write(ByteWriter writer, RaftMessage message) {
@@ -72,6 +74,7 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
       case RemovalNotice(long term, EntryId committedId) ->
           committedId.write(writeHeader(writer, REMOVAL_NOTICE, term));
       case MembershipQuery(long term) -> writeHeader(writer, MEMBERSHIP_QUERY, term);
+      case Diverged(long term) -> writeHeader(writer, DIVERGED, term);
       case StaleTerm(long term) -> writeHeader(writer, STALE_TERM, term);
       case ReplicaAbsent(long term) -> writeHeader(writer, REPLICA_ABSENT, term);
       case LogQuery(long term) -> writeHeader(writer, LOG_QUERY, term);
@@ -99,6 +102,7 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
       case LEADER_QUERY -> new LeaderQuery(term);
       case REMOVAL_NOTICE -> new RemovalNotice(term, EntryId.read(reader));
       case MEMBERSHIP_QUERY -> new MembershipQuery(term);
+      case DIVERGED -> new Diverged(term);
       case STALE_TERM -> new StaleTerm(term);
       case REPLICA_ABSENT -> new ReplicaAbsent(term);
       case LOG_QUERY -> new LogQuery(term);

@@ -16,6 +16,9 @@ final class RaftState {
   /** Whether the {@link RestoreGuard} keeps the replica out of the protocol. */
   boolean isSuspended;
 
+  /** Whether the {@link DivergenceGuard} has taken the replica out of the protocol. */
+  boolean isDiverged;
+
   private long term;
   private int votedForNodeId;
 

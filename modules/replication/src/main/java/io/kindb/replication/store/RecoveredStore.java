@@ -23,7 +23,11 @@ public record RecoveredStore(
 
   /** Blocks to read the checkpoint and the WAL. Throws {@link InvalidStoreException}. */
   public static RecoveredStore recover(
-      Disk disk, StorageReader reader, ReplicationOptions options, RandomGenerator random) {
+      Disk disk,
+      StorageReader reader,
+      ReplicationOptions options,
+      RandomGenerator random,
+      int clusterVersion) {
     int salt = StoreIdentity.readOrCreateSalt(disk, random);
     long replayPosition = CheckpointStore.readReplayPosition(disk, reader);
     var replicas = new TreeMap<Integer, RecoveredReplica>();
@@ -37,7 +41,9 @@ public record RecoveredStore(
             replayPosition,
             (position, content) -> replayRecord(replicas, position, content));
     try {
-      StoreIdentity identity = StoreIdentity.recordBoot(disk, random, wal.getDurablePosition());
+      StoreIdentity identity =
+          StoreIdentity.recordBoot(disk, random, wal.getDurablePosition(), clusterVersion);
+      wal.setSyncListener(identity.getEndMarker()::advancePosition);
       return new RecoveredStore(wal, identity, replayPosition, replicas);
     } catch (RuntimeException exception) {
       wal.close();

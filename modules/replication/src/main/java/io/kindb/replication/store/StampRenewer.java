@@ -9,11 +9,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces the stamp of a complete store periodically, so that a copy of a running node's directory
- * is recognized even if the node has not restarted between the copy and the restore.
+ * is recognized even if the node has not restarted between the copy and the restore. Also syncs the
+ * {@link WalEndMarker}.
  */
 public final class StampRenewer {
   private static final Logger LOGGER = LoggerFactory.getLogger(StampRenewer.class);
   private static final long INTERVAL_MILLIS = 10_000;
+  private static final long MARKER_SYNC_INTERVAL_MILLIS = 1_000;
 
   private final EventLoop loop;
   private final StoreIdentity identity;
@@ -25,6 +27,7 @@ public final class StampRenewer {
 
   /** {@code awaitCatchUp} is called for a restored store, which is complete once that succeeds. */
   public void start(Supplier<Promise<?>> awaitCatchUp) {
+    scheduleMarkerSync();
     if (!identity.isRestored()) {
       scheduleRenewal();
       return;
@@ -37,6 +40,13 @@ public final class StampRenewer {
               LOGGER.info("every replica of the restored store has caught up");
               scheduleRenewal();
             });
+  }
+
+  private void scheduleMarkerSync() {
+    WalEndMarker marker = identity.getEndMarker();
+    loop.sleep(MARKER_SYNC_INTERVAL_MILLIS)
+        .then(_ -> marker.isSynced() ? Promise.done() : loop.executeBlocking(marker::syncPosition))
+        .onValue(_ -> scheduleMarkerSync());
   }
 
   private void scheduleRenewal() {

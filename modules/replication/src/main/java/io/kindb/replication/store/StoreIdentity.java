@@ -3,6 +3,7 @@ package io.kindb.replication.store;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.replication.InvalidStoreException;
+import io.kindb.replication.wal.WriteAheadLog;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Unit;
@@ -18,11 +19,12 @@ import org.slf4j.LoggerFactory;
  * <p>A boot id is a counter in the upper half and a random number in the lower, so a disk that was
  * rolled back does not repeat one.
  *
- * <p>A restore from a copy is recognized by the <em>stamp</em>, an empty file whose name and
- * fingerprint the history records. The stamp is replaced under a new name at each boot and
- * periodically, so a restore has to create the copy's stamp again, which changes its fingerprint.
- * The new stamp is durable before the history names it, and the old one is deleted afterwards, so a
- * crash never resembles a restore. A restored store keeps its mismatch until it has caught up.
+ * <p>A restore from a copy is recognized by the {@link WalEndMarker}, and by the <em>stamp</em>
+ * whose name and fingerprint the history records. The stamp is replaced under a new name at each
+ * boot and periodically, so a restore has to create the copy's stamp again, which changes its
+ * fingerprint. The new stamp is durable before the history names it, and the old one is deleted
+ * afterwards, so a crash never resembles a restore. A restored store keeps its mismatch until it
+ * has caught up.
  */
 public final class StoreIdentity {
   /** {@code startPosition} is the end of the WAL that the boot recovered. */
@@ -45,24 +47,40 @@ public final class StoreIdentity {
 
   private static final int MAX_BOOT_COUNT = 256;
 
+  /** Matches no stamp, so the next boot suspects a restore too. */
+  private static final long NO_FINGERPRINT = 0;
+
+  /** Every store of a cluster with this version has had a boot that created the end marker. */
+  private static final int END_MARKER_VERSION = 4;
+
   private final Disk disk;
+  private final WalEndMarker endMarker;
   private final List<Boot> boots;
   private final boolean isRestored;
   private long stampNumber;
-  private boolean isSaltFileReplaced;
 
-  private StoreIdentity(Disk disk, List<Boot> boots, boolean isRestored, long stampNumber) {
+  /** Whether this boot has replaced the stamp. */
+  private boolean isComplete;
+
+  private StoreIdentity(
+      Disk disk, WalEndMarker endMarker, List<Boot> boots, boolean isRestored, long stampNumber) {
     this.disk = disk;
+    this.endMarker = endMarker;
     this.boots = boots;
     this.isRestored = isRestored;
     this.stampNumber = stampNumber;
+  }
+
+  /** Returns whether replication has run on {@code disk}. */
+  public static boolean isStoreUsed(Disk disk) {
+    return disk.readFile(HISTORY_FILE) != null || WriteAheadLog.hasSegments(disk);
   }
 
   /** Returns the store's WAL salt. */
   static int readOrCreateSalt(Disk disk, RandomGenerator random) {
     Salt salt = SALT_FORMAT.readFile(disk, SALT_FILE);
     if (salt == null) {
-      if (disk.readFile(HISTORY_FILE) != null) {
+      if (isStoreUsed(disk)) {
         throw new InvalidStoreException(SALT_FILE + " is missing");
       }
       salt = new Salt(random.nextInt());
@@ -71,35 +89,51 @@ public final class StoreIdentity {
     return salt.value;
   }
 
-  /** Durably adds a boot that recovered the WAL up to {@code walPosition}. */
-  static StoreIdentity recordBoot(Disk disk, RandomGenerator random, long walPosition) {
+  /**
+   * Durably adds a boot that recovered the WAL up to {@code walPosition}.
+   *
+   * @throws InvalidStoreException before anything is written, if the store has lost writes
+   */
+  static StoreIdentity recordBoot(
+      Disk disk, RandomGenerator random, long walPosition, int clusterVersion) {
     History previous = HISTORY_FORMAT.readFile(disk, HISTORY_FILE);
+    if (previous == null && walPosition > 0) {
+      throw new InvalidStoreException(HISTORY_FILE + " is missing");
+    }
     var boots = new ArrayList<Boot>(previous == null ? List.of() : previous.boots);
     if (!boots.isEmpty() && walPosition < boots.getLast().startPosition) {
       throw new InvalidStoreException(
           "WAL ends at position=%d, before the previous boot's position=%d"
               .formatted(walPosition, boots.getLast().startPosition));
     }
+    var endMarker = new WalEndMarker(disk);
+    boolean isMarkerIntact =
+        endMarker.verifyPosition(walPosition)
+            || (clusterVersion < END_MARKER_VERSION && endMarker.isAbsent());
     long bootNumber = boots.isEmpty() ? 1 : getBootNumber(boots.getLast().bootId) + 1;
     boots.add(new Boot(bootNumber << 32 | Integer.toUnsignedLong(random.nextInt()), walPosition));
     if (boots.size() > MAX_BOOT_COUNT) {
       boots.removeFirst();
     }
-    boolean isRestored = previous != null && detectRestore(disk, previous);
+    boolean isRestored = previous != null && detectRestore(disk, previous, isMarkerIntact);
     var identity =
-        new StoreIdentity(disk, boots, isRestored, previous == null ? 0 : previous.stampNumber);
-    if (previous != null && isRestored) {
-      identity.writeHistory(previous.fingerprint);
+        new StoreIdentity(
+            disk, endMarker, boots, isRestored, previous == null ? 0 : previous.stampNumber);
+    // The history records a suspicion before the marker ends it, and a first boot after it exists.
+    if (isRestored) {
+      identity.writeHistory(NO_FINGERPRINT);
+      endMarker.initializePosition(walPosition);
     } else {
+      endMarker.initializePosition(walPosition);
       identity.replaceStamp();
     }
     disk.deleteFile(OVERRIDE_FILE);
     return identity;
   }
 
-  private static boolean detectRestore(Disk disk, History history) {
+  private static boolean detectRestore(Disk disk, History history, boolean isMarkerIntact) {
     String stampName = getStampName(history.stampNumber);
-    if (disk.hasFingerprint(stampName, history.fingerprint)) {
+    if (isMarkerIntact && disk.hasFingerprint(stampName, history.fingerprint)) {
       return false;
     }
     if (disk.readFile(OVERRIDE_FILE) != null) {
@@ -112,7 +146,7 @@ public final class StoreIdentity {
             + " created. Each replica takes no part until a majority of its partition's other"
             + " replicas has answered. If one of those is lost and this store has lost no write,"
             + " create the file {} in the data directory and restart the node",
-        stampName,
+        isMarkerIntact ? stampName : WalEndMarker.DIRECTORY,
         OVERRIDE_FILE);
     return true;
   }
@@ -130,15 +164,27 @@ public final class StoreIdentity {
   synchronized Unit replaceStamp() {
     String name = getStampName(++stampNumber);
     writeHistory(disk.createStamp(name));
-    if (!isSaltFileReplaced) {
+    if (!isComplete) {
       // A copy of version 1 has the salt file as its stamp, so that file must not stay the same.
       disk.replaceFile(SALT_FILE, requireNonNull(disk.readFile(SALT_FILE)));
-      isSaltFileReplaced = true;
     }
-    disk.listFiles(STAMP_DIRECTORY).stream()
+    disk.listStamps(STAMP_DIRECTORY).stream()
         .filter(other -> !other.equals(name))
-        .forEach(disk::deleteFile);
+        .forEach(disk::deleteStamp);
+    isComplete = true;
     return Unit.VALUE;
+  }
+
+  /** Blocks to record an orderly stop, after which every copy of the running node is older. */
+  public synchronized void recordStop() {
+    endMarker.syncPosition();
+    if (isComplete) {
+      replaceStamp();
+    }
+  }
+
+  WalEndMarker getEndMarker() {
+    return endMarker;
   }
 
   private synchronized void writeHistory(long fingerprint) {

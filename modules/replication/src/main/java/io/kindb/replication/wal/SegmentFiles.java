@@ -34,7 +34,7 @@ final class SegmentFiles implements AutoCloseable {
     }
   }
 
-  private static final String DIRECTORY = "wal";
+  static final String DIRECTORY = "wal";
   private static final int READ_AHEAD_BYTES = 512;
   private static final int WRITE_BUFFER_BYTES = 128 << 10;
   private static final byte[] PADDING = new byte[256 << 10];

@@ -5,6 +5,7 @@ import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Disk;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private boolean isSyncing;
   private volatile boolean isBacklogged;
   private volatile long durablePosition;
+  private volatile LongConsumer syncListener = _ -> {};
 
   private WriteAheadLog(SegmentFiles segments, FrameFormat format, long endPosition) {
     this.segments = segments;
@@ -69,6 +71,15 @@ public final class WriteAheadLog implements AutoCloseable {
       segments.close();
       throw exception;
     }
+  }
+
+  public static boolean hasSegments(Disk disk) {
+    return !disk.listFiles(SegmentFiles.DIRECTORY).isEmpty();
+  }
+
+  /** {@code listener} gets the end of each synced frame before it counts as durable. May block. */
+  public void setSyncListener(LongConsumer listener) {
+    syncListener = listener;
   }
 
   /** Returns the end of the last synced frame. It never decreases, also across restarts. */
@@ -145,7 +156,9 @@ public final class WriteAheadLog implements AutoCloseable {
     PendingFrame frame = takeFrame();
     format.writeHeader(frame);
     segments.writeFrame(frame);
-    durablePosition = frame.position + frame.getSizeBytes();
+    long endPosition = frame.position + frame.getSizeBytes();
+    syncListener.accept(endPosition);
+    durablePosition = endPosition;
     for (WalWriter writer : finishSync(frame)) {
       if (!writer.equals(caller)) {
         writer.notifySynced();

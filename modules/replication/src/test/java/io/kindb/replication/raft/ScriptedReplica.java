@@ -1,6 +1,7 @@
 package io.kindb.replication.raft;
 
 import io.kindb.replication.Configuration;
+import io.kindb.runtime.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -150,5 +151,10 @@ final class ScriptedReplica implements RaftContext {
   @Override
   public byte[] createHandoverCommand() {
     return null;
+  }
+
+  @Override
+  public int getClusterVersion() {
+    return ClusterVersion.LATEST;
   }
 }

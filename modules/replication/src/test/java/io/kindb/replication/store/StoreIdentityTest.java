@@ -2,6 +2,7 @@ package io.kindb.replication.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.netty.FileSystemDisk;
 import java.io.IOException;
@@ -49,13 +50,13 @@ class StoreIdentityTest {
     boolean hasCrashed = true;
     for (int callCount = 0; hasCrashed; callCount++) {
       try {
-        StoreIdentity.recordBoot(createCrashingDisk(callCount), random, 0);
+        StoreIdentity.recordBoot(createCrashingDisk(callCount), random, 0, ClusterVersion.LATEST);
         hasCrashed = false;
       } catch (CrashException _) {
         // The next boot examines what the interrupted one left.
       }
       assertThat(recordBoot().isRestored()).as("after callCount=%d", callCount).isFalse();
-      assertThat(disk.listFiles("replication/stamps")).hasSize(1);
+      assertThat(disk.listStamps("replication/stamps")).hasSize(1);
     }
   }
 
@@ -104,8 +105,56 @@ class StoreIdentityTest {
     assertThat(recordBoot().isRestored()).isTrue();
   }
 
+  @Test
+  void hardLinkToAFileStampIsInvalidOnceTheStampIsDeleted() throws Exception {
+    Path stamp = Files.createDirectories(directory.resolve("replication/stamps")).resolve("1");
+    Files.setLastModifiedTime(Files.createFile(stamp), FileTime.fromMillis(1));
+    Path link = Files.createLink(directory.resolve("link"), stamp);
+    long fingerprint = disk.readStampId("link");
+
+    disk.deleteStamp("replication/stamps/1");
+
+    assertThat(link).exists();
+    assertThat(disk.hasFingerprint("link", fingerprint)).isFalse();
+  }
+
+  @Test
+  void markerOfACopyIsSuspectedAlthoughTheStampIsUnchanged() throws Exception {
+    StoreIdentity identity = recordBoot();
+    String copiedName = disk.listStamps(WalEndMarker.DIRECTORY).getFirst();
+    identity.getEndMarker().advancePosition(100);
+
+    disk.listStamps(WalEndMarker.DIRECTORY).forEach(name -> disk.rename(name, "deleted"));
+    Files.createDirectory(directory.resolve(copiedName));
+
+    assertThat(recordBoot().isRestored()).isTrue();
+    assertThat(recordBoot().isRestored()).isTrue();
+  }
+
+  @Test
+  void absentMarkerIsSuspectedOnceEveryStoreHasOne() {
+    recordBoot();
+    disk.listStamps(WalEndMarker.DIRECTORY).forEach(disk::deleteStamp);
+    assertThat(StoreIdentity.recordBoot(disk, random, 0, 3).isRestored()).isFalse();
+
+    disk.listStamps(WalEndMarker.DIRECTORY).forEach(disk::deleteStamp);
+    assertThat(StoreIdentity.recordBoot(disk, random, 0, 4).isRestored()).isTrue();
+  }
+
+  @Test
+  void orderlyStopReplacesTheStampOfACompleteStoreOnly() {
+    StoreIdentity identity = recordBoot();
+    List<String> stampNames = disk.listStamps("replication/stamps");
+    identity.recordStop();
+    assertThat(disk.listStamps("replication/stamps")).doesNotContainAnyElementsOf(stampNames);
+
+    disk.listStamps("replication/stamps").forEach(disk::deleteStamp);
+    recordBoot().recordStop();
+    assertThat(recordBoot().isRestored()).isTrue();
+  }
+
   private StoreIdentity recordBoot() {
-    return StoreIdentity.recordBoot(disk, random, 0);
+    return StoreIdentity.recordBoot(disk, random, 0, ClusterVersion.OLDEST);
   }
 
   private Disk createCrashingDisk(int successfulCallCount) {

@@ -18,9 +18,8 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,12 +86,12 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
 
   @Override
   public List<String> listFiles(String directory) {
+    return listEntries(directory, Files::isRegularFile);
+  }
+
+  private List<String> listEntries(String directory, Predicate<Path> filter) {
     try (Stream<Path> paths = Files.list(root.resolve(directory))) {
-      return paths
-          .filter(Files::isRegularFile)
-          .map(path -> root.relativize(path).toString())
-          .sorted()
-          .toList();
+      return paths.filter(filter).map(path -> root.relativize(path).toString()).sorted().toList();
     } catch (NoSuchFileException _) {
       return List.of();
     } catch (IOException exception) {
@@ -144,18 +143,19 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
 
   /**
    * A fingerprint combines the inode number, which may be reused, with a time that no copying tool
-   * can set. That is the birth time, or else the change time, which {@code chown} also changes.
+   * can set. That is the birth time, or else the change time, which {@code chown} also changes. A
+   * stamp is a directory, because a hard link to a file would share all of these.
    */
   @Override
   public long createStamp(String name) {
     deleteFile(name);
     Path path = root.resolve(name);
-    openFile(name).close();
     try {
+      createDirectories(path);
       Instant creation = Files.getLastModifiedTime(path).toInstant();
       Files.setLastModifiedTime(path, FileTime.from(creation.minus(STAMP_BACKDATING)));
       syncMetadata(path);
-      return listFingerprints(path).getFirst();
+      return StampAttributes.readFrom(path).listFingerprints().getFirst();
     } catch (IOException exception) {
       throw createFailure("create", path, exception);
     }
@@ -164,7 +164,7 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
   @Override
   public boolean hasFingerprint(String name, long fingerprint) {
     try {
-      return listFingerprints(root.resolve(name)).contains(fingerprint);
+      return StampAttributes.readFrom(root.resolve(name)).listFingerprints().contains(fingerprint);
     } catch (NoSuchFileException _) {
       return false;
     } catch (IOException exception) {
@@ -172,18 +172,49 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
     }
   }
 
-  /** Returns that of the birth time, if the file system has one, then that of the change time. */
-  private static List<Long> listFingerprints(Path path) throws IOException {
-    Map<String, Object> attributes =
-        Files.readAttributes(path, "unix:ino,ctime,creationTime,lastModifiedTime");
-    long inode = (Long) requireNonNull(attributes.get("ino"));
-    var changeTime = (FileTime) requireNonNull(attributes.get("ctime"));
-    var birthTime = (FileTime) requireNonNull(attributes.get("creationTime"));
-    boolean hasBirthTime =
-        birthTime.toMillis() > 0 && !birthTime.equals(attributes.get("lastModifiedTime"));
-    return (hasBirthTime ? Stream.of(birthTime, changeTime) : Stream.of(changeTime))
-        .map(time -> Long.rotateLeft(inode, 32) ^ time.to(TimeUnit.NANOSECONDS))
-        .toList();
+  @Override
+  public List<String> listStamps(String directory) {
+    return listEntries(directory, _ -> true);
+  }
+
+  /** The stamps of release 0.2.0 are files. Content makes their hard links invalid too. */
+  @Override
+  public void deleteStamp(String name) {
+    if (Files.isRegularFile(root.resolve(name))) {
+      try (DiskFile file = openFile(name)) {
+        file.write(0, new byte[1], 0, 1);
+        file.sync();
+      }
+    }
+    deleteFile(name);
+  }
+
+  @Override
+  public long readStampId(String name) {
+    try {
+      return StampAttributes.readFrom(root.resolve(name)).computeId();
+    } catch (IOException exception) {
+      throw createFailure("read the attributes of", root.resolve(name), exception);
+    }
+  }
+
+  @Override
+  public void renameStamp(String sourceName, String targetName) {
+    try {
+      Files.move(
+          root.resolve(sourceName), root.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException exception) {
+      throw createFailure("rename", root.resolve(sourceName), exception);
+    }
+  }
+
+  @Override
+  public void syncDirectory(String directory) {
+    try {
+      syncMetadata(root.resolve(directory));
+    } catch (IOException exception) {
+      throw createFailure("sync", root.resolve(directory), exception);
+    }
   }
 
   @Override

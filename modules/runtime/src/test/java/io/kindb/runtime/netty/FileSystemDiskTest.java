@@ -58,6 +58,24 @@ class FileSystemDiskTest {
   }
 
   @Test
+  void stampInACopyOfHardLinksHasAnotherFingerprint() throws Exception {
+    Path original = directory.resolve("original");
+    Path copy = directory.resolve("copy");
+    long fingerprint;
+    try (FileSystemDisk disk = FileSystemDisk.open(original)) {
+      fingerprint = disk.createStamp("stamp");
+    }
+
+    assertThat(
+            new ProcessBuilder("cp", "-al", original.toString(), copy.toString()).start().waitFor())
+        .isZero();
+
+    try (FileSystemDisk disk = FileSystemDisk.open(copy)) {
+      assertThat(disk.hasFingerprint("stamp", fingerprint)).isFalse();
+    }
+  }
+
+  @Test
   void stampWithBirthTimeKeepsFingerprintWhenItsModeAndOwnerAreSet() throws Exception {
     try (FileSystemDisk disk = FileSystemDisk.open(directory)) {
       long fingerprint = disk.createStamp("stamp");

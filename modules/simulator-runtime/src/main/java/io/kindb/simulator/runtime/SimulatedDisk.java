@@ -1,6 +1,8 @@
 package io.kindb.simulator.runtime;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.kindb.runtime.Disk;
 import java.util.List;
@@ -22,6 +24,10 @@ final class SimulatedDisk implements Disk {
 
   private final RandomGenerator random;
   private final NavigableMap<String, SimulatedFile> filesByName = new TreeMap<>();
+
+  /** The renamed stamps, with the names that they have after a power loss. */
+  private final NavigableMap<String, String> syncedNamesByName = new TreeMap<>();
+
   private long remainingOperationCount = Long.MAX_VALUE;
   private boolean accessForbidden;
 
@@ -39,6 +45,7 @@ final class SimulatedDisk implements Disk {
   public void deleteFile(String name) {
     countOperation();
     filesByName.remove(name);
+    syncedNamesByName.remove(name);
   }
 
   @Override
@@ -74,7 +81,40 @@ final class SimulatedDisk implements Disk {
     return file != null && file.getFingerprint() == fingerprint;
   }
 
+  @Override
+  public List<String> listStamps(String directory) {
+    return listFiles(directory);
+  }
+
+  @Override
+  public void deleteStamp(String name) {
+    deleteFile(name);
+  }
+
+  @Override
+  public long readStampId(String name) {
+    return requireNonNull(filesByName.get(name), name).getFingerprint();
+  }
+
+  @Override
+  public void renameStamp(String sourceName, String targetName) {
+    countOperation();
+    filesByName.put(targetName, requireNonNull(filesByName.remove(sourceName), sourceName));
+    syncedNamesByName.put(
+        targetName, requireNonNullElse(syncedNamesByName.remove(sourceName), sourceName));
+  }
+
+  @Override
+  public void syncDirectory(String directory) {
+    countOperation();
+    listFiles(directory).forEach(syncedNamesByName::remove);
+  }
+
   void loseUnsyncedWrites() {
+    syncedNamesByName.forEach(
+        (name, syncedName) ->
+            filesByName.put(syncedName, requireNonNull(filesByName.remove(name))));
+    syncedNamesByName.clear();
     filesByName.values().forEach(file -> file.loseUnsyncedWrites(random));
   }
 

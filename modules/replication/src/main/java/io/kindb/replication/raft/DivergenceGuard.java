@@ -1,0 +1,81 @@
+package io.kindb.replication.raft;
+
+import io.kindb.replication.raft.RaftMessage.Append;
+import io.kindb.replication.raft.RaftMessage.AppendAccepted;
+import io.kindb.replication.raft.RaftMessage.Diverged;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a replica out of its group, until the node restarts, once a message proves that the members
+ * disagree about what is committed. That follows only from a rollback of a store that nobody
+ * detected. The replica keeps its data, and the node's other groups continue.
+ */
+final class DivergenceGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DivergenceGuard.class);
+  private static final int NOTICE_VERSION = 4;
+
+  private final RaftState state;
+  private final RaftLog log;
+
+  DivergenceGuard(RaftState state) {
+    this.state = state;
+    log = state.log;
+  }
+
+  /** Returns whether the replica may handle {@code message}. Otherwise it has diverged. */
+  boolean admitMessage(int sourceNodeId, RaftMessage message, boolean isLeader) {
+    if (state.isDiverged) {
+      if (!(message instanceof Diverged) && sourceNodeId != state.localNodeId) {
+        sendNotice(sourceNodeId);
+      }
+      return false;
+    }
+    String conflict = findConflict(sourceNodeId, message, isLeader);
+    if (conflict == null) {
+      return true;
+    }
+    LOGGER.error(
+        "the replicas of groupId={} have diverged, and this one takes no further part: nodeId={} {}"
+            + " in term={}, while this log has commitId={} and lastId={}",
+        state.groupId,
+        sourceNodeId,
+        conflict,
+        message.term(),
+        log.getEntryId(log.getCommitIndex()),
+        log.getLastEntryId());
+    state.isDiverged = true;
+    log.listMembers().stream().filter(id -> id != state.localNodeId).forEach(this::sendNotice);
+    return false;
+  }
+
+  private @Nullable String findConflict(int sourceNodeId, RaftMessage message, boolean isLeader) {
+    boolean leadsTerm = isLeader && message.term() == state.getTerm();
+    return switch (message) {
+      case Append _ when leadsTerm -> "is a second leader";
+      case Append append when message.term() >= state.getTerm() -> findConflictingEntry(append);
+      case AppendAccepted accepted when leadsTerm && accepted.matchIndex() > log.getLastIndex() ->
+          "has acknowledged index=" + accepted.matchIndex();
+      case Diverged _ when log.listMembers().contains(sourceNodeId) -> "has reported that";
+      default -> null;
+    };
+  }
+
+  private @Nullable String findConflictingEntry(Append append) {
+    long index = append.previousIndex();
+    for (int i = 0; i <= append.entries().size() && index <= log.getCommitIndex(); i++, index++) {
+      long term = i == 0 ? append.previousTerm() : append.entries().get(i - 1).term();
+      if (log.contradictsCommittedEntry(term, index)) {
+        return "leads with " + new EntryId(term, index);
+      }
+    }
+    return null;
+  }
+
+  private void sendNotice(int nodeId) {
+    if (state.context.getClusterVersion() >= NOTICE_VERSION) {
+      state.context.send(nodeId, new Diverged(state.getTerm()));
+    }
+  }
+}
