@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,11 +105,20 @@ final class Participant {
 
   /** Completes when the outcomes of all attempts that have been evaluated so far are applied. */
   Promise<Unit> awaitEvaluatedAttempts() {
+    return awaitAttempts(attempt -> attempt.phase != Attempt.Phase.WAITING);
+  }
+
+  /** Completes when every delete that may have been acknowledged has its tombstones. */
+  Promise<Unit> awaitPreparedDeletes() {
+    return awaitAttempts(
+        attempt ->
+            leadership.state.isPrepared(attempt.id)
+                && attempt.pending.getMutation().startsCascade());
+  }
+
+  private Promise<Unit> awaitAttempts(Predicate<Attempt> condition) {
     List<LockOwner> owners =
-        attemptsById.values().stream()
-            .filter(attempt -> attempt.phase != Attempt.Phase.WAITING)
-            .map(attempt -> attempt.owner)
-            .toList();
+        attemptsById.values().stream().filter(condition).map(attempt -> attempt.owner).toList();
     return Leadership.awaitReleases(owners).map(_ -> Unit.VALUE);
   }
 

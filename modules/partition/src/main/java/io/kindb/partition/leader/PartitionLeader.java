@@ -178,7 +178,8 @@ public final class PartitionLeader {
       case PartitionRequest.AwaitSteps await -> tombstones.awaitSteps(await);
       case PartitionRequest.RemoveEntries remove -> steps.removeEntries(remove.entryKeys());
       case PartitionRequest.AwaitRows await -> tombstones.awaitRows(await);
-      case PartitionRequest.ListTombstones _ -> tombstones.listRunningRoots();
+      case PartitionRequest.ListTombstones _ ->
+          participant.awaitPreparedDeletes().then(_ -> tombstones.listRunningRoots());
       case PartitionRequest.AcquireLocks acquire ->
           dispatchAfterLoading(
               storage -> rowLocks.readLockedKeys(storage, acquire),
