@@ -69,6 +69,7 @@ final class AncestorGraph {
   }
 
   private static final KeyMatches NOT_LOADED = new KeyMatches();
+  private static final int MAX_RETAINED_NODE_COUNT = 1_024;
 
   private final WriteScope scope;
   private final RowReader reader;
@@ -152,6 +153,35 @@ final class AncestorGraph {
           TransactionSize.checkRowCount(nodes.size());
           return readLevel().map(_ -> expandLevel());
         });
+  }
+
+  /**
+   * In place of {@link #load}, yields whether one of the first {@code maxNodeCount} nodes has a
+   * tombstone. It forgets the nodes that it has passed, so a deep chain takes little memory.
+   */
+  Promise<Boolean> searchTombstone(int maxNodeCount) {
+    int[] nodeCount = {0};
+    boolean[] found = {false};
+    return Promise.repeatWhile(
+            () -> {
+              if (nodes.size() > MAX_RETAINED_NODE_COUNT) {
+                nodes.clear();
+              }
+              List<Node> level = unloadedNodes;
+              nodeCount[0] += level.size();
+              return readLevel()
+                  .map(
+                      _ -> {
+                        found[0] =
+                            level.stream()
+                                .anyMatch(
+                                    node ->
+                                        node.getRow() == null
+                                            && node.matches.getTombstoneKey() != null);
+                        return !found[0] && nodeCount[0] < maxNodeCount && expandLevel();
+                      });
+            })
+        .map(_ -> found[0]);
   }
 
   private boolean isStoredRoot(Edge edge, byte[] parentKey) {

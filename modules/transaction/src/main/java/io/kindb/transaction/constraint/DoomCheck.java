@@ -158,8 +158,11 @@ public final class DoomCheck {
             });
   }
 
-  Promise<Boolean> isDoomed(TableSchema table, Row row) {
-    return selectNotDoomed(table, List.of(row)).map(List::isEmpty);
+  /** Reads at most about {@code maxAncestorCount} ancestors. */
+  Promise<Boolean> isDoomed(TableSchema table, Row row, int maxAncestorCount) {
+    AncestorGraph graph = createGraph();
+    graph.addAncestors(table, row);
+    return graph.searchTombstone(maxAncestorCount);
   }
 
   /** Returns those of {@code rows} that have no tombstone among their ancestors. */

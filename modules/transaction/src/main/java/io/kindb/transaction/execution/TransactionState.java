@@ -254,7 +254,7 @@ final class TransactionState {
 
   /** Records the committed transaction, whose commit has released its locks. */
   void recordCommit(Schema schema, List<RowDelta> deltas) {
-    deltas.forEach(delta -> resources.chains().recordCommit(schema, delta));
+    resources.chains().recordCommit(schema, deltas);
     if (locks != null) {
       locks.recordCommit();
     }
