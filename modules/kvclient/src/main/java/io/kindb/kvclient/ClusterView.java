@@ -19,6 +19,14 @@ public interface ClusterView {
    */
   void requestRefresh();
 
+  /**
+   * Returns whether cascades of format version 1 may be running. Their tombstones keep no entries
+   * under their parents, so the delete of an ancestor cannot find them.
+   */
+  default boolean mayHaveVersion1Cascades() {
+    return false;
+  }
+
   /** Returns whether {@code nodeId} has exceeded the dead-node timeout or has left the cluster. */
   default boolean isNodeDeadOrRemoved(int nodeId) {
     return false;

@@ -50,6 +50,8 @@ final class TestCluster {
   /** Carries the requests of the cascade drivers. */
   final RequestGate cascadeGate = new RequestGate();
 
+  boolean hasVersion1Cascades;
+
   /** Wraps each tombstone before a cascade driver gets it. */
   UnaryOperator<TombstoneHandle> handleDecorator = UnaryOperator.identity();
 
@@ -182,6 +184,11 @@ final class TestCluster {
   }
 
   private final class FixedView implements ClusterView {
+    @Override
+    public boolean mayHaveVersion1Cascades() {
+      return hasVersion1Cascades;
+    }
+
     private final SchemaRegistry localSchemas;
 
     FixedView(SchemaRegistry localSchemas) {

@@ -43,7 +43,8 @@ public record ClusterImage(
             members.size() + 1,
             members,
             voters.stream().map(Assignment::of).toList(),
-            ClusterVersion.OLDEST);
+            ClusterVersion.OLDEST,
+            /* hasVersion1Cascades= */ false);
     return new ClusterImage(clusterId, 1, topology, Catalog.INITIAL, null, voters);
   }
 

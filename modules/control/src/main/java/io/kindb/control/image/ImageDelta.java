@@ -33,15 +33,18 @@ public sealed interface ImageDelta {
       List<Member> members,
       List<Integer> removedNodeIds,
       SortedMap<Integer, Assignment> assignments,
-      @Since(2) int clusterVersion)
+      @Since(2) int clusterVersion,
+      @Since(4) boolean hasVersion1Cascades)
       implements ImageDelta {
     /** Returns an empty change, or one that only replaces the settings. */
     public static TopologyChange create(@Nullable ClusterSettings settings) {
-      return new TopologyChange(settings, new ArrayList<>(), new ArrayList<>(), new TreeMap<>(), 0);
+      return new TopologyChange(
+          settings, new ArrayList<>(), new ArrayList<>(), new TreeMap<>(), 0, false);
     }
 
-    public static TopologyChange createUpgrade(int clusterVersion) {
-      return new TopologyChange(null, List.of(), List.of(), new TreeMap<>(), clusterVersion);
+    public static TopologyChange createUpgrade(int clusterVersion, boolean hasVersion1Cascades) {
+      return new TopologyChange(
+          null, List.of(), List.of(), new TreeMap<>(), clusterVersion, hasVersion1Cascades);
     }
 
     public boolean isEmpty() {

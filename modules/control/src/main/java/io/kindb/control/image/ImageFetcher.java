@@ -64,6 +64,11 @@ public final class ImageFetcher implements ClusterView {
   }
 
   @Override
+  public boolean mayHaveVersion1Cascades() {
+    return store.getTopology().mayHaveVersion1Cascades();
+  }
+
+  @Override
   public void requestRefresh() {
     if (store.findImage() != null && fetchSuppressed.compareAndSet(false, true)) {
       loop.execute(this::fetchUpdate);

@@ -144,7 +144,7 @@ public final class ImageStore {
   private void publishImage(ClusterImage image) {
     Current previous = current;
     Topology topology = image.topology();
-    clusterVersion.observeVersion(topology.clusterVersion(), "the cluster");
+    clusterVersion.observeVersion(topology.getActiveVersion(), "the cluster");
     if (previous == null || previous.image().catalog().version() != image.catalog().version()) {
       catalogRevision = image.revision();
     }

@@ -15,18 +15,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nextNodeId the id of the next node that joins; ids are not reused
  * @param assignments by group id: the metadata group, then the partitions
- * @param clusterVersion the format version that every member supports and may write
+ * @param clusterVersion the format version that every member supports and may write; 0 in a
+ *     topology from format version 1
+ * @param hasVersion1Cascades whether {@code clusterVersion} was activated while {@link
+ *     #mayHaveVersion1Cascades}
  */
 public record Topology(
     ClusterSettings settings,
     int nextNodeId,
     SortedMap<Integer, Member> members,
     List<Assignment> assignments,
-    @Since(2) int clusterVersion) {
+    @Since(2) int clusterVersion,
+    @Since(4) boolean hasVersion1Cascades) {
 
-  public Topology {
-    // A topology of format version 1 has none.
-    clusterVersion = Math.max(clusterVersion, ClusterVersion.OLDEST);
+  public int getActiveVersion() {
+    return Math.max(clusterVersion, ClusterVersion.OLDEST);
+  }
+
+  /** Returns whether cascades that began in format version 1 may be running. */
+  public boolean mayHaveVersion1Cascades() {
+    return clusterVersion == 0 || hasVersion1Cascades;
   }
 
   public int getPartitionCount() {
@@ -71,7 +79,8 @@ public record Topology(
         Math.max(nextNodeId, newMembers.lastKey() + 1),
         newMembers,
         newAssignments,
-        Math.max(clusterVersion, change.clusterVersion()));
+        Math.max(clusterVersion, change.clusterVersion()),
+        change.clusterVersion() == 0 ? hasVersion1Cascades : change.hasVersion1Cascades());
   }
 
   /** Returns the newest cluster version that every member supports, dead ones included. */

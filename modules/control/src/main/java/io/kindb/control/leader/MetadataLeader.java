@@ -32,6 +32,7 @@ public final class MetadataLeader {
   private final Leadership leadership;
   private final ImageStore imageStore;
   private final TopologyManager topologyManager;
+  private final Version1CascadeMonitor version1Cascades;
   private final JobQueue jobQueue;
   private final JobRunner jobRunner;
   private final BlockService blockService;
@@ -44,6 +45,7 @@ public final class MetadataLeader {
     messenger = gateway.loop().getMessenger();
     random = gateway.loop().getRandom();
     topologyManager = new TopologyManager(gateway.loop(), leadership);
+    version1Cascades = new Version1CascadeMonitor(gateway, leadership, topologyManager);
     jobQueue = new JobQueue(gateway.loop(), leadership);
     jobRunner = new JobRunner(gateway, leadership);
     blockService = new BlockService(gateway.loop(), leadership);
@@ -52,6 +54,7 @@ public final class MetadataLeader {
 
   public void start() {
     topologyManager.start();
+    version1Cascades.start();
     jobRunner.start();
     blockService.start();
   }

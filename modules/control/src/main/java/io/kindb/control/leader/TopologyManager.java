@@ -43,6 +43,14 @@ final class TopologyManager {
                 .then(_ -> changeTopology(this::computePeriodicChange)));
   }
 
+  /** Records that the cascades of format version 1 are complete. */
+  Promise<Unit> clearVersion1Cascades() {
+    return changeTopology(
+        topology ->
+            TopologyChange.createUpgrade(
+                topology.getActiveVersion(), /* hasVersion1Cascades= */ false));
+  }
+
   void recordHeartbeat(int nodeId, NodeDescriptor descriptor) {
     if (getTopology().members().containsKey(nodeId)) {
       monitor.recordHeartbeat(nodeId, descriptor);
@@ -63,7 +71,7 @@ final class TopologyManager {
         topology -> {
           var change = TopologyChange.create(null);
           if (topology.findMemberByStoreId(node.storeId()) == null
-              && node.maxClusterVersion() >= topology.clusterVersion()) {
+              && node.maxClusterVersion() >= topology.getActiveVersion()) {
             change.members().add(new Member(topology.nextNodeId(), node, Member.State.ACTIVE));
             monitor.recordHeartbeat(topology.nextNodeId(), node);
             for (Member member : topology.members().values()) {
@@ -128,9 +136,9 @@ final class TopologyManager {
   /** Moves wait while members change, so that none is started towards a member being removed. */
   private TopologyChange computePeriodicChange(Topology topology) {
     int supportedVersion = topology.computeSupportedVersion();
-    if (supportedVersion > topology.clusterVersion()) {
+    if (supportedVersion > topology.getActiveVersion()) {
       LOGGER.info("Every node supports cluster version {}; activating it", supportedVersion);
-      return TopologyChange.createUpgrade(supportedVersion);
+      return TopologyChange.createUpgrade(supportedVersion, topology.mayHaveVersion1Cascades());
     }
     var change = TopologyChange.create(null);
     monitor.collectChanges(topology, change);

@@ -62,7 +62,7 @@ record AdminService(
                           topology.settings(),
                           count,
                           nodes,
-                          topology.clusterVersion()));
+                          topology.getActiveVersion()));
       default -> Promise.of(new AdminResponse.Retry("the placement is being planned"));
     };
   }

@@ -17,6 +17,7 @@ import java.util.List;
 final class CascadeWait {
   private static final int MAX_KEYS_PER_REQUEST = 4_096;
   private static final long MAX_REQUEST_WAIT_MILLIS = 500;
+  private static final long VERSION_1_POLL_MILLIS = 100;
 
   private final Gateway gateway;
   private final StatementSettings settings;
@@ -40,6 +41,13 @@ final class CascadeWait {
     return delta.change().kind().createsTombstone() && delta.table().hasCascadeSteps();
   }
 
+  /** Returns whether the delete has to wait although it may have left no tombstone. */
+  static boolean mayOverlapVersion1Cascade(Gateway gateway, RowDelta delta) {
+    return delta.getNewRow() == null
+        && delta.table().hasCascadeSteps()
+        && gateway.cluster().mayHaveVersion1Cascades();
+  }
+
   /** Never fails, since the delete has committed. Sends a notice if a cascade may be running. */
   Promise<Unit> awaitCascades(List<byte[]> rootKeys) {
     return Parallel.forEach(
@@ -60,6 +68,9 @@ final class CascadeWait {
     if (remainingMillis <= 0 || settings.cancellation().isCancelled()) {
       finished = false;
       return Promise.of(false);
+    }
+    if (gateway.cluster().mayHaveVersion1Cascades()) {
+      return gateway.loop().sleep(Math.min(remainingMillis, VERSION_1_POLL_MILLIS)).map(_ -> true);
     }
     var request =
         new PartitionRequest.AwaitRows(
