@@ -88,6 +88,7 @@ final class CascadeLevel {
   /** The tasks that have begun their scan, and have no read in progress. */
   private final ArrayDeque<TombstoneTask> runnableTasks = new ArrayDeque<>(1);
 
+  private @Nullable SetNullQueue setNullQueue;
   private int pruneThreshold = PAGE_SIZE;
   private int pendingReadCount;
   private boolean closed;
@@ -410,14 +411,22 @@ final class CascadeLevel {
   }
 
   private void runTransaction(int partitionId, Step step, RangeProgress.Entry entry, int rowBytes) {
-    SetNullTransaction.clearReference(gateway, catalogVersion, partitionId, step, rowBytes)
+    if (setNullQueue == null) {
+      setNullQueue = new SetNullQueue(gateway, this::getCatalogVersion);
+    }
+    setNullQueue
+        .clearReference(new SetNullTransaction.Target(partitionId, step), rowBytes)
         .reportDefect(gateway.loop(), "a SET NULL transaction")
         .onComplete(
-            (done, failure) ->
+            (result, failure) ->
                 guard.runGuarded(
                     () -> {
                       String description = describeDefect(failure);
-                      if (Boolean.TRUE.equals(done)) {
+                      if (result == SetNullTransaction.Result.CLEARED
+                          || result == SetNullTransaction.Result.STALE) {
+                        entry
+                            .getHandle()
+                            .addRowCount(result == SetNullTransaction.Result.CLEARED ? 1 : 0);
                         finishStep(entry, List.of());
                       } else if (description != null) {
                         retryFailedStep(partitionId, step, entry, description);

@@ -16,25 +16,42 @@ import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.SetNullWrites;
 import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.TransactionId;
-import io.kindb.runtime.MemoryClass;
-import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.TreeMap;
 
 /**
- * A SET NULL step that adds index entries in other partitions, and so needs a transaction. It holds
- * the row's lock from its read to its commit, so other writers of the row cannot starve it (I11).
+ * SET NULL steps that add index entries in other partitions, and so need a transaction. It holds
+ * the rows' locks from their read to its commit, so other writers of a row cannot starve it (I11).
  */
 final class SetNullTransaction {
+  /** A step, with the partition of its row. */
+  record Target(int partitionId, Step step) {}
+
+  /** The result of one step. */
+  enum Result {
+    CLEARED,
+    /** The row no longer held the reference. */
+    STALE,
+    /** Another transaction or step had the row, or another row of the same commit. */
+    CONFLICT,
+    /** The step is to be sent again. */
+    REFUSED
+  }
+
   /** A commit that loses a conflict by its age is the oldest after a few attempts. */
   private static final int MAX_COMMIT_COUNT = 8;
 
-  /** The row is held as it was read, decoded, updated, and in the request. */
-  private static final int ROW_COPY_COUNT = 4;
+  private static final long OVERLOAD_DELAY_MILLIS = 50;
 
   private final Gateway gateway;
   private final FenceTag tag;
@@ -49,55 +66,89 @@ final class SetNullTransaction {
     locks = new TransactionLocks(gateway, id);
   }
 
-  /**
-   * Makes one attempt, once there is memory for a row of {@code rowBytes}. Yields true if the row
-   * no longer holds the step's reference.
-   */
-  static Promise<Boolean> clearReference(
-      Gateway gateway, long catalogVersion, int partitionId, Step step, int rowBytes) {
+  /** Makes one attempt. It waits for a lock only if there is a single target. */
+  static Promise<List<Result>> clearReferences(
+      Gateway gateway, long catalogVersion, List<Target> targets) {
     Schema schema = gateway.cluster().getSchemas().findSchema(catalogVersion);
     if (schema == null) {
       gateway.cluster().requestRefresh();
-      return Promise.of(false);
     }
-    Edge edge = schema.findEdge(step.foreignKeyId());
-    if (edge == null) {
-      return Promise.of(false);
+    var edges = new ArrayList<Edge>(targets.size());
+    for (Target target : targets) {
+      Edge edge = schema == null ? null : schema.findEdge(target.step.foreignKeyId());
+      if (edge == null) {
+        return Promise.of(Collections.nCopies(targets.size(), Result.REFUSED));
+      }
+      edges.add(edge);
     }
-    byte[] rowKey = Keys.createRowKey(partitionId, edge.getChild().getId(), step.primaryKey());
-    MemoryReservation reservation =
-        gateway.loop().getMemoryBudget().createReservation(MemoryClass.READS);
-    return reservation.runWithSize(
-        gateway.loop(),
-        (long) ROW_COPY_COUNT * rowBytes,
-        null,
-        () -> {
-          var transaction = new SetNullTransaction(gateway, catalogVersion);
-          return transaction
-              .lockAndUpdate(edge, rowKey, step.referenceId())
-              .andFinally(transaction.locks::close);
-        });
+    var transaction = new SetNullTransaction(gateway, catalogVersion);
+    return transaction.lockAndUpdate(targets, edges).andFinally(transaction.locks::close);
   }
 
-  private Promise<Boolean> lockAndUpdate(Edge edge, byte[] rowKey, long referenceId) {
+  private Promise<List<Result>> lockAndUpdate(List<Target> targets, List<Edge> edges) {
+    // A row is written once, so its further steps conflict.
+    var indexesByRowKey = new TreeMap<byte[], Integer>(Bytes.ORDER);
+    for (int index = 0; index < targets.size(); index++) {
+      Target target = targets.get(index);
+      int tableId = edges.get(index).getChild().getId();
+      indexesByRowKey.putIfAbsent(
+          Keys.createRowKey(target.partitionId, tableId, target.step.primaryKey()), index);
+    }
     var context = new LockContext(tag, LockSettings.DEFAULT, true, false, () -> {});
+    List<LockTarget> lockTargets =
+        indexesByRowKey.keySet().stream()
+            .map(rowKey -> new LockTarget(rowKey, RowLockMode.UPDATE))
+            .toList();
     return locks
-        .acquireLocks(context, List.of(new LockTarget(rowKey, RowLockMode.UPDATE)), OnConflict.WAIT)
+        .acquireLocks(context, lockTargets, targets.size() == 1 ? OnConflict.WAIT : OnConflict.SKIP)
         .then(
-            results -> {
-              Row row = Step.findTargetRow(edge, rowKey, results.getFirst().value(), referenceId);
-              return row == null ? Promise.of(true) : commitUpdate(edge, row);
+            lockResults -> {
+              var results = new ArrayList<>(Collections.nCopies(targets.size(), Result.CONFLICT));
+              var request = new CommitRequest(tag);
+              Iterator<LockResult> remainingLocks = lockResults.iterator();
+              indexesByRowKey.forEach(
+                  (rowKey, index) -> {
+                    Step step = targets.get(index).step;
+                    results.set(
+                        index,
+                        addUpdate(request, edges.get(index), rowKey, step, remainingLocks.next()));
+                  });
+              return commitUpdates(request, results);
             });
   }
 
-  private Promise<Boolean> commitUpdate(Edge edge, Row row) {
-    var request = new CommitRequest(tag);
+  private Result addUpdate(
+      CommitRequest request, Edge edge, byte[] rowKey, Step step, LockResult lock) {
+    if (lock.status() == LockResult.Status.BUSY) {
+      return Result.CONFLICT;
+    }
+    Row row = Step.findTargetRow(edge, rowKey, lock.value(), step.referenceId());
+    if (row == null) {
+      return Result.STALE;
+    }
     request.addCondition(
         new Condition.RowLive(
             row.key(), LockMode.EXCLUSIVE, row.version(), Condition.ANY, RowLockMode.UPDATE));
     SetNullWrites.computeWrites(edge, row, Row.generateStamp(gateway.loop().getRandom()))
         .forEach(request::addWrite);
+    return Result.CLEARED;
+  }
+
+  /** Yields {@code results} with the outcome of {@code request} in place of {@code CLEARED}. */
+  private Promise<List<Result>> commitUpdates(CommitRequest request, List<Result> results) {
+    if (!results.contains(Result.CLEARED)) {
+      return Promise.of(results);
+    }
     locks.addTokens(request);
+    return sendCommit(request)
+        .map(
+            outcome ->
+                results.stream()
+                    .map(result -> result == Result.CLEARED ? outcome : result)
+                    .toList());
+  }
+
+  private Promise<Result> sendCommit(CommitRequest request) {
     return gateway
         .committer()
         .commit(request, id)
@@ -105,13 +156,20 @@ final class SetNullTransaction {
             outcome -> {
               if (outcome instanceof CommitOutcome.Committed) {
                 locks.recordCommit();
-                return Promise.of(true);
+                return Promise.of(Result.CLEARED);
               }
-              return outcome instanceof CommitOutcome.Aborted aborted
-                      && aborted.reason() == AbortReason.LOCK_CONFLICT
-                      && ++commitCount < MAX_COMMIT_COUNT
-                  ? commitUpdate(edge, row)
-                  : Promise.of(false);
+              AbortReason reason =
+                  outcome instanceof CommitOutcome.Aborted aborted ? aborted.reason() : null;
+              if (reason != AbortReason.LOCK_CONFLICT && reason != AbortReason.OVERLOADED) {
+                return Promise.of(Result.REFUSED);
+              }
+              if (++commitCount == MAX_COMMIT_COUNT) {
+                return Promise.of(Result.CONFLICT);
+              }
+              return gateway
+                  .loop()
+                  .sleep(reason == AbortReason.OVERLOADED ? OVERLOAD_DELAY_MILLIS : 0)
+                  .then(_ -> sendCommit(request));
             });
   }
 }

@@ -50,7 +50,7 @@ public final class MemoryRefusals {
       case SCANS, READS, DISK_QUEUE -> "rows that are read or computed together";
       case CLIENT_INPUT -> "large messages";
       case CLIENT_OUTPUT, PEER_OUTPUT -> "unsent output";
-      case COMMITS, PREPARED, CASCADES -> "replicated writes";
+      case COMMITS, PREPARED, CASCADES, CASCADE_WRITES -> "replicated writes";
     };
   }
 }

@@ -25,6 +25,11 @@ public enum MemoryClass {
   PREPARED(0.1, true),
   /** Cascade steps, from their evaluation until they are applied. */
   CASCADES(0.0625, true),
+  /**
+   * The transactions of SET NULL steps. They wait for locks that a batch of {@link #CASCADES} may
+   * hold while it waits for memory.
+   */
+  CASCADE_WRITES(0.0625, true),
   /** Log entries, requests and responses that a peer's socket has not accepted yet. */
   PEER_OUTPUT(0.25, true);
 

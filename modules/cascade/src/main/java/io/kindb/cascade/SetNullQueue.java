@@ -1,0 +1,130 @@
+package io.kindb.cascade;
+
+import io.kindb.cascade.SetNullTransaction.Result;
+import io.kindb.cascade.SetNullTransaction.Target;
+import io.kindb.kvclient.Gateway;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.Promise;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Groups the SET NULL steps of one level that need a transaction into batches, and starts each when
+ * it has its memory. A row that is locked gets a transaction of its own, so it delays no other.
+ */
+final class SetNullQueue {
+  private record QueuedStep(Target target, long sizeBytes, Promise<Result> result) {}
+
+  private static final int INITIAL_BATCH_SIZE = 256;
+  private static final int MAX_BATCH_SIZE = 4_096;
+
+  /** A batch has at most this fraction of the memory class's share, or one row. */
+  private static final int SHARE_DIVISOR = 4;
+
+  /** Beyond this many transactions, only full batches are started. */
+  private static final int MAX_PARTIAL_BATCH_COUNT = 2;
+
+  /** The row is held as it was read, decoded, updated, and in the request. */
+  private static final int ROW_COPY_COUNT = 4;
+
+  private static final int OVERHEAD_BYTES_PER_ROW = 768;
+
+  private final Gateway gateway;
+  private final LongSupplier catalogVersion;
+  private final ArrayDeque<QueuedStep> queuedSteps = new ArrayDeque<>();
+  private int batchSize = INITIAL_BATCH_SIZE;
+  private int runningBatchCount;
+  private boolean startScheduled;
+
+  SetNullQueue(Gateway gateway, LongSupplier catalogVersion) {
+    this.gateway = gateway;
+    this.catalogVersion = catalogVersion;
+  }
+
+  /** Makes one attempt on a row of at most {@code rowBytes}. */
+  Promise<Result> clearReference(Target target, int rowBytes) {
+    long sizeBytes = (long) ROW_COPY_COUNT * rowBytes + OVERHEAD_BYTES_PER_ROW;
+    var step = new QueuedStep(target, sizeBytes, new Promise<>());
+    queuedSteps.add(step);
+    scheduleStart();
+    return step.result;
+  }
+
+  /** One batch waits for memory at a time, so the levels of all cascades take turns. */
+  private void scheduleStart() {
+    int minStepCount = runningBatchCount < MAX_PARTIAL_BATCH_COUNT ? 1 : batchSize;
+    if (!startScheduled && queuedSteps.size() >= minStepCount) {
+      startScheduled = true;
+      gateway.loop().execute(this::startBatch);
+    }
+  }
+
+  private void startBatch() {
+    long maxBytes =
+        gateway.loop().getMemoryBudget().getShareBytes(MemoryClass.CASCADE_WRITES) / SHARE_DIVISOR;
+    var batch = new ArrayList<QueuedStep>();
+    long byteCount = 0;
+    do {
+      batch.add(queuedSteps.remove());
+      byteCount += batch.getLast().sizeBytes;
+    } while (!queuedSteps.isEmpty()
+        && batch.size() < batchSize
+        && byteCount + queuedSteps.getFirst().sizeBytes <= maxBytes);
+    runningBatchCount++;
+    Runnable onStarted =
+        () -> {
+          startScheduled = false;
+          scheduleStart();
+        };
+    runTransaction(batch, onStarted)
+        .onComplete(
+            (results, _) -> {
+              // An unavailable participant keeps all rows of a batch prepared.
+              boolean succeeded = results != null && !results.contains(Result.REFUSED);
+              batchSize = succeeded ? Math.min(MAX_BATCH_SIZE, batchSize + batch.size()) : 1;
+              runningBatchCount--;
+              scheduleStart();
+            });
+  }
+
+  private Promise<List<Result>> runTransaction(List<QueuedStep> steps, Runnable onStarted) {
+    long byteCount = steps.stream().mapToLong(QueuedStep::sizeBytes).sum();
+    List<Target> targets = steps.stream().map(QueuedStep::target).toList();
+    Promise<List<Result>> results =
+        gateway
+            .loop()
+            .getMemoryBudget()
+            .createReservation(MemoryClass.CASCADE_WRITES)
+            .runWithSize(
+                gateway.loop(),
+                // A smaller reservation would not be counted.
+                Math.max(byteCount, MemoryReservation.UNRESERVED_BYTES + 1),
+                null,
+                () -> {
+                  onStarted.run();
+                  return SetNullTransaction.clearReferences(
+                      gateway, catalogVersion.getAsLong(), targets);
+                });
+    results.onComplete((_, _) -> reportResults(steps, results));
+    return results;
+  }
+
+  private void reportResults(List<QueuedStep> steps, Promise<List<Result>> results) {
+    for (int index = 0; index < steps.size(); index++) {
+      QueuedStep step = steps.get(index);
+      int position = index;
+      Promise<Result> result = results.map(all -> all.get(position));
+      result.onComplete(
+          (value, _) -> {
+            if (value == Result.CONFLICT && steps.size() > 1) {
+              runTransaction(List.of(step), () -> {});
+            } else {
+              result.forwardTo(step.result);
+            }
+          });
+    }
+  }
+}
