@@ -226,31 +226,49 @@ public sealed class Promise<T> {
   }
 
   private void settle(@Nullable T result, @Nullable RuntimeException cause) {
+    propagateResult(storeResult(result, cause));
+  }
+
+  /** Completes the promises that depend on {@code first} in a loop: a chain can have any length. */
+  private static void propagateResult(@Nullable Promise<?> first) {
+    Promise<?> settled = first;
+    while (settled != null) {
+      settled = settled.runCallbacks();
+    }
+  }
+
+  /** Returns this promise, whose callbacks must run next, or null if it was done before. */
+  final @Nullable Promise<T> storeResult(@Nullable T result, @Nullable RuntimeException cause) {
     if (isDone()) {
-      return;
+      return null;
     }
     value = result;
     failure = cause;
+    return this;
+  }
+
+  /** Returns the promise that the last callback has given a result, if its callbacks must run. */
+  private @Nullable Promise<?> runCallbacks() {
     Callback<T> first = firstCallback;
     List<Callback<T>> later = laterCallbacks;
     firstCallback = null;
     laterCallbacks = null;
-    if (first != null) {
-      invokeCallback(first);
-    }
+    Promise<?> dependent = first == null ? null : invokeCallback(first);
     for (int index = 0; later != null && index < later.size(); index++) {
-      invokeCallback(later.get(index));
+      propagateResult(dependent);
+      dependent = invokeCallback(later.get(index));
     }
+    return dependent;
   }
 
   /** Testing for the common classes is much cheaper than an interface call with many targets. */
-  private void invokeCallback(Callback<T> callback) {
+  private @Nullable Promise<?> invokeCallback(Callback<T> callback) {
     if (callback instanceof Mapping<T, ?> mapping) {
-      mapping.accept(value, failure);
+      return mapping.deriveResult(value, failure);
     } else if (callback instanceof Continuation<T, ?> continuation) {
-      continuation.accept(value, failure);
+      return continuation.deriveResult(value, failure);
     } else if (callback instanceof Forwarding<T> forwarding) {
-      forwarding.accept(value, failure);
+      return forwarding.target.storeResult(value, failure);
     } else if (callback instanceof Finalizer<T> finalizer) {
       finalizer.accept(value, failure);
     } else if (callback instanceof Repetition repetition) {
@@ -258,6 +276,7 @@ public sealed class Promise<T> {
     } else {
       callback.accept(value, failure);
     }
+    return null;
   }
 
   private record Finalizer<T>(Runnable action) implements Callback<T> {
@@ -308,18 +327,16 @@ public sealed class Promise<T> {
 
     @Override
     public void accept(@Nullable T input, @Nullable RuntimeException cause) {
-      if (cause != null) {
-        fail(cause);
-        return;
-      }
-      R output;
+      propagateResult(deriveResult(input, cause));
+    }
+
+    @Nullable Promise<R> deriveResult(@Nullable T input, @Nullable RuntimeException cause) {
       try {
-        output = transformation.apply(requireNonNull(input));
+        return storeResult(
+            cause == null ? transformation.apply(requireNonNull(input)) : null, cause);
       } catch (RuntimeException exception) {
-        fail(exception);
-        return;
+        return storeResult(null, exception);
       }
-      complete(output);
     }
   }
 
@@ -335,7 +352,16 @@ public sealed class Promise<T> {
 
     @Override
     public void accept(@Nullable T input, @Nullable RuntimeException cause) {
-      applyContinuation(input, cause, next, fallback).forwardTo(this);
+      propagateResult(deriveResult(input, cause));
+    }
+
+    @Nullable Promise<R> deriveResult(@Nullable T input, @Nullable RuntimeException cause) {
+      Promise<R> source = applyContinuation(input, cause, next, fallback);
+      if (source.isDone()) {
+        return storeResult(source.value, source.failure);
+      }
+      source.forwardTo(this);
+      return null;
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.kindb.sql.expression;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +24,23 @@ public record BoundCall(ScalarFunction function, List<BoundExpression> operands,
     var arguments = new Arguments(values, operands, context);
     Object result =
         function.volatility() == Volatility.VOLATILE
-            ? context.completeVolatileCall(() -> function.body().invoke(arguments))
-            : function.body().invoke(arguments);
+            ? context.completeVolatileCall(() -> invokeFunction(arguments))
+            : invokeFunction(arguments);
     ValueLimits.recordValue(result, context);
     return result;
+  }
+
+  /**
+   * A function changes no state of the node, so a stack overflow ends only its statement or job.
+   */
+  private @Nullable Object invokeFunction(Arguments arguments) {
+    try {
+      return function.body().invoke(arguments);
+    } catch (StackOverflowError _) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "stack depth limit exceeded in " + function.signature().name());
+    }
   }
 
   @Override

@@ -154,6 +154,22 @@ class ExpressionBinderTest {
   }
 
   @Test
+  void stackOverflowInAFunctionFailsOnlyItsEvaluation() {
+    var function =
+        new ScalarFunction(
+            Signature.of("recurse", SqlType.TEXT),
+            Volatility.IMMUTABLE,
+            true,
+            _ -> {
+              throw new StackOverflowError();
+            });
+    var call = new BoundCall(function, List.of(), SqlType.TEXT);
+    assertThatThrownBy(() -> call.evaluate(new Object[0], ConstantFolder.UNLIMITED_CONTEXT))
+        .isInstanceOf(SqlException.class)
+        .hasMessageContaining("stack depth limit exceeded");
+  }
+
+  @Test
   void boundsRegularExpressionSize() {
     assertThat(ExpressionEvaluator.describeResult("'a' ~ '((a{1000}){1000}){1000}'"))
         .isEqualTo("error 2201B");
