@@ -114,7 +114,8 @@ public sealed interface Expression {
   record RowConstructor(List<Expression> fields) implements Expression {}
 
   /** {@code array[index]}. */
-  record Subscript(Expression array, Expression index) implements Expression {}
+  record Subscript(Expression array, Expression index, boolean followsSubscript)
+      implements Expression {}
 
   /** {@code (row).field}. */
   record FieldSelection(Expression row, String field) implements Expression {}

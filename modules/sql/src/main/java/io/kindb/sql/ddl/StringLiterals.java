@@ -77,7 +77,8 @@ final class StringLiterals {
             .anyMatch(
                 value -> value instanceof Literal literal && literal.kind() == Literal.Kind.STRING);
     return comparesLiteral
-        ? Objects.requireNonNullElse(PredicateRewriter.rewrite(node), node)
+        ? Objects.requireNonNullElse(
+            PredicateRewriter.rewrite(node, UnaryOperator.identity()), node)
         : node;
   }
 

@@ -51,11 +51,8 @@ public record AggregateCall(
   }
 
   private Accumulator createUnordered(Frame frame) {
-    SqlType type = aggregate.type();
-
-    boolean retainsInputs = type.getLength() < 0 && collectsInputs();
     Accumulator accumulator = aggregate.createAccumulator(frame.getOutputStyle());
-    return retainsInputs ? new ReservingAccumulator(frame, accumulator) : accumulator;
+    return aggregate.collectsInputs() ? new ReservingAccumulator(frame, accumulator) : accumulator;
   }
 
   /**

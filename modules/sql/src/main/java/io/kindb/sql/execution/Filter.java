@@ -1,13 +1,17 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.SqlException;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the rows for which {@code predicate} is true. */
 public record Filter(Operator input, BoundExpression predicate) implements Operator {
+  private static final String DATA_EXCEPTION_CLASS = "22";
+
   /** Filters {@code input} by all of {@code predicates}, of which there may be none. */
   public static Operator of(Operator input, List<BoundExpression> predicates) {
     return predicates.isEmpty() ? input : new Filter(input, BoundAnd.combine(predicates));
@@ -21,15 +25,36 @@ public record Filter(Operator input, BoundExpression predicate) implements Opera
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     RowSource source = input.openMeasuredExpecting(frame, rowLimit);
-    if (rowLimit == NO_LIMIT || !frame.hasSideEffects(predicate)) {
+    if (rowLimit == NO_LIMIT) {
       return source.mapBatches(batch -> filterBatch(frame, batch, predicate));
     }
-    // A row beyond the limit must take no advisory lock and draw from no sequence.
-    var window = new RowWindow(1, false);
+    // A row beyond the limit must take no advisory lock, draw from no sequence and raise no error.
     return source.flatMapBatches(
         batch ->
-            window.processRows(
-                batch, rows -> RowSource.ofBatch(filterBatch(frame, rows, predicate))));
+            frame.hasSideEffects(predicate)
+                ? filterEachRow(frame, batch)
+                : filterUntilError(frame, batch));
+  }
+
+  private RowSource filterEachRow(Frame frame, List<@Nullable Object[]> batch) {
+    return new RowWindow(1, false)
+        .processRows(batch, rows -> RowSource.ofBatch(filterBatch(frame, rows, predicate)));
+  }
+
+  /** Yields the rows before the one that raises a data exception, and fails only after them. */
+  private RowSource filterUntilError(Frame frame, List<@Nullable Object[]> batch) {
+    Promise<RowSource> rows =
+        Promise.start(() -> filterBatch(frame, batch, predicate))
+            .map(kept -> RowSource.ofBatch(Promise.of(kept)))
+            .recover(
+                failure ->
+                    failure instanceof SqlException error
+                            && error.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS)
+                        ? Promise.of(filterEachRow(frame, batch))
+                        : Promise.failed(failure));
+    var sources = List.of(rows.map(Optional::of)).iterator();
+    return new ConcatenatedSource(
+        () -> sources.hasNext() ? sources.next() : Promise.of(Optional.empty()));
   }
 
   @Override

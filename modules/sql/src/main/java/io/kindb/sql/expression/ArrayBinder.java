@@ -88,7 +88,10 @@ record ArrayBinder(TypeCoercer coercer, ComparisonBinder comparisons, CallResolv
     BoundExpression elements =
         array.type().isArray()
             ? array
-            : coercer.coerce(array, subject.type().getArrayType(), CastContext.IMPLICIT);
+            : coercer.coerce(
+                array,
+                calls.resolveRightOperandType(operator, subject).getArrayType(),
+                CastContext.IMPLICIT);
     BoundExpression test =
         calls.resolveCall(
             operator,

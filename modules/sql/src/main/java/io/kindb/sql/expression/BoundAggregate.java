@@ -10,4 +10,9 @@ public record BoundAggregate(
   public Accumulator createAccumulator(OutputStyle style) {
     return function.factory().apply(arguments.stream().map(BoundExpression::type).toList(), style);
   }
+
+  /** Returns whether the result holds all inputs, in their order. */
+  public boolean collectsInputs() {
+    return function.signature().name().endsWith("_agg");
+  }
 }

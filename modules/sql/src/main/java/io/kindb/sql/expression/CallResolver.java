@@ -54,6 +54,16 @@ public final class CallResolver {
         .withField(SqlException.Field.HINT, "You might need to add explicit type casts.");
   }
 
+  /** Returns the type that an untyped literal gets on the right of {@code left operator}. */
+  SqlType resolveRightOperandType(String operator, BoundExpression left) {
+    List<BoundExpression> operands = List.of(left, new BoundConstant(null, SqlType.UNKNOWN));
+    return resolve(
+            operator, registry.getScalarFunctions(operator), ScalarFunction::signature, operands)
+        .arguments
+        .getLast()
+        .type();
+  }
+
   private <T> Resolution<T> resolve(
       String name,
       List<T> overloads,
@@ -75,9 +85,11 @@ public final class CallResolver {
   }
 
   private Signature chooseOverload(String name, List<Signature> signatures, List<SqlType> types) {
-    List<Signature> best = OverloadResolver.findBestOverloads(signatures, types, isOperator(name));
-    if (best.isEmpty()) {
-      throw PostgresOverloads.acceptsCall(name, types)
+    List<Signature> best =
+        OverloadResolver.findBestOverloads(
+            PostgresOverloads.addCompetitors(name, signatures), types, isOperator(name));
+    if (best.stream().noneMatch(signatures::contains)) {
+      throw !best.isEmpty() || PostgresOverloads.acceptsCall(name, types)
           ? SqlException.createUnsupported(
               (isOperator(name) ? "the operator " : "the function ") + formatCall(name, types))
           : createUndefinedError(name, types);

@@ -110,6 +110,11 @@ final class Casts {
                 || (source != SqlType.NAME
                     && source != SqlType.INTERNAL_CHAR
                     && target != SqlType.INTERNAL_CHAR));
+    if (source == SqlType.BOOLEAN && target == SqlType.NAME) {
+      return new Cast(
+          CastContext.ASSIGNMENT,
+          (value, _) -> TypeCodec.of(source).formatText(value, ZoneOffset.UTC));
+    }
     Conversion input = createTextInput(target);
     return new Cast(
         isImplicit ? CastContext.IMPLICIT : CastContext.ASSIGNMENT,

@@ -6,7 +6,9 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCategory;
 import io.kindb.sql.type.ValueOrder;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds comparisons. It converts an operand only if its values differ in class or order from the
@@ -59,27 +61,47 @@ public final class ComparisonBinder {
             operator, requiresAll, convertOperand(left, type), convertedArray));
   }
 
+  /**
+   * The candidates that read no column get a common type, if there are several. Each candidate is
+   * then compared by itself, and those that convert the operand alike form one list.
+   */
   BoundExpression bindInList(BoundExpression operand, List<BoundExpression> candidates) {
-    if (candidates.size() == 1) {
-      return bindComparison(ComparisonOperator.EQUAL, operand, candidates.getFirst());
+    var unifiedCandidates = new ArrayList<BoundExpression>();
+    var columnCandidates = new ArrayList<BoundExpression>();
+    for (BoundExpression candidate : candidates) {
+      (candidate.containsMatch(BoundColumn.class::isInstance)
+              ? columnCandidates
+              : unifiedCandidates)
+          .add(candidate);
     }
-    var operands = new ArrayList<>(candidates);
-    operands.addFirst(operand);
-    SqlType commonType = TypeCoercer.findCommonType(TypeCoercer.getTypes(operands));
-    if (commonType == null) {
-      return new BoundOr(
-          candidates.stream()
-              .map(candidate -> bindComparison(ComparisonOperator.EQUAL, operand, candidate))
-              .toList());
+    var types = new ArrayList<>(TypeCoercer.getTypes(unifiedCandidates));
+    types.addFirst(operand.type());
+    SqlType commonType = unifiedCandidates.size() > 1 ? TypeCoercer.findCommonType(types) : null;
+    if (commonType != null) {
+      unifiedCandidates.replaceAll(
+          candidate -> coercer.coerce(candidate, commonType, CastContext.IMPLICIT));
     }
-    List<BoundExpression> converted =
-        convertForEquality(
-            operand,
-            candidates.stream()
-                .map(candidate -> coercer.coerce(candidate, commonType, CastContext.IMPLICIT))
-                .toList());
+    unifiedCandidates.addAll(columnCandidates);
+    var listsByOperandType = new LinkedHashMap<SqlType, List<BoundExpression>>();
+    for (BoundExpression candidate : unifiedCandidates) {
+      List<BoundExpression> pair = convertPair(ComparisonOperator.EQUAL, operand, candidate);
+      listsByOperandType
+          .computeIfAbsent(pair.getFirst().type(), _ -> new ArrayList<>(pair.subList(0, 1)))
+          .add(pair.getLast());
+    }
+    List<BoundExpression> tests =
+        listsByOperandType.values().stream().map(this::createInList).toList();
+    return tests.size() == 1 ? tests.getFirst() : new BoundOr(tests);
+  }
+
+  /** {@code operands} holds the converted operand, then its candidates. */
+  private BoundExpression createInList(List<BoundExpression> operands) {
     return ConstantFolder.fold(
-        new BoundInList(converted.getFirst(), List.copyOf(converted.subList(1, converted.size()))));
+        operands.size() == 2
+            ? new BoundComparison(ComparisonOperator.EQUAL, operands.getFirst(), operands.getLast())
+            : new BoundInList(
+                operands.getFirst(),
+                coercer.coerceToCommonType(operands.subList(1, operands.size()), "IN")));
   }
 
   BoundExpression bindIsDistinct(BoundExpression left, BoundExpression right) {
@@ -91,23 +113,48 @@ public final class ComparisonBinder {
   BoundExpression bindNullIf(BoundExpression left, BoundExpression right) {
     List<BoundExpression> operands = convertPair(ComparisonOperator.EQUAL, left, right);
     SqlType type = operands.getFirst().type();
+    if (type != left.type() && (left.type() == SqlType.DATE || left.type() == SqlType.TIMESTAMP)) {
+      // PostgreSQL compares these types without a cast, so the result keeps the first one.
+      return new BoundCase(
+          List.of(
+              bindEqualities(left, List.of(right)).getFirst(),
+              new BoundConstant(null, left.type()),
+              left));
+    }
     return ConstantFolder.fold(
         new BoundCall(NULL_IF, operands, type == SqlType.VARCHAR ? SqlType.TEXT : type));
   }
 
-  /** Returns {@code subject} followed by {@code candidates}, converted so that they compare. */
-  List<BoundExpression> convertForEquality(
+  /**
+   * Returns {@code subject} followed by {@code candidates}, converted so that they compare, or null
+   * if the candidates need different conversions of {@code subject}.
+   */
+  @Nullable List<BoundExpression> tryConvertForEquality(
       BoundExpression subject, List<BoundExpression> candidates) {
-    SqlType type = subject.type();
-    for (BoundExpression candidate : candidates) {
-      type = resolveComparisonType(ComparisonOperator.EQUAL, type, candidate.type());
-    }
     var converted = new ArrayList<BoundExpression>();
-    converted.add(convertOperand(subject, type));
     for (BoundExpression candidate : candidates) {
-      converted.add(convertOperand(candidate, type));
+      List<BoundExpression> pair = convertPair(ComparisonOperator.EQUAL, subject, candidate);
+      if (converted.isEmpty()) {
+        converted.add(pair.getFirst());
+      } else if (pair.getFirst().type() != converted.getFirst().type()) {
+        return null;
+      }
+      converted.add(pair.getLast());
     }
     return converted;
+  }
+
+  /**
+   * Returns {@code subject = candidate} for each candidate, which evaluates {@code subject} again.
+   */
+  List<BoundExpression> bindEqualities(BoundExpression subject, List<BoundExpression> candidates) {
+    if (subject.isVolatile()) {
+      throw SqlException.createUnsupported(
+          "CASE or NULLIF that needs a volatile expression in several types");
+    }
+    return candidates.stream()
+        .map(candidate -> bindComparison(ComparisonOperator.EQUAL, subject, candidate))
+        .toList();
   }
 
   private List<BoundExpression> convertPair(
@@ -117,9 +164,26 @@ public final class ComparisonBinder {
   }
 
   private BoundExpression convertOperand(BoundExpression operand, SqlType type) {
-    return sharesOrder(operand.type(), type)
-        ? operand
-        : coercer.coerce(operand, type, CastContext.IMPLICIT);
+    if (sharesOrder(operand.type(), type)) {
+      return operand;
+    }
+    BoundExpression converted = coercer.coerce(operand, type, CastContext.IMPLICIT);
+    if (operand.type() != SqlType.DATE || !(converted instanceof BoundCast cast)) {
+      return converted;
+    }
+    // A date after the last timestamp has no cast, but it sorts just before infinity.
+    Conversion conversion =
+        (value, context) -> {
+          try {
+            return cast.conversion().convert(value, context);
+          } catch (SqlException failure) {
+            if (failure.getSqlState() != SqlState.DATETIME_FIELD_OVERFLOW) {
+              throw failure;
+            }
+            return ((Number) value).longValue() < 0 ? Long.MIN_VALUE + 1 : Long.MAX_VALUE - 1;
+          }
+        };
+    return new BoundCast(operand, type, -1, conversion);
   }
 
   private static boolean areEqual(Arguments arguments) {

@@ -77,7 +77,7 @@ public final class ExpressionBinder {
       if (intercepted != null) {
         return intercepted;
       }
-      Expression rewritten = PredicateRewriter.rewrite(node);
+      Expression rewritten = PredicateRewriter.rewrite(node, this::expandStars);
       return rewritten == null ? bindNode(node) : bind(rewritten);
     } finally {
       depth--;
@@ -124,8 +124,7 @@ public final class ExpressionBinder {
               bind(comparison.array()));
       case Expression.ArrayConstructor(List<Expression> elements) ->
           arrays.bindConstructor(bindAll(elements));
-      case Expression.Subscript(Expression array, Expression index) ->
-          arrays.bindSubscript(bind(array), bind(index));
+      case Expression.Subscript subscript -> bindSubscripts(subscript);
       case Expression.Cast cast -> bindCast(cast);
       case Expression.Collate collate -> bindCollate(collate);
       case Expression.Case choice -> bindCase(choice);
@@ -191,6 +190,12 @@ public final class ExpressionBinder {
     String construct = (test.negated() ? "IS NOT " : "IS ") + test.test();
     return switch (test.test()) {
       case NULL -> {
+        if (test.operand() instanceof Expression.RowConstructor row) {
+          yield BoundAnd.combine(
+              bindAll(expandStars(row).fields()).stream()
+                  .map(field -> ConstantFolder.fold(new BoundNullTest(field, test.negated())))
+                  .toList());
+        }
         BoundExpression operand = bind(test.operand());
         yield operand.type().isRow()
             ? RowValues.testNull(operand, test.negated())
@@ -217,6 +222,40 @@ public final class ExpressionBinder {
     return coercer.coerce(operand, target, CastContext.EXPLICIT);
   }
 
+  /** Replaces each {@code table.*} among the fields of {@code row} with that table's columns. */
+  private Expression.RowConstructor expandStars(Expression.RowConstructor row) {
+    var fields = new ArrayList<Expression>();
+    for (Expression field : row.fields()) {
+      if (field instanceof Expression.Star star) {
+        bind(star)
+            .type()
+            .getFields()
+            .forEach(
+                column -> fields.add(new Expression.ColumnReference(star.table(), column.name())));
+      } else {
+        fields.add(field);
+      }
+    }
+    return new Expression.RowConstructor(fields);
+  }
+
+  /** Adjacent subscripts of an array name its dimensions, and no array has more than one. */
+  private BoundExpression bindSubscripts(Expression.Subscript last) {
+    var subscripts = new ArrayDeque<>(List.of(last));
+    while (subscripts.getFirst().followsSubscript()
+        && subscripts.getFirst().array() instanceof Expression.Subscript previous) {
+      subscripts.addFirst(previous);
+    }
+    BoundExpression result = bind(subscripts.getFirst().array());
+    if (result.type().isArray() && subscripts.size() > 1) {
+      return new BoundConstant(null, result.type().getElementType());
+    }
+    for (Expression.Subscript subscript : subscripts) {
+      result = arrays.bindSubscript(result, bind(subscript.index()));
+    }
+    return result;
+  }
+
   private BoundExpression bindRow(List<Expression> fields) {
     if (fields.stream().anyMatch(Expression.Star.class::isInstance)) {
       throw SqlException.createUnsupported("expanding \"table.*\" in a row constructor");
@@ -241,15 +280,18 @@ public final class ExpressionBinder {
   }
 
   private BoundExpression bindCase(Expression.Case choice) {
-    Expression subject = choice.operand();
+    BoundExpression subject =
+        choice.operand() == null ? null : coercer.resolveUnknown(bind(choice.operand()));
     List<Expression> conditionNodes =
         choice.branches().stream().map(Expression.Case.When::condition).toList();
-    var conditions =
-        new ArrayDeque<>(
-            subject == null
-                ? bindConditions(conditionNodes, "CASE/WHEN")
-                : comparisons.convertForEquality(
-                    coercer.resolveUnknown(bind(subject)), bindAll(conditionNodes)));
+    List<BoundExpression> tests =
+        subject == null ? bindConditions(conditionNodes, "CASE/WHEN") : bindAll(conditionNodes);
+    if (subject != null) {
+      List<BoundExpression> comparable = comparisons.tryConvertForEquality(subject, tests);
+      tests = comparable != null ? comparable : comparisons.bindEqualities(subject, tests);
+    }
+    boolean startsWithSubject = tests.size() > conditionNodes.size();
+    var conditions = new ArrayDeque<>(tests);
     // The ELSE result comes first, because it has the most weight in the choice of the type.
     List<BoundExpression> results =
         bindAll(choice.branches().stream().map(Expression.Case.When::result).toList());
@@ -257,7 +299,7 @@ public final class ExpressionBinder {
         bind(Objects.requireNonNullElse(choice.elseResult(), Expression.Literal.NULL)));
     List<BoundExpression> converted = coercer.coerceToCommonType(results, "CASE");
     var operands = new ArrayList<BoundExpression>();
-    if (subject != null) {
+    if (startsWithSubject) {
       operands.add(conditions.remove());
     }
     for (BoundExpression result : converted.subList(1, converted.size())) {
@@ -265,6 +307,6 @@ public final class ExpressionBinder {
       operands.add(result);
     }
     operands.add(converted.getFirst());
-    return subject == null ? new BoundCase(operands) : new BoundSimpleCase(operands);
+    return startsWithSubject ? new BoundSimpleCase(operands) : new BoundCase(operands);
   }
 }

@@ -185,7 +185,7 @@ final class JsonDocuments {
 
   static @Nullable Integer tryParseIndex(String step) {
     try {
-      return Integer.valueOf(step);
+      return Integer.valueOf(step.stripLeading());
     } catch (NumberFormatException _) {
       return null;
     }

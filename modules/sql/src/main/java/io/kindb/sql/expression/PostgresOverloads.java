@@ -7,7 +7,20 @@ import java.util.stream.Stream;
 
 /** Tests a call against the functions and operators of PostgreSQL. */
 final class PostgresOverloads {
+  /** Missing overloads that PostgreSQL prefers to one that KinDB has, or reaches through timetz. */
+  private static final List<Signature> COMPETITORS =
+      List.of(
+          Signature.of("substring", SqlType.VOID, SqlType.TEXT, SqlType.TEXT, SqlType.TEXT),
+          Signature.of("timezone", SqlType.VOID, SqlType.TEXT, SqlType.TIME));
+
   private PostgresOverloads() {}
+
+  static List<Signature> addCompetitors(String name, List<Signature> signatures) {
+    return Stream.concat(
+            signatures.stream(),
+            COMPETITORS.stream().filter(signature -> signature.name().equals(name)))
+        .toList();
+  }
 
   static boolean acceptsCall(String name, List<SqlType> argumentTypes) {
     // PostgreSQL's parser expands unnest of several arrays, so its catalog has no such overload.

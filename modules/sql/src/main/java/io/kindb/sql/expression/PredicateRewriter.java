@@ -7,13 +7,13 @@ import io.kindb.sql.ast.Expression.And;
 import io.kindb.sql.ast.Expression.Between;
 import io.kindb.sql.ast.Expression.BinaryOperation;
 import io.kindb.sql.ast.Expression.InList;
-import io.kindb.sql.ast.Expression.Is;
 import io.kindb.sql.ast.Expression.IsDistinct;
 import io.kindb.sql.ast.Expression.Not;
 import io.kindb.sql.ast.Expression.Or;
 import io.kindb.sql.ast.Expression.RowConstructor;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,8 @@ public final class PredicateRewriter {
   private PredicateRewriter() {}
 
   /** Returns an equivalent of {@code node}, or null if the binder handles it directly. */
-  public static @Nullable Expression rewrite(Expression node) {
+  public static @Nullable Expression rewrite(
+      Expression node, UnaryOperator<RowConstructor> starExpander) {
     return switch (node) {
       case Between(var operand, var low, var high, boolean negated) -> {
         var range =
@@ -44,16 +45,11 @@ public final class PredicateRewriter {
       case IsDistinct(RowConstructor left, RowConstructor right, _) ->
           new Or(
               pairFields(
-                  left,
-                  right,
+                  starExpander.apply(left),
+                  starExpander.apply(right),
                   (leftField, rightField) -> new IsDistinct(leftField, rightField, false)));
-      case Is(RowConstructor row, Is.Test test, boolean negated) when test == Is.Test.NULL ->
-          new And(
-              row.fields().stream()
-                  .<Expression>map(field -> new Is(field, test, negated))
-                  .toList());
       case BinaryOperation(String operator, RowConstructor left, RowConstructor right) ->
-          rewriteRowComparison(operator, left, right);
+          rewriteRowComparison(operator, starExpander.apply(left), starExpander.apply(right));
       default -> null;
     };
   }
@@ -73,8 +69,8 @@ public final class PredicateRewriter {
         String strictOperator = operator.substring(0, 1);
         Expression result = comparisons.getLast();
         for (int index = comparisons.size() - 2; index >= 0; index--) {
-          Expression leftField = left.fields().get(index);
-          Expression rightField = right.fields().get(index);
+          Expression leftField = getFieldValue(left, index);
+          Expression rightField = getFieldValue(right, index);
           var decided =
               new Or(List.of(new BinaryOperation(strictOperator, leftField, rightField), result));
           result =
@@ -88,6 +84,14 @@ public final class PredicateRewriter {
     };
   }
 
+  /** An inner row is compared as one value, so a COALESCE hides it from a further rewrite. */
+  private static Expression getFieldValue(RowConstructor row, int index) {
+    Expression field = row.fields().get(index);
+    return field instanceof RowConstructor
+        ? Expression.FunctionCall.of("coalesce", List.of(field))
+        : field;
+  }
+
   private static List<Expression> pairFields(
       RowConstructor left,
       RowConstructor right,
@@ -99,7 +103,7 @@ public final class PredicateRewriter {
       throw SqlException.createUnsupported("a comparison of rows of zero length");
     }
     return IntStream.range(0, left.fields().size())
-        .mapToObj(index -> combiner.apply(left.fields().get(index), right.fields().get(index)))
+        .mapToObj(index -> combiner.apply(getFieldValue(left, index), getFieldValue(right, index)))
         .toList();
   }
 }

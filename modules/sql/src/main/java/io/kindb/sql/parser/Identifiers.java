@@ -14,7 +14,7 @@ public final class Identifiers {
 
   private static final String NAME_PART = "\\s*+((?:\"[^\"]*+\")++|[^\\s.\"]++)\\s*+";
   private static final Pattern QUALIFIED_NAME =
-      Pattern.compile("(?:" + NAME_PART + "\\.)?" + NAME_PART);
+      Pattern.compile("(?:(?:" + NAME_PART + "\\.)?" + NAME_PART + "\\.)?" + NAME_PART);
 
   private Identifiers() {}
 
@@ -35,13 +35,21 @@ public final class Identifiers {
 
   /** Parses {@code [schema.]name}, as in the text of a {@code regclass}, or throws 42602. */
   public static QualifiedName parseQualifiedName(String text) {
+    return parseQualifiedName(text, "");
+  }
+
+  /** Also accepts {@code databaseName} before the schema. Another database gives 0A000. */
+  public static QualifiedName parseQualifiedName(String text, String databaseName) {
     Matcher matcher = QUALIFIED_NAME.matcher(text);
     if (!matcher.matches()) {
       throw new SqlException(SqlState.INVALID_NAME, "invalid name syntax");
     }
-    String schema = matcher.group(1);
+    if (matcher.group(1) != null && !unquoteIdentifier(matcher.group(1)).equals(databaseName)) {
+      throw SqlException.createUnsupported("the database in the name " + text);
+    }
+    String schema = matcher.group(2);
     return new QualifiedName(
-        schema == null ? null : unquoteIdentifier(schema), unquoteIdentifier(matcher.group(2)));
+        schema == null ? null : unquoteIdentifier(schema), unquoteIdentifier(matcher.group(3)));
   }
 
   /** Converts ASCII letters to lower case and leaves all other characters unchanged. */

@@ -74,7 +74,7 @@ final class PrimaryConverter {
   /** Applies the subscripts and field selections that follow {@code base}, if any. */
   static Expression readIndirection(SyntaxNode parent, Expression base) {
     return parent.peekRule() == RULE_indirection_list
-        ? parent.readNextRule(node -> applyIndirection(node, base))
+        ? parent.readNextRule(node -> applyIndirection(node, base, false))
         : base;
   }
 
@@ -115,10 +115,11 @@ final class PrimaryConverter {
         break;
       }
     }
-    return applyIndirection(node, column);
+    return applyIndirection(node, column, false);
   }
 
-  private static Expression applyIndirection(SyntaxNode node, Expression base) {
+  private static Expression applyIndirection(
+      SyntaxNode node, Expression base, boolean followsSubscript) {
     if (node.peekRule() != RULE_indirection) {
       if (node.hasNext()) {
         throw node.createUnsupportedError("(expression).*");
@@ -130,9 +131,9 @@ final class PrimaryConverter {
             step ->
                 step.peekToken() == DOT
                     ? new FieldSelection(base, convertFieldName(step))
-                    : new Subscript(base, convertSubscript(step)));
+                    : new Subscript(base, convertSubscript(step), followsSubscript));
     node.increaseDepth();
-    return applyIndirection(node, selection);
+    return applyIndirection(node, selection, selection instanceof Subscript);
   }
 
   private static String convertFieldName(SyntaxNode node) {

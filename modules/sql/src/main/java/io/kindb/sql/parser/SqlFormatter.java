@@ -139,7 +139,12 @@ public final class SqlFormatter {
       case ArrayConstructor array -> "ARRAY[" + formatList(array.elements(), ", ") + "]";
       case RowConstructor row -> "ROW" + joinParts(formatList(row.fields(), ", "));
       case Subscript subscript ->
-          joinParts(formatNode(subscript.array())) + "[" + formatNode(subscript.index()) + "]";
+          (subscript.followsSubscript()
+                  ? formatNode(subscript.array())
+                  : joinParts(formatNode(subscript.array())))
+              + "["
+              + formatNode(subscript.index())
+              + "]";
       case FieldSelection selection ->
           joinParts(formatNode(selection.row())) + "." + quoteIdentifier(selection.field());
       case Cast cast -> formatCast(cast);

@@ -119,6 +119,9 @@ final class Tokenizer {
     if (beforeQuote && word.equals("e")) {
       return createString(QuotedText.scanEscapeString(cursor));
     }
+    if (beforeQuote && word.equals("n")) {
+      word = "nchar";
+    }
     SqlToken token = cursor.createToken(Keywords.getTokenType(word), truncateIdentifier(word));
     if (beforeQuote && (word.equals("b") || word.equals("x"))) {
       throw token.addPosition(SqlException.createUnsupported("bit string constant"));

@@ -28,7 +28,7 @@ final class UnsupportedSyntax {
 
   private static final Pattern CLAUSE =
       Pattern.compile(
-          " (group by (?:all|distinct)|is (?:not )?(?:\\S+ )?normalized|for read only|only \\(|all in tablespace|restart) ");
+          " (group by (?:all|distinct)|is (?:not )?(?:\\S+ )?normalized|for read only|only \\(|all in tablespace|restart|for \\? from|in \\( \\( select) ");
 
   private UnsupportedSyntax() {}
 

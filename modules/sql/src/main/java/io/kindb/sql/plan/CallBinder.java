@@ -172,6 +172,13 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
           SqlState.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
+    if (call.distinct() && aggregate.collectsInputs()) {
+      var keys = new ArrayList<>(order.keys());
+      for (int index = 0; index < arguments.size(); index++) {
+        keys.add(new RowOrder.Key(index, inputs.get(index).type(), false, false));
+      }
+      order = new RowOrder(keys);
+    }
     return new AggregateCall(aggregate, inputs, call.distinct(), order, filter);
   }
 

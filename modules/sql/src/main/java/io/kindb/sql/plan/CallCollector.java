@@ -17,7 +17,7 @@ import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -33,9 +33,18 @@ final class CallCollector {
       int partitionKeyCount,
       RowOrder order) {}
 
-  private final Map<AggregateCall, Integer> aggregateIndexes = new LinkedHashMap<>();
-  private final Map<WindowCall, Integer> windowIndexes = new LinkedHashMap<>();
-  private final Map<BoundSetCall, Integer> setCallIndexes = new LinkedHashMap<>();
+  /**
+   * The calls of one kind, each with its column. Equal calls share one, unless they are volatile.
+   */
+  private static final class CallColumns<T> {
+    final List<T> calls = new ArrayList<>();
+    final List<Integer> columnIndexes = new ArrayList<>();
+    final Map<T, Integer> indexesByCall = new HashMap<>();
+  }
+
+  private final CallColumns<AggregateCall> aggregateIndexes = new CallColumns<>();
+  private final CallColumns<WindowCall> windowIndexes = new CallColumns<>();
+  private final CallColumns<BoundSetCall> setCallIndexes = new CallColumns<>();
   private int ordinalityIndex = -1;
   private int columnCount;
 
@@ -44,7 +53,7 @@ final class CallCollector {
   }
 
   BoundColumn addAggregate(AggregateCall call) {
-    return allocateColumn(aggregateIndexes, call, call.aggregate().type());
+    return allocateColumn(aggregateIndexes, call, call.aggregate().type(), isVolatile(call));
   }
 
   BoundColumn addWindow(
@@ -57,36 +66,58 @@ final class CallCollector {
             ? call.aggregate().type()
             : SqlType.BIGINT;
     return allocateColumn(
-        windowIndexes, new WindowCall(function, sortExpressions, partitionKeyCount, order), type);
+        windowIndexes,
+        new WindowCall(function, sortExpressions, partitionKeyCount, order),
+        type,
+        function instanceof WindowFunction.Aggregation(AggregateCall call) && isVolatile(call));
   }
 
   BoundColumn addSetCall(BoundSetCall call) {
-    return allocateColumn(setCallIndexes, call, call.type());
+    return allocateColumn(
+        setCallIndexes,
+        call,
+        call.type(),
+        call.arguments().stream().anyMatch(BoundExpression::isVolatile));
   }
 
   BoundExpression addOrdinality() {
-    if (setCallIndexes.isEmpty()) {
+    if (setCallIndexes.calls.isEmpty()) {
       return new BoundConstant(1L, SqlType.BIGINT);
     }
     ordinalityIndex = columnCount++;
     return new BoundColumn(ordinalityIndex, SqlType.BIGINT, -1);
   }
 
-  private <T> BoundColumn allocateColumn(Map<T, Integer> indexes, T call, SqlType type) {
-    return new BoundColumn(indexes.computeIfAbsent(call, _ -> columnCount++), type, -1);
+  private <T> BoundColumn allocateColumn(
+      CallColumns<T> columns, T call, SqlType type, boolean isVolatile) {
+    int callIndex = isVolatile ? -1 : columns.indexesByCall.getOrDefault(call, -1);
+    if (callIndex < 0) {
+      callIndex = columns.calls.size();
+      columns.indexesByCall.put(call, callIndex);
+      columns.calls.add(call);
+      columns.columnIndexes.add(columnCount++);
+    }
+    return new BoundColumn(columns.columnIndexes.get(callIndex), type, -1);
+  }
+
+  private static boolean isVolatile(AggregateCall call) {
+    return call.filter().isVolatile()
+        || call.inputs().stream().anyMatch(BoundExpression::isVolatile);
   }
 
   Collection<AggregateCall> getAggregates() {
-    return aggregateIndexes.keySet();
+    return aggregateIndexes.calls;
   }
 
   boolean isEmpty() {
-    return aggregateIndexes.isEmpty() && windowIndexes.isEmpty() && setCallIndexes.isEmpty();
+    return aggregateIndexes.calls.isEmpty()
+        && windowIndexes.calls.isEmpty()
+        && setCallIndexes.calls.isEmpty();
   }
 
   /** Returns the expressions that the aggregates evaluate for each input row. */
   List<BoundExpression> listAggregatedExpressions() {
-    return aggregateIndexes.keySet().stream()
+    return aggregateIndexes.calls.stream()
         .flatMap(call -> Stream.concat(call.inputs().stream(), Stream.of(call.filter())))
         .toList();
   }
@@ -94,7 +125,7 @@ final class CallCollector {
   /** Returns the expressions that the window and set-returning calls evaluate after grouping. */
   List<BoundExpression> listGroupedExpressions() {
     var expressions = new ArrayList<BoundExpression>();
-    for (WindowCall window : windowIndexes.keySet()) {
+    for (WindowCall window : windowIndexes.calls) {
       expressions.addAll(window.sortExpressions);
       if (window.function instanceof WindowFunction.Aggregation(AggregateCall call)) {
         expressions.addAll(call.inputs());
@@ -106,18 +137,18 @@ final class CallCollector {
   }
 
   List<BoundExpression> listSetCallArguments() {
-    return setCallIndexes.keySet().stream().flatMap(call -> call.arguments().stream()).toList();
+    return setCallIndexes.calls.stream().flatMap(call -> call.arguments().stream()).toList();
   }
 
   /** Returns whether one of {@code columns} holds the result of a window call. */
   boolean hasWindowColumn(BitSet columns) {
-    return windowIndexes.values().stream().anyMatch(columns::get);
+    return windowIndexes.columnIndexes.stream().anyMatch(columns::get);
   }
 
   /** Returns the columns that hold the results of set-returning calls. */
   BitSet getSetCallColumns() {
     var columns = new BitSet();
-    setCallIndexes.values().forEach(columns::set);
+    setCallIndexes.columnIndexes.forEach(columns::set);
     return columns;
   }
 
@@ -137,8 +168,8 @@ final class CallCollector {
         input,
         inputColumnCount,
         keys,
-        List.copyOf(aggregateIndexes.keySet()),
-        List.copyOf(aggregateIndexes.values()),
+        List.copyOf(aggregateIndexes.calls),
+        List.copyOf(aggregateIndexes.columnIndexes),
         new RetainedColumns(groupedColumns, columnCount),
         deterministic);
   }
@@ -146,8 +177,8 @@ final class CallCollector {
   /** {@code readColumns} are those that the calls and the operators above them read. */
   Operator planWindows(Operator input, BitSet readColumns) {
     Operator operator = input;
-    for (Map.Entry<WindowCall, Integer> entry : windowIndexes.entrySet()) {
-      WindowCall call = entry.getKey();
+    for (int index = 0; index < windowIndexes.calls.size(); index++) {
+      WindowCall call = windowIndexes.calls.get(index);
       operator =
           new Window(
               operator,
@@ -155,7 +186,7 @@ final class CallCollector {
               call.sortExpressions,
               call.partitionKeyCount,
               call.order,
-              entry.getValue(),
+              windowIndexes.columnIndexes.get(index),
               new RetainedColumns(readColumns, columnCount));
     }
     return operator;
@@ -163,12 +194,12 @@ final class CallCollector {
 
   /** The rows of {@code input} have {@code extraColumnCount} columns after those of the calls. */
   Operator planSetCalls(Operator input, int extraColumnCount) {
-    return setCallIndexes.isEmpty()
+    return setCallIndexes.calls.isEmpty()
         ? input
         : new ProjectSet(
             input,
-            List.copyOf(setCallIndexes.keySet()),
-            List.copyOf(setCallIndexes.values()),
+            List.copyOf(setCallIndexes.calls),
+            List.copyOf(setCallIndexes.columnIndexes),
             ordinalityIndex,
             columnCount + extraColumnCount);
   }

@@ -24,18 +24,30 @@ import org.jspecify.annotations.Nullable;
  * Binds the expressions of one clause: it resolves columns, subqueries and calls that need a plan.
  */
 final class ClauseBinder {
+  private static final String ROW_SUBQUERY_COMPARISON = "comparing a row with a subquery";
+
   private final Scope scope;
   private final ExpressionBinder binder;
   private final CallBinder callBinder;
+  private final KeyExpressions keys;
 
   /** Creates the binder of a clause that allows no aggregate, window or set-returning call. */
   ClauseBinder(Scope scope, String clause) {
     this(scope, clause, new CallCollector(0), EnumSet.noneOf(CallBinder.Kind.class));
   }
 
-  /** Creates a binder that adds the calls of {@code allowedKinds} to {@code calls}. */
   ClauseBinder(Scope scope, String clause, CallCollector calls, Set<CallBinder.Kind> allowedKinds) {
-    this(scope, clause, calls, allowedKinds, scope.environment().context()::getEnumTypes);
+    this(scope, clause, calls, allowedKinds, new KeyExpressions(List.of()));
+  }
+
+  /** Creates a binder that adds the calls of {@code allowedKinds} to {@code calls}. */
+  ClauseBinder(
+      Scope scope,
+      String clause,
+      CallCollector calls,
+      Set<CallBinder.Kind> allowedKinds,
+      KeyExpressions keys) {
+    this(scope, clause, calls, allowedKinds, keys, scope.environment().context()::getEnumTypes);
   }
 
   /**
@@ -47,6 +59,7 @@ final class ClauseBinder {
         clause,
         new CallCollector(0),
         EnumSet.noneOf(CallBinder.Kind.class),
+        new KeyExpressions(List.of()),
         () -> Column.listEnumTypes(columns));
   }
 
@@ -55,7 +68,9 @@ final class ClauseBinder {
       String clause,
       CallCollector calls,
       Set<CallBinder.Kind> allowedKinds,
+      KeyExpressions keys,
       Supplier<List<EnumType>> enumTypes) {
+    this.keys = keys;
     this.scope = scope;
     BindingScope nodes = this::interceptNode;
     binder = getContext().createBinder(nodes.withEnumTypes(enumTypes));
@@ -72,6 +87,11 @@ final class ClauseBinder {
 
   BoundExpression bindExpression(Expression expression) {
     return binder.bind(expression);
+  }
+
+  /** Binds a key of GROUP BY, ORDER BY or DISTINCT ON. */
+  BoundExpression bindKey(Expression key) {
+    return keys.bindNode(key, () -> binder.bind(key));
   }
 
   /** Binds the argument of {@code construct}, which requires {@code type}. */
@@ -96,7 +116,9 @@ final class ClauseBinder {
             columns.add(scope.resolveColumn(reference).withName(ColumnNames.deriveName(item)));
         default ->
             columns.add(
-                OutputColumn.of(ColumnNames.deriveName(item), binder.bind(item.expression())));
+                OutputColumn.of(
+                    ColumnNames.deriveName(item),
+                    keys.recordItem(item.expression(), binder.bind(item.expression()))));
       }
     }
     return columns;
@@ -108,18 +130,29 @@ final class ClauseBinder {
       case Expression.Star(QualifiedName table) when table != null ->
           scope.resolveRow(table).value();
       case Expression.FunctionCall call -> callBinder.bindCall(call, binder);
-      case Expression.Exists(Query query) -> new SubqueryBinder(this, query).bindExists();
-      case Expression.ScalarSubquery(Query query) -> new SubqueryBinder(this, query).bindScalar();
-      case Expression.ArraySubquery(Query query) -> new SubqueryBinder(this, query).bindArray();
-      case Expression.SubqueryComparison comparison -> {
-        BoundExpression left = binder.bind(comparison.left());
-        if (left.type().isRow()) {
-          throw SqlException.createUnsupported("comparing a row with a subquery");
-        }
-        yield new SubqueryBinder(this, comparison.query())
-            .bindComparison(comparison.operator(), comparison.all(), left);
-      }
+      case Expression.Exists(Query query) ->
+          keys.bindNode(node, () -> new SubqueryBinder(this, query).bindExists());
+      case Expression.ScalarSubquery(Query query) ->
+          keys.bindNode(node, () -> new SubqueryBinder(this, query).bindScalar());
+      case Expression.ArraySubquery(Query query) ->
+          keys.bindNode(node, () -> new SubqueryBinder(this, query).bindArray());
+      case Expression.SubqueryComparison comparison ->
+          keys.bindNode(node, () -> bindSubqueryComparison(comparison));
+      case Expression.BinaryOperation(
+              _,
+              Expression.RowConstructor _,
+              Expression.ScalarSubquery _) ->
+          throw SqlException.createUnsupported(ROW_SUBQUERY_COMPARISON);
       default -> null;
     };
+  }
+
+  private BoundExpression bindSubqueryComparison(Expression.SubqueryComparison comparison) {
+    BoundExpression left = binder.bind(comparison.left());
+    if (left.type().isRow()) {
+      throw SqlException.createUnsupported(ROW_SUBQUERY_COMPARISON);
+    }
+    return new SubqueryBinder(this, comparison.query())
+        .bindComparison(comparison.operator(), comparison.all(), left);
   }
 }

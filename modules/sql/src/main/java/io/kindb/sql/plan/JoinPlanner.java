@@ -10,17 +10,20 @@ import io.kindb.sql.execution.IndexScan;
 import io.kindb.sql.execution.Join;
 import io.kindb.sql.execution.LateralInput;
 import io.kindb.sql.execution.LookupInput;
+import io.kindb.sql.execution.OneTimeFilter;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.ProjectedScan;
+import io.kindb.sql.execution.Slot;
 import io.kindb.sql.execution.Values;
 import io.kindb.sql.execution.Widen;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -82,6 +85,9 @@ final class JoinPlanner {
     var allConjuncts = new ArrayList<BoundExpression>();
     flattenTree(tree, units, allConjuncts);
     allConjuncts.addAll(conjuncts);
+    List<BoundExpression> outerConjuncts =
+        allConjuncts.stream().filter(this::readsOnlyOuterColumns).toList();
+    allConjuncts.removeAll(outerConjuncts);
     Partial best =
         units.stream()
             .filter(unit -> unit.outerConditions == null && isJoinable(unit, new BitSet()))
@@ -91,8 +97,11 @@ final class JoinPlanner {
             .map(first -> joinRemainingUnits(first.getValue(), removeUnit(units, first.getKey())))
             .min(Comparator.comparingDouble(Partial::cost))
             .orElseThrow(JoinPlanner::createLateralError);
+    Operator operator = Filter.of(best.operator, best.pendingConjuncts);
     return new Partial(
-        Filter.of(best.operator, best.pendingConjuncts),
+        outerConjuncts.isEmpty()
+            ? operator
+            : new OneTimeFilter(operator, BoundAnd.combine(outerConjuncts)),
         best.columns,
         List.of(),
         best.ordered,
@@ -117,6 +126,17 @@ final class JoinPlanner {
   @SuppressWarnings("ReferenceEquality") // Two units without columns may be equal.
   private static List<JoinUnit> removeUnit(List<JoinUnit> units, JoinUnit removed) {
     return units.stream().filter(unit -> unit != removed).toList();
+  }
+
+  private boolean readsOnlyOuterColumns(BoundExpression conjunct) {
+    return conjunct.containsMatch(
+            node ->
+                node instanceof BoundSlot slot && context.getSlot(slot) instanceof Slot.Argument)
+        && !conjunct.containsMatch(
+            node ->
+                node instanceof BoundSlot slot && !(context.getSlot(slot) instanceof Slot.Argument))
+        && !conjunct.isVolatile()
+        && context.readsOnly(conjunct, new BitSet());
   }
 
   private boolean isJoinable(JoinUnit unit, BitSet leftColumns) {
@@ -314,9 +334,11 @@ final class JoinPlanner {
 
   private static List<BoundExpression> removeAll(
       List<BoundExpression> conjuncts, List<BoundExpression> removed) {
-    var remaining = new LinkedHashSet<>(conjuncts);
-    removed.forEach(remaining::remove);
-    return List.copyOf(remaining);
+    var applied = new HashSet<>(removed);
+    return conjuncts.stream()
+        .filter(
+            conjunct -> conjunct.isVolatile() ? !applied.contains(conjunct) : applied.add(conjunct))
+        .toList();
   }
 
   private static BitSet combineColumns(BitSet leftColumns, JoinTree right) {

@@ -67,7 +67,7 @@ final class OutputList {
     if (expression instanceof Expression.ColumnReference reference && reference.table() == null) {
       index = findName(reference.name(), clause);
     }
-    return getComparableColumn(index >= 0 ? index : addValue(binder.bindExpression(expression)));
+    return getComparableColumn(index >= 0 ? index : addValue(binder.bindKey(expression)));
   }
 
   private int findName(String name, String clause) {

@@ -4,6 +4,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Query;
+import io.kindb.sql.ast.SortKey;
 import io.kindb.sql.execution.Filter;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.RowOrder;
@@ -33,6 +34,8 @@ final class SelectPlanner {
   private final List<BoundExpression> conjuncts;
   private final CallCollector calls;
 
+  private final KeyExpressions keyExpressions;
+  private final ClauseBinder binder;
   private final OutputList outputs;
 
   SelectPlanner(Environment environment, Query query, Query.Select select) {
@@ -44,8 +47,17 @@ final class SelectPlanner {
     conjuncts = new ClauseBinder(from.scope(), "WHERE").bindConjuncts(select.where());
     calls = new CallCollector(fromBinder.getColumnCount() + select.groupBy().size());
     select.items().forEach(item -> refuseConditionalSetCalls(item.expression(), false));
-    var binder =
-        new ClauseBinder(from.scope(), "SELECT", calls, EnumSet.allOf(CallBinder.Kind.class));
+    keyExpressions =
+        new KeyExpressions(
+            Stream.of(
+                    select.groupBy(),
+                    select.distinctOn(),
+                    query.orderBy().stream().map(SortKey::expression).toList())
+                .flatMap(List::stream)
+                .toList());
+    binder =
+        new ClauseBinder(
+            from.scope(), "SELECT", calls, EnumSet.allOf(CallBinder.Kind.class), keyExpressions);
     outputs = new OutputList(binder, binder.bindItems(select.items()));
   }
 
@@ -53,7 +65,12 @@ final class SelectPlanner {
     RowOrder order = outputs.resolveOrder(query.orderBy());
     List<BoundColumn> distinctColumns = resolveDistinctColumns(order);
     List<BoundExpression> having =
-        new ClauseBinder(from.scope(), "HAVING", calls, EnumSet.of(CallBinder.Kind.AGGREGATE))
+        new ClauseBinder(
+                from.scope(),
+                "HAVING",
+                calls,
+                EnumSet.of(CallBinder.Kind.AGGREGATE),
+                keyExpressions)
             .bindConjuncts(select.having());
     boolean grouped =
         !calls.getAggregates().isEmpty() || !select.groupBy().isEmpty() || select.having() != null;
@@ -207,17 +224,19 @@ final class SelectPlanner {
             || (expression instanceof Expression.ColumnReference reference
                 && reference.table() == null
                 && Scope.findUniqueColumn(from.scope().columns(), reference.name()) == null);
-    if (!namesOutput) {
-      return context.requireComparable(
-          new ClauseBinder(from.scope(), "GROUP BY").bindExpression(expression));
-    }
-    int index = outputs.resolveColumn(expression, "GROUP BY").index();
-    BoundExpression key = outputs.getValues().get(index);
+    int index = namesOutput ? outputs.resolveColumn(expression, "GROUP BY").index() : -1;
+    BoundExpression key =
+        index >= 0
+            ? outputs.getValues().get(index)
+            : context.requireComparable(binder.bindKey(expression));
     BitSet readColumns = context.collectColumns(List.of(key));
+    if (readColumns.intersects(calls.getSetCallColumns())) {
+      throw SqlException.createUnsupported("a set-returning function in GROUP BY");
+    }
     if (readColumns.length() > fromBinder.getColumnCount()) {
       throw new SqlException(
           calls.hasWindowColumn(readColumns) ? SqlState.WINDOWING_ERROR : SqlState.GROUPING_ERROR,
-          "aggregate, window and set-returning functions are not allowed in GROUP BY");
+          "aggregate and window functions are not allowed in GROUP BY");
     }
     return key;
   }

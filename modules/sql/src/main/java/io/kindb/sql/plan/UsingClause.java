@@ -34,7 +34,13 @@ final class UsingClause {
           context.getCoercer().coerceToCommonType(List.of(leftValue, rightValue), "JOIN/USING");
       BoundExpression merged =
           switch (join.type()) {
-            case INNER, LEFT -> values.getFirst();
+            // PostgreSQL prefers the side that needs no conversion.
+            case INNER ->
+                leftValue.type() != rightValue.type()
+                        && values.getLast().type() == rightValue.type()
+                    ? values.getLast()
+                    : values.getFirst();
+            case LEFT -> values.getFirst();
             case RIGHT -> values.getLast();
             case FULL -> new BoundCoalesce(values);
           };

@@ -12,7 +12,7 @@ final class LiteralExtractor {
 
   private final String sql;
 
-  /** True in the second pass over a statement that has GROUP BY or DISTINCT. */
+  /** True in the second pass over a statement that has GROUP BY, DISTINCT or a call in ORDER BY. */
   private final boolean replacesOnlyInWhere;
 
   private final StringBuilder template;
@@ -161,7 +161,8 @@ final class LiteralExtractor {
     } else if (isValue && pointCount == 0 && position - start <= MAX_DIGIT_COUNT) {
       long value = Long.parseLong(sql, start, position, 10);
       // The type of 2147483648 depends on whether a minus sign is folded into it.
-      if (-value != Integer.MIN_VALUE) {
+      if (-value != Integer.MIN_VALUE
+          && (value != Integer.MIN_VALUE || sql.lastIndexOf('-', start - 1) < 0)) {
         replaceLiteral(
             start,
             value == (int) value ? StatementTemplate.INTEGER : StatementTemplate.BIGINT,
@@ -191,6 +192,8 @@ final class LiteralExtractor {
     position++;
     boolean binary = !valueExpected;
     parenthesisDepth += symbol == '(' ? 1 : symbol == ')' ? -1 : 0;
+    // A volatile call in ORDER BY must remain equal to the one in the select list.
+    groupingSeen |= orderBySeen && symbol == '(';
     if (parenthesisDepth < whereDepth) {
       whereDepth = OUTSIDE_WHERE;
     }

@@ -105,6 +105,7 @@ public final class CatalogFunctions {
             Signature.of("pg_get_statisticsobjdef_columns", TEXT, OID))) {
       registry.addImmutable(signature, _ -> null);
     }
+    registry.addImmutable(Signature.of("pg_is_other_temp_schema", BOOLEAN, OID), _ -> false);
     registry.addImmutable(
         Signature.of("pg_relation_is_publishable", BOOLEAN, REGCLASS), _ -> false);
     registry.addSetFunction(

@@ -56,7 +56,9 @@ final class ReferenceFunctions {
         SqlState.UNDEFINED_TABLE,
         (text, context) ->
             describeRelation(
-                RelationEntry.findByName(context, Identifiers.parseQualifiedName(text)), context),
+                RelationEntry.findByName(
+                    context, Identifiers.parseQualifiedName(text, context.getDatabaseName())),
+                context),
         (oid, context) ->
             describeRelation(RelationEntry.findByOid(context.getCatalog(), oid), context));
     addType(

@@ -5,6 +5,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.ZoneId;
 import java.util.Locale;
 
@@ -43,6 +44,12 @@ record FloatCodec(SqlType type) implements TypeCodec {
                     ? Float.toString((float) magnitude)
                     : Double.toString(magnitude))
             .stripTrailingZeros();
+    // The JDK prints two digits even where one identifies the value, as for the least subnormals.
+    BigDecimal oneDigit = decimal.round(new MathContext(1));
+    if (decimal.precision() == 2
+        && (type == SqlType.REAL ? oneDigit.floatValue() : oneDigit.doubleValue()) == magnitude) {
+      decimal = oneDigit.stripTrailingZeros();
+    }
     int exponent = decimal.precision() - decimal.scale() - 1;
     int maxPlainExponent =
         type == SqlType.REAL ? MAX_PLAIN_REAL_EXPONENT : MAX_PLAIN_DOUBLE_EXPONENT;

@@ -48,7 +48,10 @@ record StringCodec(SqlType type) implements TypeCodec {
         yield text;
       }
       case NAME -> Utf8.truncateText(text, MAX_NAME_BYTES);
-      case INTERNAL_CHAR -> Utf8.truncateText(text, 1);
+      case INTERNAL_CHAR ->
+          text.matches("\\\\(?!000)[01][0-7]{2}")
+              ? text.translateEscapes()
+              : Utf8.truncateText(text, 1);
       case VOID -> "";
 
       default -> text;
