@@ -63,10 +63,19 @@ public final class InternalRows {
 
   /** Returns a writer that is positioned at the content of a new payload. */
   public static ByteWriter startPayload(int format) {
+    return startPayload(format, KEY_STAMP);
+  }
+
+  /** A new {@code keyStamp} fails the commits that have the old one as a condition. */
+  public static ByteWriter startPayload(int format, long keyStamp) {
     var writer = new ByteWriter();
-    writer.writeLong(KEY_STAMP);
+    writer.writeLong(keyStamp);
     writer.writeFormatVersion(format);
     return writer;
+  }
+
+  public static long getKeyStamp(byte @Nullable [] storedValue) {
+    return storedValue == null ? KEY_STAMP : RowCodec.getKeyStamp(storedValue);
   }
 
   /** Returns a reader that is positioned at the content of a stored value. */
@@ -115,15 +124,16 @@ public final class InternalRows {
    */
   public static void addReplacement(
       CommitRequest request, byte[] key, byte @Nullable [] storedValue, byte[] payload) {
+    boolean keepsStamp = new ByteReader(payload).readLong() == getKeyStamp(storedValue);
     request.addCondition(
         storedValue == null
             ? new Condition.RowAbsent(key, LockMode.EXCLUSIVE)
             : new Condition.RowLive(
                 key,
-                LockMode.UPDATE,
+                keepsStamp ? LockMode.UPDATE : LockMode.EXCLUSIVE,
                 RowCodec.getVersion(storedValue),
                 Condition.ANY,
-                RowLockMode.UPDATE));
+                keepsStamp ? RowLockMode.UPDATE : RowLockMode.KEY_UPDATE));
     request.addWrite(new Write.PutRow(key, payload));
   }
 }

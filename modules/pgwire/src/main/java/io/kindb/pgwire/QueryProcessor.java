@@ -72,8 +72,9 @@ final class QueryProcessor {
       skipsUntilSync = !endsBatch(message);
       needsFlush = true;
     }
-    isReady = !skipsUntilSync && endsBatch(message);
-    if (isReady) {
+    boolean endsBatch = !skipsUntilSync && endsBatch(message);
+    isReady = endsBatch || (isReady && !skipsUntilSync && !beginsBatch(message));
+    if (endsBatch) {
       writer.writeReadyForQuery(session.getTransactionStatus());
       needsFlush = true;
     }
@@ -233,6 +234,14 @@ final class QueryProcessor {
   private static boolean isSync(FrontendMessage message) {
     return message instanceof FrontendMessage.Sync
         || (message instanceof FrontendMessage.Rejected rejected && rejected.type() == 'S');
+  }
+
+  /** Returns whether an idle session is in an implicit transaction after {@code message}. */
+  private static boolean beginsBatch(FrontendMessage message) {
+    return message instanceof FrontendMessage.Parse
+        || message instanceof FrontendMessage.Bind
+        || message instanceof FrontendMessage.Describe
+        || message instanceof FrontendMessage.Execute;
   }
 
   /** Returns whether the response to {@code message} ends with ReadyForQuery. */

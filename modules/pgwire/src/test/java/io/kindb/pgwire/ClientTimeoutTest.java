@@ -42,6 +42,19 @@ class ClientTimeoutTest {
   }
 
   @Test
+  void staysIdleAfterTheRemainderOfAFailedCopy() {
+    setTimeoutSeconds(10, 1, 60);
+
+    client.exchange(
+        encodeMessage('Q', "fail"),
+        encodeMessage('d', "line"),
+        encodeMessage('c'),
+        encodeMessage('H'));
+
+    assertClosesAfter(10, "E(57P05)");
+  }
+
+  @Test
   void endsIdleTransaction() {
     setTimeoutSeconds(1, 10, 5);
     client.session.status = TransactionStatus.IN_BLOCK;

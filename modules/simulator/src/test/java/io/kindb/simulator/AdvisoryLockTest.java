@@ -11,6 +11,8 @@ import io.kindb.simulator.cluster.SqlResult;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdvisoryLockTest {
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 4, 4);
@@ -76,6 +78,31 @@ class AdvisoryLockTest {
     cluster.getSimulation().runUntil(waiter::isDone);
 
     assertThat(waiter.getValue().requireSuccess().getRowCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT pg_advisory_xact_lock(8)", "SELECT * FROM t FOR UPDATE"})
+  void deadlockFailsOneSession(String secondLock) {
+    holder.query("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    holder.query("BEGIN; SET lock_timeout = '20s'; SELECT pg_advisory_xact_lock(7)");
+    contender.query("BEGIN; SET lock_timeout = '20s'; " + secondLock);
+
+    List<Promise<SqlResult>> waits =
+        List.of(holder.execute(secondLock), contender.execute("SELECT pg_advisory_xact_lock(7)"));
+
+    assertThat(cluster.getSimulation().await(Promise.all(waits)))
+        .filteredOn(result -> result.error() != null)
+        .extracting(SqlResult::getSqlState)
+        .containsExactly(SqlState.DEADLOCK_DETECTED);
+  }
+
+  @Test
+  void statementTakesItsLocksInTheOrderOfItsRows() {
+    holder.query("SELECT pg_advisory_lock(1)");
+    contender.execute("SELECT pg_advisory_lock(n) FROM generate_series(1, 2) n");
+    cluster.getSimulation().runFor(500);
+
+    assertThat(queryFlag(holder, "pg_try_advisory_lock(2)")).isTrue();
   }
 
   @Test

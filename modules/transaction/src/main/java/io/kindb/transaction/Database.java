@@ -6,7 +6,6 @@ import io.kindb.kvclient.advisory.AdvisoryLocks;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
-import java.util.Optional;
 
 /** One event loop's entry point for statements. Not thread-safe. */
 public interface Database {
@@ -20,13 +19,21 @@ public interface Database {
    * Returns the next value of {@code sequence}, which the calling statement found in {@code
    * catalogVersion}. If it has been dropped since, the statement is run again.
    */
-  Promise<Long> getNextValue(Sequence sequence, long catalogVersion);
+  default Promise<Long> getNextValue(Sequence sequence, long catalogVersion) {
+    return getNextValue(sequence, catalogVersion, /* fenced= */ false);
+  }
 
-  /** Implements {@code setval}. Other nodes first use up the blocks that they have reserved. */
+  /** If {@code fenced}, the statement is also run again if {@code catalogVersion} is outdated. */
+  Promise<Long> getNextValue(Sequence sequence, long catalogVersion, boolean fenced);
+
+  /** Discards this node's cached values if a {@code setval} has followed their allocation. */
+  Promise<Unit> verifyCachedValues(Sequence sequence);
+
+  /** Implements {@code setval}. Other nodes keep their cached values until they verify them. */
   Promise<Unit> setValue(Sequence sequence, long catalogVersion, long value, boolean isCalled);
 
-  /** Yields the cluster-wide lock on {@code key}, or nothing if any session holds it. */
-  Promise<Optional<AdvisoryLocks.Lock>> tryAdvisoryLock(AdvisoryKey key);
+  /** Tries to take the cluster-wide lock on {@code key} for the session {@code processId}. */
+  Promise<AdvisoryLocks.Acquisition> tryAdvisoryLock(AdvisoryKey key, int processId);
 
   /** Yields the sessions whose row locks the session {@code processId} of this loop waits for. */
   Promise<List<Integer>> listBlockers(int processId);

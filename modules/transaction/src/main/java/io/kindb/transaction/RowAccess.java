@@ -153,6 +153,9 @@ public interface RowAccess {
    */
   Promise<Unit> confirmCatalog();
 
+  /** Returns whether the body depends on a catalog version that no partition has confirmed. */
+  boolean needsConfirmation();
+
   /**
    * As {@link #confirmCatalog}, before input that cannot be replayed or an effect that cannot be
    * undone. Afterwards the body is never run again.

@@ -160,7 +160,8 @@ class HandlerFailureTest extends IntegrityTestBase {
     return new PartitionRequest.AllocateSequenceValues(
         new Sequence(9_999, "defective", DataType.BIGINT, 1, 0, 1, 100, 1, 0, NamespaceKey.DEFAULT),
         client.gateway.getLatestSchema().getVersion(),
-        1);
+        1,
+        /* fenced= */ false);
   }
 
   private PartitionRequest.ProjectRows createDefectiveRead(long projectId) {

@@ -5,17 +5,21 @@ import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.InternalRows;
 import io.kindb.kvclient.advisory.LockBucket.Holder;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's advisory locks.
@@ -23,28 +27,50 @@ import java.util.stream.Stream;
  * <p>A replicated row names each key's holder, and only the holder's own loop knows whether it
  * still holds the key. Invariant: a stored holder is replaced only after its loop has denied
  * holding the key, or does not answer and its node is dead or removed. Such a node may still be
- * running, so a session calls {@link Lock#confirm} before each statement.
+ * running, so a session calls {@link Lock#confirm} before each statement. Replacing such a holder
+ * also changes the row's key stamp, which is a condition of the session's commits.
  */
 public final class AdvisoryLocks {
-  private record HolderStatus(boolean active) {}
+  private record HolderStatus(boolean active, @Since(4) int processId) {}
+
+  private enum HolderState {
+    ACTIVE,
+    ENDED,
+    /** Its node is dead or removed, but may still be running. */
+    EXPIRED
+  }
 
   private static final Service<Holder, HolderStatus> HOLDER_SERVICE =
       new Service<>(39, RecordCodec.create(Holder.class), RecordCodec.create(HolderStatus.class));
   private static final long QUERY_TIMEOUT_MILLIS = 1_000;
 
+  /** The outcome of an attempt at a key. */
+  public sealed interface Acquisition {}
+
+  /** Another session holds the key. */
+  public non-sealed interface Conflict extends Acquisition {
+    /** Yields the process id of that session if it is known to hold the key still. Never fails. */
+    Promise<List<Integer>> listHolders();
+  }
+
   /** A held lock. */
-  public interface Lock {
+  public non-sealed interface Lock extends Acquisition {
     /** Takes effect at once: any later attempt at the key finds it free. */
     void release();
 
     /** Yields whether the stored holder is still this one. Fails with SQLSTATE 40001. */
     Promise<Boolean> confirm();
+
+    /**
+     * Returns a condition that fails if the lock may have been taken since its last confirmation.
+     */
+    Condition createCondition();
   }
 
   private final Gateway gateway;
 
   /** The acquisitions that are held or in progress. */
-  private final Set<Holder> activeHolders = new HashSet<>();
+  private final Map<Holder, Integer> processIdsByHolder = new HashMap<>();
 
   /** Must be called on the gateway's loop when the node starts, to answer for its earlier runs. */
   public AdvisoryLocks(Gateway gateway) {
@@ -52,27 +78,28 @@ public final class AdvisoryLocks {
     gateway
         .loop()
         .getMessenger()
-        .serve(
-            HOLDER_SERVICE,
-            (_, holder) -> Promise.of(new HolderStatus(activeHolders.contains(holder))));
+        .serve(HOLDER_SERVICE, (_, holder) -> Promise.of(describeHolder(holder)));
   }
 
-  /** Yields the lock, or nothing if the key has a holder. Fails with SQLSTATE 40001 or 54000. */
-  public Promise<Optional<Lock>> tryAcquire(AdvisoryKey key) {
+  /**
+   * Tries to lock {@code key} for the session {@code processId}. Fails with SQLSTATE 40001 or
+   * 54000.
+   */
+  public Promise<Acquisition> tryAcquire(AdvisoryKey key, int processId) {
     var holder =
         new Holder(
             key,
             gateway.network().getLocalNodeId(),
             gateway.loop().getIndex(),
             gateway.loop().getRandom().nextLong());
-    activeHolders.add(holder);
+    processIdsByHolder.put(holder, processId);
     return InternalRows.executeWithRetries(gateway, rows -> attemptAcquisition(rows, holder))
         .handle(
-            acquired -> {
-              if (!acquired) {
-                activeHolders.remove(holder);
+            acquisition -> {
+              if (acquisition instanceof Conflict) {
+                processIdsByHolder.remove(holder);
               }
-              return Promise.of(acquired ? Optional.of(createLock(holder)) : Optional.empty());
+              return Promise.of(acquisition);
             },
             failure -> {
               releaseLock(holder);
@@ -80,93 +107,136 @@ public final class AdvisoryLocks {
             });
   }
 
-  private Lock createLock(Holder holder) {
-    return new Lock() {
-      @Override
-      public void release() {
-        releaseLock(holder);
-      }
-
-      @Override
-      public Promise<Boolean> confirm() {
-        return InternalRows.executeWithRetries(
-            gateway,
-            rows ->
-                rows.readRow(LockBucket.createRowKey(holder.key(), rows.getPartitionCount()))
-                    .map(
-                        stored ->
-                            LockBucket.decode(stored.orElse(null)).holders().contains(holder)));
-      }
-    };
+  private HolderStatus describeHolder(Holder holder) {
+    return new HolderStatus(
+        processIdsByHolder.containsKey(holder),
+        gateway.clusterVersion().getActive() >= 4 ? processIdsByHolder.getOrDefault(holder, 0) : 0);
   }
 
-  private Promise<Boolean> attemptAcquisition(InternalRows rows, Holder holder) {
+  private final class HeldLock implements Lock {
+    private final Holder holder;
+    private final byte[] rowKey;
+    private long keyStamp;
+
+    HeldLock(Holder holder, byte[] rowKey, long keyStamp) {
+      this.holder = holder;
+      this.rowKey = rowKey;
+      this.keyStamp = keyStamp;
+    }
+
+    @Override
+    public void release() {
+      releaseLock(holder);
+    }
+
+    @Override
+    public Promise<Boolean> confirm() {
+      return InternalRows.executeWithRetries(gateway, rows -> rows.readRow(rowKey))
+          .map(
+              stored -> {
+                boolean isHeld = LockBucket.decode(stored.orElse(null)).holders().contains(holder);
+                if (isHeld) {
+                  keyStamp = InternalRows.getKeyStamp(stored.orElse(null));
+                }
+                return isHeld;
+              });
+    }
+
+    @Override
+    public Condition createCondition() {
+      return new Condition.RowLive(
+          rowKey, LockMode.KEY_SHARE, Condition.ANY, keyStamp, RowLockMode.KEY_SHARE);
+    }
+  }
+
+  private Promise<Acquisition> attemptAcquisition(InternalRows rows, Holder holder) {
     byte[] rowKey = LockBucket.createRowKey(holder.key(), rows.getPartitionCount());
     return rows.readRow(rowKey)
         .then(
             stored ->
-                listActiveHolders(LockBucket.decode(stored.orElse(null)), holder.key())
-                    .then(
-                        holders -> {
-                          if (holders.stream()
-                              .anyMatch(other -> other.key().equals(holder.key()))) {
-                            return Promise.of(false);
-                          }
-                          if (holders.size() >= LockBucket.MAX_HOLDER_COUNT) {
-                            throw new SqlException(
-                                SqlState.PROGRAM_LIMIT_EXCEEDED,
-                                "more than %d advisory locks have the same hash"
-                                    .formatted(LockBucket.MAX_HOLDER_COUNT));
-                          }
-                          var bucket =
-                              new LockBucket(
-                                  Stream.concat(holders.stream(), Stream.of(holder)).toList());
-                          return rows.replaceRow(
-                                  rowKey, stored.orElse(null), bucket.encodePayload())
-                              .map(
-                                  timestamp -> {
-                                    if (timestamp.isEmpty()) {
-                                      throw new SqlException(
-                                          SqlState.SERIALIZATION_FAILURE,
-                                          "the partition of the advisory lock is unavailable");
-                                    }
-                                    return true;
-                                  });
-                        }));
+                fetchStates(LockBucket.decode(stored.orElse(null)), holder.key())
+                    .then(states -> addHolder(rows, holder, stored.orElse(null), states)));
   }
 
-  /** Drops ended holders. Those of other keys are asked only if the bucket is full. */
-  private Promise<List<Holder>> listActiveHolders(LockBucket bucket, AdvisoryKey key) {
-    List<Holder> holders = bucket.holders();
-    boolean full = holders.size() >= LockBucket.MAX_HOLDER_COUNT;
-    List<Promise<Boolean>> answers =
-        holders.stream()
-            .map(
-                holder -> full || holder.key().equals(key) ? mayBeActive(holder) : Promise.of(true))
+  /** Drops the holders that are not active. {@code states} has the order of the stored holders. */
+  private Promise<Acquisition> addHolder(
+      InternalRows rows, Holder holder, byte @Nullable [] stored, List<HolderState> states) {
+    List<Holder> storedHolders = LockBucket.decode(stored).holders();
+    List<Holder> holders =
+        IntStream.range(0, states.size())
+            .filter(index -> states.get(index) == HolderState.ACTIVE)
+            .mapToObj(storedHolders::get)
             .toList();
-    return Promise.all(answers)
+    for (Holder other : holders) {
+      if (other.key().equals(holder.key())) {
+        return Promise.of(createConflict(other));
+      }
+    }
+    if (holders.size() >= LockBucket.MAX_HOLDER_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "more than %d advisory locks have the same hash".formatted(LockBucket.MAX_HOLDER_COUNT));
+    }
+    var bucket = new LockBucket(Stream.concat(holders.stream(), Stream.of(holder)).toList());
+    byte[] rowKey = LockBucket.createRowKey(holder.key(), rows.getPartitionCount());
+    long keyStamp =
+        InternalRows.getKeyStamp(stored) + (states.contains(HolderState.EXPIRED) ? 1 : 0);
+    return rows.replaceRow(rowKey, stored, bucket.encodePayload(keyStamp))
         .map(
-            active ->
-                IntStream.range(0, holders.size())
-                    .filter(active::get)
-                    .mapToObj(holders::get)
-                    .toList());
+            timestamp -> {
+              if (timestamp.isEmpty()) {
+                throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the partition of the advisory lock is unavailable");
+              }
+              return new HeldLock(holder, rowKey, keyStamp);
+            });
   }
 
-  private Promise<Boolean> mayBeActive(Holder holder) {
+  private Conflict createConflict(Holder holder) {
+    return () ->
+        queryHolder(holder)
+            .handle(
+                status -> Promise.of(status.processId == 0 ? List.of() : List.of(status.processId)),
+                _ -> Promise.of(List.of()));
+  }
+
+  /** The holders of other keys are asked only if the bucket is full. */
+  private Promise<List<HolderState>> fetchStates(LockBucket bucket, AdvisoryKey key) {
+    boolean full = bucket.holders().size() >= LockBucket.MAX_HOLDER_COUNT;
+    return Promise.all(
+        bucket.holders().stream()
+            .map(
+                holder ->
+                    full || holder.key().equals(key)
+                        ? fetchState(holder)
+                        : Promise.of(HolderState.ACTIVE))
+            .toList());
+  }
+
+  private Promise<HolderState> fetchState(Holder holder) {
+    return queryHolder(holder)
+        .map(status -> status.active ? HolderState.ACTIVE : HolderState.ENDED)
+        .recover(
+            _ ->
+                Promise.of(
+                    gateway.cluster().isNodeDeadOrRemoved(holder.nodeId())
+                        ? HolderState.EXPIRED
+                        : HolderState.ACTIVE));
+  }
+
+  private Promise<HolderStatus> queryHolder(Holder holder) {
     return gateway
         .loop()
         .getMessenger()
-        .call(HOLDER_SERVICE, holder.nodeId(), holder.loopIndex(), holder, QUERY_TIMEOUT_MILLIS)
-        .map(HolderStatus::active)
-        .recover(_ -> Promise.of(!gateway.cluster().isNodeDeadOrRemoved(holder.nodeId())));
+        .call(HOLDER_SERVICE, holder.nodeId(), holder.loopIndex(), holder, QUERY_TIMEOUT_MILLIS);
   }
 
   /**
    * Also erases the stored holder if it can, so that the key stays free if this node then fails.
    */
   private void releaseLock(Holder holder) {
-    activeHolders.remove(holder);
+    processIdsByHolder.remove(holder);
     InternalRows.executeWithRetries(gateway, rows -> eraseHolder(rows, holder));
   }
 
@@ -178,7 +248,10 @@ public final class AdvisoryLocks {
               var holders = new ArrayList<>(LockBucket.decode(stored.orElse(null)).holders());
               return holders.remove(holder)
                   ? rows.replaceRow(
-                          rowKey, stored.orElse(null), new LockBucket(holders).encodePayload())
+                          rowKey,
+                          stored.orElse(null),
+                          new LockBucket(holders)
+                              .encodePayload(InternalRows.getKeyStamp(stored.orElse(null))))
                       .map(_ -> Unit.VALUE)
                   : Promise.done();
             });

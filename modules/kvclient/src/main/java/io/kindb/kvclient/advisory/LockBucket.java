@@ -37,8 +37,8 @@ record LockBucket(List<Holder> holders) {
         : CODEC.readToEnd(InternalRows.openContent(storedValue, FORMAT));
   }
 
-  byte[] encodePayload() {
-    ByteWriter writer = InternalRows.startPayload(FORMAT);
+  byte[] encodePayload(long keyStamp) {
+    ByteWriter writer = InternalRows.startPayload(FORMAT, keyStamp);
     CODEC.write(writer, this);
     return writer.toByteArray();
   }

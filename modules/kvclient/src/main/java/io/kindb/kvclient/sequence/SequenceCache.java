@@ -32,6 +32,14 @@ public final class SequenceCache {
     }
   }
 
+  /** Discards a block of an earlier generation than {@code counter}, also one that is in flight. */
+  synchronized void beginGeneration(Sequence sequence, SequenceCounter counter) {
+    Block block = blocksBySequenceId.get(sequence.id());
+    if (block == null || block.counter.generation() < counter.generation()) {
+      blocksBySequenceId.put(sequence.id(), new Block(counter, 0));
+    }
+  }
+
   private static boolean isLater(Sequence sequence, SequenceCounter first, SequenceCounter second) {
     return first.generation() != second.generation()
         ? first.generation() > second.generation()

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class SequenceGenerator {
   private sealed interface Call {}
 
-  private record NextValue(Sequence sequence, long catalogVersion, Promise<Long> result)
+  private record NextValue(
+      Sequence sequence, long catalogVersion, boolean fenced, Promise<Long> result)
       implements Call {}
 
   private record SetValue(
@@ -49,15 +50,31 @@ public final class SequenceGenerator {
 
   /** Yields the newest state. No node has returned a value beyond it. */
   public static Promise<SequenceCounter> readCounter(Gateway gateway, Sequence sequence) {
-    return allocateValues(gateway, sequence, Long.MAX_VALUE, 0).map(SequenceValues::previous);
+    return allocateValues(gateway, sequence, Long.MAX_VALUE, 0, /* fenced= */ false)
+        .map(SequenceValues::previous);
+  }
+
+  /** Discards this node's cached values if a {@code setval} has followed their allocation. */
+  public Promise<Unit> verifyCachedValues(Sequence sequence) {
+    return readCounter(gateway, sequence)
+        .map(
+            counter -> {
+              cache.beginGeneration(sequence, counter);
+              return Unit.VALUE;
+            });
   }
 
   public Promise<Long> getNextValue(Sequence sequence, long catalogVersion) {
+    return getNextValue(sequence, catalogVersion, /* fenced= */ false);
+  }
+
+  /** If {@code fenced}, the counter advances only if {@code catalogVersion} is still live. */
+  public Promise<Long> getNextValue(Sequence sequence, long catalogVersion, boolean fenced) {
     Long value = queuesBySequenceId.containsKey(sequence.id()) ? null : takeCachedValue(sequence);
     if (value != null) {
       return Promise.of(value);
     }
-    var call = new NextValue(sequence, catalogVersion, new Promise<>());
+    var call = new NextValue(sequence, catalogVersion, fenced, new Promise<>());
     enqueueCall(sequence, call);
     return call.result;
   }
@@ -119,17 +136,18 @@ public final class SequenceGenerator {
         var batch = new ArrayList<Promise<Long>>();
         while (queue.peek() instanceof NextValue call
             && call.sequence.equals(first.sequence)
-            && call.catalogVersion == first.catalogVersion) {
+            && call.catalogVersion == first.catalogVersion
+            && call.fenced == first.fenced) {
           queue.remove();
           batch.add(call.result);
         }
-        yield completeBatch(first.sequence, first.catalogVersion, batch);
+        yield completeBatch(first, batch);
       }
     };
   }
 
-  private Promise<Unit> completeBatch(
-      Sequence sequence, long catalogVersion, List<Promise<Long>> batch) {
+  private Promise<Unit> completeBatch(NextValue first, List<Promise<Long>> batch) {
+    Sequence sequence = first.sequence;
     int cachedCount = 0;
     while (cachedCount < batch.size()) {
       Long value = takeCachedValue(sequence);
@@ -143,7 +161,8 @@ public final class SequenceGenerator {
       return Promise.done();
     }
     long count = Math.ceilDiv(results.size(), sequence.cacheSize()) * sequence.cacheSize();
-    return Promise.start(() -> allocateValues(gateway, sequence, catalogVersion, count))
+    return Promise.start(
+            () -> allocateValues(gateway, sequence, first.catalogVersion, count, first.fenced))
         .handle(
             values -> distributeValues(sequence, values, results),
             failure -> {
@@ -185,7 +204,7 @@ public final class SequenceGenerator {
                   .handle(
                       response -> {
                         RetryException.throwIfFenced(response);
-                        cache.installBlock(sequence, counter, 0);
+                        cache.beginGeneration(sequence, counter);
                         return Promise.done();
                       },
                       failure ->
@@ -199,12 +218,16 @@ public final class SequenceGenerator {
 
   /** A request that is repeated or gets no answer at worst leaves a gap. */
   private static Promise<SequenceValues> allocateValues(
-      Gateway gateway, Sequence sequence, long catalogVersion, long count) {
+      Gateway gateway, Sequence sequence, long catalogVersion, long count, boolean fenced) {
     return gateway
         .router()
         .sendOrRefuse(
             getPartitionId(gateway, sequence),
-            new PartitionRequest.AllocateSequenceValues(sequence, catalogVersion, count))
+            new PartitionRequest.AllocateSequenceValues(
+                sequence,
+                catalogVersion,
+                count,
+                fenced && gateway.clusterVersion().getActive() >= 4))
         .map(
             response -> {
               RetryException.throwIfFenced(response);

@@ -3,6 +3,7 @@ package io.kindb.partition.leader;
 import io.kindb.catalog.Keys;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.lock.RowLockTable;
+import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.HeldLocks;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -189,7 +190,7 @@ public final class PartitionLeader {
       case PartitionRequest.AllocateSequenceValues allocate ->
           dispatchAfterLoading(
               storage -> storage.get(sequences.createKey(allocate.sequence())),
-              () -> sequences.allocateValues(allocate));
+              () -> allocateSequenceValues(allocate));
       case PartitionRequest.SetSequenceValue set ->
           dispatchAfterLoading(
               storage -> storage.get(sequences.createKey(set.sequence())),
@@ -205,6 +206,15 @@ public final class PartitionLeader {
       case PartitionRequest.Unpin _, PartitionRequest.GetChecksum _ ->
           throw new AssertionError("request=%s needs no leader".formatted(request));
     };
+  }
+
+  private Promise<PartitionResponse> allocateSequenceValues(
+      PartitionRequest.AllocateSequenceValues request) {
+    PartitionResponse refusal =
+        request.fenced()
+            ? fence.findRefusal(FenceTag.forTransaction(request.catalogVersion()))
+            : null;
+    return refusal != null ? Promise.of(refusal) : sequences.allocateValues(request);
   }
 
   /** Runs {@code handler}, which cannot be repeated, once what {@code reads} reads is in memory. */

@@ -385,10 +385,12 @@ public sealed interface PartitionRequest {
 
   /**
    * Allocates up to {@code count} values, or only reads with 0. Yields {@code SequenceValues}, or
-   * {@code SenderBehind} if a version after {@code catalogVersion} lacks the sequence.
+   * {@code SenderBehind} if a version after {@code catalogVersion} lacks the sequence. If {@code
+   * fenced}, the fence must also accept that version (I13).
    */
   @Tag(40)
-  record AllocateSequenceValues(Sequence sequence, long catalogVersion, long count)
+  record AllocateSequenceValues(
+      Sequence sequence, long catalogVersion, long count, @Since(4) boolean fenced)
       implements PartitionRequest {}
 
   /**

@@ -120,6 +120,33 @@ class PortalTest extends TwoSessionTestBase {
   }
 
   @Test
+  void suspendedPortalOutlastsDdlOfItsBlock() {
+    client.executeQuery("BEGIN; INSERT INTO t SELECT generate_series(4, 6000)");
+    bindPortal("cursor", "all");
+    fetchIds("cursor", 1);
+
+    client.executeQuery("CREATE TABLE archive (id int)");
+
+    assertThat(fetchIds("cursor", 0)).hasSize(5999).startsWith("2").endsWith("6000");
+  }
+
+  @Test
+  void heldCursorKeepsTheTimeSettingsAndSequenceValuesOfItsDeclaration() {
+    client.executeQuery("CREATE SEQUENCE numbers; SET app.tenant = 1");
+    client.executeQuery(
+        """
+        DECLARE inputs CURSOR WITH HOLD FOR
+        SELECT now()::text, statement_timestamp()::text, current_setting('app.tenant') FROM generate_series(1, 6000)""");
+    client.executeQuery(
+        "DECLARE effects CURSOR WITH HOLD FOR SELECT nextval('numbers') FROM generate_series(1, 9000)");
+    simulation.runFor(1_000);
+    client.executeQuery("SET app.tenant = 2; SET TimeZone = 'Asia/Tokyo'");
+
+    assertThat(client.executeQuery("FETCH ALL FROM inputs").stream().distinct()).hasSize(1);
+    assertThat(client.queryValue("SELECT nextval('numbers')")).isEqualTo("9001");
+  }
+
+  @Test
   void finishedWriteCannotRunAgain() {
     client.prepare("", "INSERT INTO t VALUES (4)");
     bindPortal("", "");

@@ -50,6 +50,7 @@ class StaleCatalogTest {
           "INSERT INTO tasks SELECT 12 WHERE pg_try_advisory_xact_lock(12)",
           "INSERT INTO tasks VALUES (13) RETURNING pg_advisory_unlock(id)",
           "SELECT pg_try_advisory_lock(14)",
+          "SELECT nextval('tickets')",
           "SELECT setval('ids', 7)");
 
   static Stream<Arguments> listCases() {

@@ -2,10 +2,8 @@ package io.kindb.sql.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.advisory.AdvisoryKey;
-import io.kindb.runtime.EventLoop;
+import io.kindb.kvclient.advisory.AdvisoryLocks;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.SqlType;
@@ -16,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A call of an advisory lock function. The key is one bigint or two integers. */
 public record AdvisoryLockCall(Kind kind, List<BoundExpression> operands) implements Slot.Deferred {
-  private static final long POLL_INTERVAL_MILLIS = 50;
 
   /** The functions, named as in SQL. */
   public enum Kind {
@@ -54,8 +51,15 @@ public record AdvisoryLockCall(Kind kind, List<BoundExpression> operands) implem
   private Promise<Boolean> executeCall(Frame frame, @Nullable Object[] operandValues) {
     SessionLocks locks = frame.getSession().getAdvisoryLocks();
     return switch (kind) {
-      case PG_ADVISORY_LOCK, PG_ADVISORY_XACT_LOCK -> awaitLock(frame, operandValues);
-      case PG_TRY_ADVISORY_LOCK, PG_TRY_ADVISORY_XACT_LOCK -> tryLock(frame, operandValues);
+      case PG_ADVISORY_LOCK, PG_ADVISORY_XACT_LOCK ->
+          locks.runInTurn(
+              () ->
+                  new AdvisoryLockWait(frame)
+                      .awaitLock(() -> tryLock(frame, operandValues))
+                      .map(_ -> true));
+      case PG_TRY_ADVISORY_LOCK, PG_TRY_ADVISORY_XACT_LOCK ->
+          locks.runInTurn(
+              () -> tryLock(frame, operandValues).map(AdvisoryLocks.Lock.class::isInstance));
       case PG_ADVISORY_UNLOCK -> Promise.of(locks.unlock(createKey(operandValues)));
       case PG_ADVISORY_UNLOCK_ALL -> {
         locks.unlockAll();
@@ -64,30 +68,8 @@ public record AdvisoryLockCall(Kind kind, List<BoundExpression> operands) implem
     };
   }
 
-  private Promise<Boolean> awaitLock(Frame frame, @Nullable Object[] operandValues) {
-    EventLoop loop = frame.getExecution().getServices().loop();
-    long timeoutMillis = frame.getSession().getLockTimeoutMillis();
-    long startMillis = loop.getMonotonicMillis();
-    return Promise.repeatWhile(
-            () ->
-                tryLock(frame, operandValues)
-                    .then(
-                        acquired -> {
-                          if (acquired) {
-                            return Promise.of(false);
-                          }
-                          if (timeoutMillis > 0
-                              && loop.getMonotonicMillis() - startMillis >= timeoutMillis) {
-                            throw new SqlException(
-                                SqlState.LOCK_NOT_AVAILABLE,
-                                "canceling statement due to lock timeout");
-                          }
-                          return loop.sleep(POLL_INTERVAL_MILLIS).map(_ -> true);
-                        }))
-        .map(_ -> true);
-  }
-
-  private Promise<Boolean> tryLock(Frame frame, @Nullable Object[] operandValues) {
+  private Promise<AdvisoryLocks.Acquisition> tryLock(
+      Frame frame, @Nullable Object[] operandValues) {
     boolean forTransaction =
         kind == Kind.PG_ADVISORY_XACT_LOCK || kind == Kind.PG_TRY_ADVISORY_XACT_LOCK;
     return frame

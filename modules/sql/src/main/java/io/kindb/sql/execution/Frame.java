@@ -103,6 +103,11 @@ public final class Frame extends SessionEvaluation {
     return execution;
   }
 
+  @Override
+  SessionInputs getInputs() {
+    return execution.getInputs();
+  }
+
   RowAccess getRowAccess() {
     execution.checkRunning();
     return execution.getInvocation().rows();
@@ -205,10 +210,15 @@ public final class Frame extends SessionEvaluation {
   private <T> Promise<Unit> evaluateConcurrently(
       List<@Nullable Object[]> rows, RowFunction<T> function, List<T> results) {
     var promises = new ArrayList<Promise<Optional<T>>>(rows.size());
-    rows.forEach(
-        row ->
-            promises.add(
-                new RowEvaluation(this, row, new VolatileResults()).applyFunction(function)));
+    // Rows that wait for nothing but sequences reach their calls in order by themselves.
+    boolean ordersEffects = !execution.callsOnlyNextValue();
+    RowEvaluation previous = null;
+    for (@Nullable Object[] row : rows) {
+      var current = new RowEvaluation(this, row, new VolatileResults());
+      promises.add(
+          ordersEffects ? current.applyAfter(previous, function) : current.applyFunction(function));
+      previous = current;
+    }
     return Promise.all(promises)
         .map(
             values -> {
@@ -256,8 +266,9 @@ public final class Frame extends SessionEvaluation {
   }
 
   /**
-   * Returns whether {@code expressions} may use one sequence twice. Their rows must then be
-   * evaluated one at a time, or the calls of different rows would interleave.
+   * Returns whether {@code expressions} may use one sequence twice, or share it with another kind
+   * of call. Their rows must then be evaluated one at a time, or the calls of different rows would
+   * interleave.
    */
   boolean repeatsSequence(List<BoundExpression> expressions) {
     if (execution.getSlots().isEmpty()) {
@@ -265,6 +276,9 @@ public final class Frame extends SessionEvaluation {
     }
     var calls = new ArrayList<SequenceCall>();
     expressions.forEach(expression -> collectSequenceCalls(expression, calls));
+    if (!calls.isEmpty() && execution.readsOwnSequenceValues()) {
+      return true;
+    }
     return calls.size() > 1
         && calls.stream().map(SequenceCall::sequence).filter(Objects::nonNull).distinct().count()
             < calls.size();

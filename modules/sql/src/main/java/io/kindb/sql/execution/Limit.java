@@ -46,7 +46,7 @@ public record Limit(Operator input, BoundExpression count, BoundExpression offse
     };
   }
 
-  static RowSource skipRows(RowSource source, long skipCount) {
+  private static RowSource skipRows(RowSource source, long skipCount) {
     long[] remaining = {skipCount};
     return source.mapBatches(
         batch -> Promise.of(batch.subList(takeRows(remaining, batch), batch.size())));

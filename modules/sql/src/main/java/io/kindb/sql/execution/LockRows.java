@@ -3,7 +3,9 @@ package io.kindb.sql.execution;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.WaitPolicy;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -50,22 +52,50 @@ public record LockRows(
       return locker.openInput(
           frame, input, mode, rowLimit + (skipsRows ? EXPECTED_SKIPPED_ROW_COUNT : 0));
     }
+    if (frame.getExecution().getSlots().stream().anyMatch(Slot::hasSideEffects)) {
+      return input.open(frame, NO_LIMIT);
+    }
     long keptCount = rowLimit + SPARE_SORTED_ROW_COUNT;
-    long[] readCount = {0};
+    // A second sort may have another order, so its rows are told from the first ones by their keys.
+    var readKeys = new ArrayList<List<ByteBuffer>>();
     Supplier<RowSource> firstRows =
         () ->
             Limit.truncateSource(input.open(frame, keptCount), keptCount)
                 .mapRows(
                     row -> {
-                      readCount[0]++;
+                      readKeys.add(listKeys(row));
                       return row;
                     });
     Supplier<RowSource> otherRows =
         () ->
-            readCount[0] < keptCount
+            readKeys.size() < keptCount
                 ? RowSource.EMPTY
-                : Limit.skipRows(input.open(frame, NO_LIMIT), keptCount);
+                : removeRows(input.open(frame, NO_LIMIT), readKeys);
     return ConcatenatedSource.of(List.of(firstRows, otherRows), Supplier::get);
+  }
+
+  /** Removes one row for each of {@code keys}, since a join can repeat a locked row. */
+  private RowSource removeRows(RowSource source, List<List<ByteBuffer>> keys) {
+    var countsByKey = new HashMap<List<ByteBuffer>, Integer>();
+    keys.forEach(key -> countsByKey.merge(key, 1, Integer::sum));
+    return source.mapBatches(
+        batch -> {
+          var remainingRows = new ArrayList<@Nullable Object[]>();
+          for (@Nullable Object[] row : batch) {
+            if (countsByKey.computeIfPresent(
+                    listKeys(row), (_, count) -> count == 0 ? null : count - 1)
+                == null) {
+              remainingRows.add(row);
+            }
+          }
+          return Promise.of(remainingRows);
+        });
+  }
+
+  private List<ByteBuffer> listKeys(@Nullable Object[] row) {
+    return locker.tables().stream()
+        .map(table -> ByteBuffer.wrap(table.getHandle(row).key()))
+        .toList();
   }
 
   @Override

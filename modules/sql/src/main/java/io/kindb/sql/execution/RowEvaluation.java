@@ -3,6 +3,7 @@ package io.kindb.sql.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.sql.expression.LongCall;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,10 +31,26 @@ final class RowEvaluation {
   private @Nullable List<StartedCall> startedCalls;
   private int longCallIndex;
 
+  /** Completes when each earlier row of the batch has begun its first side effect, or has ended. */
+  private Promise<Unit> effectsAllowed = Promise.done();
+
+  /** The same for this row and all earlier ones. */
+  private Promise<Unit> effectsBegun = Promise.done();
+
   RowEvaluation(Frame frame, @Nullable Object[] row, VolatileResults volatileResults) {
     this.frame = frame;
     this.row = row;
     this.volatileResults = volatileResults;
+  }
+
+  /**
+   * As {@link #applyFunction}, but the row's side effects begin after those of {@code previous}.
+   */
+  <T> Promise<Optional<T>> applyAfter(
+      @Nullable RowEvaluation previous, Frame.RowFunction<T> function) {
+    effectsAllowed = previous == null ? Promise.done() : previous.effectsBegun;
+    effectsBegun = new Promise<>();
+    return applyFunction(function).andFinally(() -> effectsAllowed.forwardTo(effectsBegun));
   }
 
   <T> Promise<Optional<T>> applyFunction(Frame.RowFunction<T> function) {
@@ -66,11 +83,26 @@ final class RowEvaluation {
     Promise<Optional<Object>> value = valuesBySlotIndex.get(slotIndex);
     if (value == null) {
       int callPosition = volatileResults.getPosition();
-      value = slot.computeValue(frame, frame.evaluateAll(slot.operands(), row));
+      value = computeValue(slot, frame.evaluateAll(slot.operands(), row));
       volatileResults.truncate(callPosition);
       valuesBySlotIndex.put(slotIndex, value);
     }
     return getValueOrSuspend(value);
+  }
+
+  private Promise<Optional<Object>> computeValue(
+      Slot.Deferred slot, @Nullable Object[] operandValues) {
+    if (effectsBegun.isDone() || !slot.hasSideEffects()) {
+      return slot.computeValue(frame, operandValues);
+    }
+    return effectsAllowed
+        .map(frame::checkRunning)
+        .then(
+            unit -> {
+              Promise<Optional<Object>> value = slot.computeValue(frame, operandValues);
+              effectsBegun.complete(unit);
+              return value;
+            });
   }
 
   /** Returns the result that an earlier attempt started at the same point of the evaluation. */

@@ -81,11 +81,16 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
 
   private static Promise<Long> advanceSequence(Frame frame, Sequence target) {
     frame.getSession().checkWritable("nextval()");
+    Database database = frame.getExecution().getServices().database();
+    long catalogVersion = frame.getCatalog().version();
     return frame
-        .getExecution()
-        .getServices()
-        .database()
-        .getNextValue(target, frame.getCatalog().version())
+        .getSession()
+        .getSequenceValues()
+        .verifyCachedValues(database, target, catalogVersion)
+        .then(
+            _ ->
+                database.getNextValue(
+                    target, catalogVersion, /* fenced= */ frame.getRowAccess().needsConfirmation()))
         .map(frame::checkRunning)
         .map(value -> frame.getSession().getSequenceValues().recordNextValue(target, value));
   }

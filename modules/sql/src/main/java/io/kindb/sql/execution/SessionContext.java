@@ -1,34 +1,19 @@
 package io.kindb.sql.execution;
 
-import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
+import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.ast.Statement;
-import io.kindb.sql.type.OutputStyle;
-import java.time.ZoneId;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The state of a session that its statements read and change. */
-public interface SessionContext {
-  OutputStyle getOutputStyle();
-
-  default ZoneId getTimeZone() {
-    return getOutputStyle().zone();
-  }
-
-  long getTransactionStartMicros();
-
-  long getStatementStartMicros();
-
+public interface SessionContext extends SessionInputs {
   String getUserName();
 
   /** Returns the id of the session's role in the catalog, or 0 for an administrator. */
   int getRoleId();
 
   String getDatabaseName();
-
-  NameScope getNameScope();
 
   /** Returns the number that identifies this session in the cluster. */
   int getProcessId();
@@ -39,11 +24,8 @@ public interface SessionContext {
    */
   Promise<Boolean> signalSession(int processId, boolean terminates);
 
-  /** Yields the process ids of the sessions whose row locks a session of any node waits for. */
+  /** Yields the process ids of the sessions whose locks a session of any node waits for. */
   Promise<List<Integer>> listBlockers(int processId);
-
-  /** Returns the value that SHOW would print, or null if the setting does not exist. */
-  @Nullable String findSetting(String name);
 
   /** Acts as SET, or as SET LOCAL if {@code local}. */
   void changeSetting(String name, String value, boolean local);
@@ -60,8 +42,7 @@ public interface SessionContext {
 
   SessionLocks getAdvisoryLocks();
 
-  /** Returns the longest wait for an advisory lock, or 0 for no limit. */
-  long getLockTimeoutMillis();
+  LockSettings getLockSettings();
 
   List<Statement.DeclareCursor> listCursors();
 }

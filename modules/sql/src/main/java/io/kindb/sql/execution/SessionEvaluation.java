@@ -21,6 +21,10 @@ public class SessionEvaluation implements EvaluationContext {
     this.session = session;
   }
 
+  SessionInputs getInputs() {
+    return session;
+  }
+
   final SessionContext getSession() {
     return session;
   }
@@ -42,22 +46,22 @@ public class SessionEvaluation implements EvaluationContext {
 
   @Override
   public ZoneId getTimeZone() {
-    return session.getTimeZone();
+    return getInputs().getTimeZone();
   }
 
   @Override
   public OutputStyle getOutputStyle() {
-    return session.getOutputStyle();
+    return getInputs().getOutputStyle();
   }
 
   @Override
   public long getTransactionStartMicros() {
-    return session.getTransactionStartMicros();
+    return getInputs().getTransactionStartMicros();
   }
 
   @Override
   public long getStatementStartMicros() {
-    return session.getStatementStartMicros();
+    return getInputs().getStatementStartMicros();
   }
 
   @Override
@@ -97,7 +101,7 @@ public class SessionEvaluation implements EvaluationContext {
 
   @Override
   public @Nullable String findSetting(String name) {
-    return session.findSetting(name);
+    return getInputs().findSetting(name);
   }
 
   @Override
@@ -112,6 +116,6 @@ public class SessionEvaluation implements EvaluationContext {
 
   @Override
   public NameScope getNameScope() {
-    return session.getNameScope();
+    return getInputs().getNameScope();
   }
 }

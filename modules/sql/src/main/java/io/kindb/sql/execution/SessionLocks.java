@@ -9,9 +9,10 @@ import io.kindb.runtime.Unit;
 import io.kindb.transaction.Database;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The advisory locks of one session. A session may take a key many times, for its transaction or
@@ -33,13 +34,24 @@ public final class SessionLocks {
   }
 
   private final Database database;
+  private final int processId;
   private final Map<AdvisoryKey, HeldLock> locksByKey = new LinkedHashMap<>();
 
-  /** The latest attempt. Attempts take turns, so that a session never conflicts with itself. */
-  private Promise<Boolean> lastAttempt = Promise.of(false);
+  private Promise<Boolean> lastCall = Promise.of(false);
+  private AdvisoryLocks.@Nullable Conflict awaitedConflict;
 
-  public SessionLocks(Database database) {
+  public SessionLocks(Database database, int processId) {
     this.database = database;
+    this.processId = processId;
+  }
+
+  /** Yields the session whose advisory lock this one waits for, if there is one. */
+  public Promise<List<Integer>> listBlockers() {
+    return awaitedConflict == null ? Promise.of(List.of()) : awaitedConflict.listHolders();
+  }
+
+  void setAwaitedConflict(AdvisoryLocks.@Nullable Conflict conflict) {
+    awaitedConflict = conflict;
   }
 
   public boolean isEmpty() {
@@ -91,21 +103,31 @@ public final class SessionLocks {
   }
 
   /**
-   * Yields whether the key was acquired.
+   * Calls that acquire a key take turns, with their waits. So a session never conflicts with
+   * itself, and takes the keys of a statement in the order of its rows.
+   */
+  Promise<Boolean> runInTurn(Supplier<Promise<Boolean>> call) {
+    lastCall = lastCall.handle(_ -> call.get(), _ -> call.get());
+    return lastCall;
+  }
+
+  /**
+   * Must be called {@linkplain #runInTurn in turn}.
    *
    * @param statementCheck throws if the statement has ended, which then acquires nothing
    */
-  Promise<Boolean> tryLock(AdvisoryKey key, boolean forTransaction, Runnable statementCheck) {
-    Supplier<Promise<Boolean>> attempt =
-        () ->
-            acquireKey(key, statementCheck)
-                .map(
-                    held -> {
-                      held.ifPresent(lock -> recordAcquisition(lock, forTransaction));
-                      return held.isPresent();
-                    });
-    lastAttempt = lastAttempt.handle(_ -> attempt.get(), _ -> attempt.get());
-    return lastAttempt;
+  Promise<AdvisoryLocks.Acquisition> tryLock(
+      AdvisoryKey key, boolean forTransaction, Runnable statementCheck) {
+    return acquireKey(key, statementCheck)
+        .map(
+            acquisition -> {
+              if (acquisition instanceof AdvisoryLocks.Lock lock) {
+                recordAcquisition(
+                    locksByKey.computeIfAbsent(key, _ -> acceptLock(lock, statementCheck)),
+                    forTransaction);
+              }
+              return acquisition;
+            });
   }
 
   /** Ends one session-level acquisition, and returns false if there is none. */
@@ -119,32 +141,28 @@ public final class SessionLocks {
     return true;
   }
 
-  private Promise<Optional<HeldLock>> acquireKey(AdvisoryKey key, Runnable statementCheck) {
+  private Promise<AdvisoryLocks.Acquisition> acquireKey(AdvisoryKey key, Runnable statementCheck) {
     statementCheck.run();
     HeldLock existing = locksByKey.get(key);
     if (existing != null) {
-      return Promise.of(Optional.of(existing));
+      return Promise.of(existing.lock);
     }
     if (locksByKey.size() >= MAX_KEY_COUNT) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session can hold at most %d advisory locks".formatted(MAX_KEY_COUNT));
     }
-    return database
-        .tryAdvisoryLock(key)
-        .map(acquired -> acquired.map(lock -> registerLock(key, lock, statementCheck)));
+    return database.tryAdvisoryLock(key, processId);
   }
 
-  private HeldLock registerLock(AdvisoryKey key, AdvisoryLocks.Lock lock, Runnable statementCheck) {
+  private static HeldLock acceptLock(AdvisoryLocks.Lock lock, Runnable statementCheck) {
     try {
       statementCheck.run();
     } catch (SqlException ended) {
       lock.release();
       throw ended;
     }
-    var held = new HeldLock(lock);
-    locksByKey.put(key, held);
-    return held;
+    return new HeldLock(lock);
   }
 
   private static void recordAcquisition(HeldLock held, boolean forTransaction) {

@@ -4,6 +4,9 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.Database;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -13,7 +16,10 @@ import java.util.Optional;
  * of their sequence.
  */
 public final class SessionSequences {
+  private record Verification(long catalogVersion, Promise<Unit> completion) {}
+
   private final Map<Integer, Long> valuesBySequenceId = new HashMap<>();
+  private final Map<Integer, Verification> verificationsBySequenceId = new HashMap<>();
 
   /** The sequence of the latest {@code nextval}, or 0. */
   private int lastSequenceId;
@@ -35,8 +41,30 @@ public final class SessionSequences {
   }
 
   public void clear() {
+    verificationsBySequenceId.clear();
     valuesBySequenceId.clear();
     lastSequenceId = 0;
+  }
+
+  /**
+   * Completes when the session may take values from its node's cache. As with PostgreSQL's cache of
+   * each session, it gets none that precede a {@code setval} before its first call, or before DDL.
+   */
+  Promise<Unit> verifyCachedValues(Database database, Sequence sequence, long catalogVersion) {
+    if (sequence.cacheSize() == 1) {
+      return Promise.done();
+    }
+    Verification latest = verificationsBySequenceId.get(sequence.id());
+    if (latest != null && latest.catalogVersion == catalogVersion) {
+      return latest.completion;
+    }
+    var started = new Verification(catalogVersion, database.verifyCachedValues(sequence));
+    verificationsBySequenceId.put(sequence.id(), started);
+    return started.completion.recover(
+        failure -> {
+          verificationsBySequenceId.remove(sequence.id(), started);
+          return Promise.failed(failure);
+        });
   }
 
   long recordNextValue(Sequence sequence, long value) {

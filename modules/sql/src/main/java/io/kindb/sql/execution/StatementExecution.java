@@ -21,6 +21,8 @@ public final class StatementExecution {
   private final Invocation invocation;
   private final List<Slot> slots;
   private final Frame rootFrame;
+  private SessionInputs inputs;
+  private @Nullable Boolean readsOwnSequenceValues;
   private @Nullable IdentityHashMap<Object, Promise<?>> sharedResults;
   private @Nullable StatementMemory sortMemory;
   private @Nullable StatementMemory scanMemory;
@@ -33,11 +35,21 @@ public final class StatementExecution {
     this.services = services;
     this.invocation = invocation;
     this.slots = slots;
+    inputs = invocation.session();
     rootFrame = new Frame(this, Frame.EMPTY_ROW, 0);
   }
 
   public Frame getRootFrame() {
     return rootFrame;
+  }
+
+  /** Detaches the remaining evaluations from the session's current times and settings. */
+  public void setInputs(SessionInputs inputs) {
+    this.inputs = inputs;
+  }
+
+  SessionInputs getInputs() {
+    return inputs;
   }
 
   public long getReservedBytes() {
@@ -81,6 +93,20 @@ public final class StatementExecution {
     return slots.stream()
         .allMatch(
             slot -> slot instanceof SequenceCall call && call.kind() == SequenceCall.Kind.NEXTVAL);
+  }
+
+  /** Returns whether a sequence call may depend on how far the statement's other calls have got. */
+  boolean readsOwnSequenceValues() {
+    if (readsOwnSequenceValues == null) {
+      readsOwnSequenceValues =
+          slots.stream()
+                  .filter(SequenceCall.class::isInstance)
+                  .map(slot -> ((SequenceCall) slot).kind())
+                  .distinct()
+                  .count()
+              > 1;
+    }
+    return readsOwnSequenceValues;
   }
 
   /** Counts {@code rowCount} rows of work, and completes when the statement may do more. */

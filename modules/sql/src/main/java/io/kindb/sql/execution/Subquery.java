@@ -4,6 +4,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.type.SqlType;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -11,15 +12,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * A subquery in an expression. One without {@code operands} runs once for the whole statement.
  *
+ * @param type the type of the value; for {@link Kind#SET}, that of its elements
  * @param operands the values of the enclosing row that {@code query} reads as its arguments
  */
-public record Subquery(Kind kind, Operator query, List<BoundExpression> operands)
+public record Subquery(Kind kind, Operator query, SqlType type, List<BoundExpression> operands)
     implements Slot.Deferred {
   /** How the value is derived from the first column of the rows. */
   public enum Kind {
     EXISTS,
     SCALAR,
-    ARRAY
+    ARRAY,
+    /** A {@link ValueSet}. */
+    SET
   }
 
   @Override
@@ -39,6 +43,18 @@ public record Subquery(Kind kind, Operator query, List<BoundExpression> operands
           Limit.truncateSource(query.openMeasured(frame, 2), 2)
               .readAll(frame)
               .map(Subquery::getSingleValue);
+      case SET -> {
+        var values = new ValueSet(type);
+        yield query
+            .openMeasured(frame, Operator.NO_LIMIT)
+            .forEachRow(
+                row -> {
+                  if (values.addValue(row[0])) {
+                    frame.reserveRow(row);
+                  }
+                })
+            .map(_ -> Optional.of(values));
+      }
       case ARRAY -> {
         frame.requireStableOrder();
         yield query

@@ -30,13 +30,15 @@ final class SubqueryBinder {
 
   BoundExpression bindExists() {
     return context.addSlot(
-        new Subquery(Subquery.Kind.EXISTS, plan.operator(), arguments), SqlType.BOOLEAN, -1);
+        new Subquery(Subquery.Kind.EXISTS, plan.operator(), SqlType.BOOLEAN, arguments),
+        SqlType.BOOLEAN,
+        -1);
   }
 
   BoundExpression bindScalar() {
     BoundExpression column = getOnlyColumn();
     return context.addSlot(
-        new Subquery(Subquery.Kind.SCALAR, plan.operator(), arguments),
+        new Subquery(Subquery.Kind.SCALAR, plan.operator(), column.type(), arguments),
         column.type(),
         column.typeModifier());
   }
@@ -55,21 +57,24 @@ final class SubqueryBinder {
     List<BoundExpression> operands =
         context.getComparisons().bindComparison(operator, left, getOnlyColumn()).operands();
     Operator elements = Project.of(plan.operator(), List.of(operands.getLast()));
-    BoundExpression array = addArraySlot(elements, operands.getLast().type().getListType());
+    SqlType listType = operands.getLast().type().getListType();
     if (!arguments.isEmpty()
         || operator != (all ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL)) {
-      return new BoundArrayComparison(operator, all, operands.getFirst(), array);
+      return new BoundArrayComparison(
+          operator, all, operands.getFirst(), addArraySlot(elements, listType));
     }
+    var set = new Subquery(Subquery.Kind.SET, elements, operands.getFirst().type(), arguments);
+    BoundExpression array = context.addSlot(set, listType, -1);
     BoundExpression contained =
-        context.addSlot(
-            new SetMembership(operands.getFirst(), elements, array), SqlType.BOOLEAN, -1);
+        context.addSlot(new SetMembership(operands.getFirst(), set, array), SqlType.BOOLEAN, -1);
     return all
         ? new BoundComparison(ComparisonOperator.EQUAL, contained, BoundConstant.FALSE)
         : contained;
   }
 
   private BoundExpression addArraySlot(Operator elements, SqlType arrayType) {
-    return context.addSlot(new Subquery(Subquery.Kind.ARRAY, elements, arguments), arrayType, -1);
+    return context.addSlot(
+        new Subquery(Subquery.Kind.ARRAY, elements, arrayType, arguments), arrayType, -1);
   }
 
   private BoundExpression getOnlyColumn() {

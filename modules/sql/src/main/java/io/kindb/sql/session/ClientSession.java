@@ -45,7 +45,8 @@ final class ClientSession implements Session {
   @Override
   public Promise<Unit> executeQuery(String sql) {
     var interruption = new Interruption();
-    var query = new SimpleQueryRun(engine, state, dispatcher, timer, interruption);
+    var query =
+        new SimpleQueryRun(engine, state, dispatcher, timer, interruption, this::renewInterruption);
     objects.removeStatement("");
     objects.closePortal("");
     return runAfterBoundQueries(
@@ -55,6 +56,11 @@ final class ClientSession implements Session {
           state.startQuery(sql);
           return query.executeStatements(sql);
         });
+  }
+
+  private Interruption renewInterruption() {
+    runningInterruption = new Interruption();
+    return runningInterruption;
   }
 
   @Override
@@ -281,7 +287,15 @@ final class ClientSession implements Session {
   }
 
   Promise<List<Integer>> listBlockers() {
-    return engine.getServices().database().listBlockers(state.getProcessId());
+    return engine
+        .getServices()
+        .database()
+        .listBlockers(state.getProcessId())
+        .then(
+            blockers ->
+                blockers.isEmpty()
+                    ? state.getAdvisoryLocks().listBlockers()
+                    : Promise.of(blockers));
   }
 
   Promise<SessionStatus> describeSession(int nodeId) {

@@ -2,13 +2,9 @@ package io.kindb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.HeapSizes;
-import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryBudget;
-import io.kindb.runtime.MemoryClass;
-import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.SessionStatement;
@@ -28,14 +24,11 @@ final class Cursor {
   private final List<ResultColumn> columns;
   private final Interruption interruption;
   private final ArrayDeque<@Nullable Object[]> bufferedRows = new ArrayDeque<>();
-  private final RowSource source;
-  private final MemoryReservation heldMemory;
-  private long heldBytes;
+  private final HoldableRows source;
+  private final MemoryBudget budget;
 
   /** The number of rows that have been fetched or skipped. */
   private long position;
-
-  private boolean sourceEnded;
 
   /** {@code interruption} is that of the statement that produces {@code result}. */
   Cursor(
@@ -46,8 +39,8 @@ final class Cursor {
     this.declaration = declaration;
     this.interruption = interruption;
     columns = requireNonNull(result.columns());
-    source = result.rows();
-    heldMemory = budget.createReservation(MemoryClass.SORTS);
+    source = new HoldableRows(result.rows());
+    this.budget = budget;
   }
 
   Statement.DeclareCursor getDeclaration() {
@@ -82,30 +75,20 @@ final class Cursor {
             .then(_ -> readRows(end, caller));
   }
 
-  /**
-   * Reads the remaining rows into memory, so that the cursor no longer needs its transaction or
-   * catalog.
-   */
   Promise<Unit> holdRows(Interruption caller) {
-    return Promise.repeatWhile(
-        () ->
-            readSource(caller)
-                .map(
-                    batch -> {
-                      heldBytes += HeapSizes.estimateBatchBytes(batch);
-                      MemoryRefusals.resizeOrRefuse(heldMemory, heldBytes);
-                      return !batch.isEmpty();
-                    }));
+    return interruption.cancelWith(caller, source.holdRows(budget));
   }
 
   void close() {
     interruption.cancel("closing its cursor");
-    heldMemory.close();
+    source.close();
   }
 
   private Promise<List<@Nullable Object[]>> readRows(long endPosition, Interruption caller) {
     Promise<?> filled =
-        bufferedRows.isEmpty() && position < endPosition ? readSource(caller) : Promise.done();
+        bufferedRows.isEmpty() && position < endPosition
+            ? interruption.cancelWith(caller, source.readBatch()).map(bufferedRows::addAll)
+            : Promise.done();
     return filled.map(
         _ -> {
           var rows = new ArrayList<@Nullable Object[]>();
@@ -114,18 +97,5 @@ final class Cursor {
           }
           return rows;
         });
-  }
-
-  private Promise<List<@Nullable Object[]>> readSource(Interruption caller) {
-    return sourceEnded
-        ? Promise.of(List.of())
-        : interruption
-            .cancelWith(caller, source.readBatch())
-            .map(
-                batch -> {
-                  sourceEnded = batch.isEmpty();
-                  bufferedRows.addAll(batch);
-                  return batch;
-                });
   }
 }

@@ -2,8 +2,13 @@ package io.kindb.sql.session;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.execution.Batches;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +83,11 @@ final class NamedObjects {
     if (portal != null) {
       portal.close();
     }
+  }
+
+  Promise<Unit> holdPortals(MemoryBudget budget, Interruption caller) {
+    return Batches.forEachInTurn(
+        List.copyOf(portals.values()), portal -> portal.holdRows(budget, caller));
   }
 
   void closePortals() {

@@ -15,7 +15,9 @@ import io.kindb.sql.execution.Invocation;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.RowSource;
 import io.kindb.sql.execution.StatementExecution;
+import io.kindb.sql.plan.OutputColumn;
 import io.kindb.sql.plan.Plan;
+import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementBody;
 import java.util.ArrayList;
@@ -78,6 +80,11 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
         state
             .getBlock()
             .executeStatement(state.createStatementSettings(interruption.getCancellation()), this));
+  }
+
+  /** Must follow the result of {@link #start}. */
+  boolean hasSideEffects() {
+    return requireNonNull(cachedPlan).plan().hasSideEffects();
   }
 
   /** As {@link #start}, for a body that runs as part of {@code statement}. */
@@ -157,6 +164,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     bufferedBytes += HeapSizes.estimateBatchBytes(batch);
     if (plan.command().isWrite()) {
       batch.forEach(execution.getRootFrame()::reserveRow);
+      checkRowValues(plan.columns(), batch);
       return Promise.done();
     }
     // The producer of the last batch holds its memory, however large it is.
@@ -169,7 +177,25 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
         : rows.beginStreaming().then(_ -> awaitDrainedBuffer(execution));
   }
 
+  /** Only the text of a row value can fail, and it must not do so after the write has committed. */
+  private void checkRowValues(List<OutputColumn> columns, List<@Nullable Object[]> batch) {
+    for (int index = 0; index < columns.size(); index++) {
+      SqlType type = columns.get(index).type();
+      if (type.getScalarType().isRow()) {
+        for (@Nullable Object[] row : batch) {
+          if (row[index] != null) {
+            state.getOutputStyle().formatValue(type, row[index]);
+          }
+        }
+      }
+    }
+  }
+
   private Promise<Unit> awaitDrainedBuffer(StatementExecution execution) {
+    // Outside a block, only a cursor WITH HOLD lets the session continue while it is paused.
+    if (!result.isDone() && state.getBlock().isAutocommit()) {
+      execution.setInputs(state.copyInputs());
+    }
     Promise<Unit> drained = interruption.createWait();
     state.countPausedStatement(execution.getReservedBytes(), drained);
     bufferDrained = drained;

@@ -2,6 +2,7 @@ package io.kindb.sql.session;
 
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
+import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.Statement;
@@ -21,7 +22,10 @@ final class Portal implements PlanRun.PlanResolver {
   private @Nullable Promise<Unit> snapshotTaken;
 
   private @Nullable Promise<Unit> executeReceived;
-  private boolean producingRows;
+
+  /** Not null while the statement has rows that were not sent. */
+  private @Nullable HoldableRows unsentRows;
+
   private boolean runnable = true;
 
   /** The number of the session's last savepoint when the portal was bound or, later, started. */
@@ -100,7 +104,7 @@ final class Portal implements PlanRun.PlanResolver {
           Promise.start(starter)
               .map(
                   started -> {
-                    producingRows = true;
+                    unsentRows = started.getSource();
                     return started;
                   });
     }
@@ -121,9 +125,10 @@ final class Portal implements PlanRun.PlanResolver {
   }
 
   private boolean finishStep(ResultSender started, boolean rowsRemain) {
-    producingRows = rowsRemain;
+
     runnable = statement.getDescription().columns() != null;
     if (!rowsRemain) {
+      releaseRows();
       started.completeCommand();
     }
     return rowsRemain;
@@ -135,8 +140,35 @@ final class Portal implements PlanRun.PlanResolver {
 
   /** Stops the statement if it is still producing rows, or waits for its Execute. */
   void close() {
-    if (producingRows || snapshotTaken != null) {
+    if (unsentRows != null || snapshotTaken != null) {
       interruption.cancel("closing its portal");
+    }
+    releaseRows();
+  }
+
+  /**
+   * Reads the unsent rows into memory. Unless {@code caller} is cancelled, a failure stays in the
+   * portal until its next Execute, which may never come.
+   */
+  Promise<Unit> holdRows(MemoryBudget budget, Interruption caller) {
+    if (unsentRows == null) {
+      return Promise.done();
+    }
+    return interruption
+        .cancelWith(caller, unsentRows.holdRows(budget))
+        .recover(
+            failure -> {
+              close();
+              sender = Promise.failed(failure);
+              caller.getCancellation().throwIfCancelled();
+              return Promise.done();
+            });
+  }
+
+  private void releaseRows() {
+    if (unsentRows != null) {
+      unsentRows.close();
+      unsentRows = null;
     }
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class ResultSender {
   private final SessionState state;
   private final StatementResult result;
+  private final HoldableRows source;
   private List<@Nullable Object[]> batch = List.of();
   private int position;
   private long sentRowCount;
@@ -20,6 +21,11 @@ final class ResultSender {
   ResultSender(SessionState state, StatementResult result) {
     this.state = state;
     this.result = result;
+    source = new HoldableRows(result.rows());
+  }
+
+  HoldableRows getSource() {
+    return source;
   }
 
   /** Sends up to {@code rowLimit} rows, or all if that is 0. Yields true if rows may remain. */
@@ -68,7 +74,7 @@ final class ResultSender {
       if (position == batch.size()) {
         batch = List.of();
         position = 0;
-        Promise<List<@Nullable Object[]>> nextBatch = result.rows().readBatch();
+        Promise<List<@Nullable Object[]>> nextBatch = source.readBatch();
         if (!nextBatch.isDone()) {
           return nextBatch.map(this::acceptBatch);
         }

@@ -87,12 +87,14 @@ final class SessionCommands {
         .commitTransaction(
             interruption,
             () -> block.commit(() -> state.createStatementSettings(interruption.getCancellation())))
-        .recover(
-            failure -> {
-              closeStartedAfter(0);
-              block.rollback();
-              return Promise.failed(failure);
-            });
+        .recover(this::failCommit);
+  }
+
+  /** Ends the transaction, whichever step of its commit has failed. */
+  <T> Promise<T> failCommit(RuntimeException failure) {
+    closeStartedAfter(0);
+    block.rollback();
+    return Promise.failed(failure);
   }
 
   /**

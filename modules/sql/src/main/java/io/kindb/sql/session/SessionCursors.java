@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A session's cursors. One that is declared WITH HOLD outlives its transaction: outside a block it
- * stays a paused read, and in a block its rows are read into memory at the commit.
+ * stays a paused read unless it has side effects, and in a block its rows are read into memory at
+ * the commit.
  */
 final class SessionCursors {
   private static final int MAX_CURSOR_COUNT = 1000;
@@ -52,17 +53,28 @@ final class SessionCursors {
     NamedObjects.checkCount(entriesByName.size(), MAX_CURSOR_COUNT, "cursors");
     long savepointNumber = block.isAutocommit() ? COMMITTED : block.getLastSavepointNumber();
     var interruption = new Interruption();
+    var run = new PlanRun(services, state, interruption, resolver);
     return interruption
-        .cancelWith(caller, new PlanRun(services, state, interruption, resolver).start())
-        .map(
+        .cancelWith(caller, run.start())
+        .then(
             result -> {
-              entriesByName.put(
-                  declaration.name(),
-                  new Entry(
-                      new Cursor(
-                          declaration, result, interruption, services.loop().getMemoryBudget()),
-                      savepointNumber));
-              return StatementResult.ofTag("DECLARE CURSOR");
+              var cursor =
+                  new Cursor(declaration, result, interruption, services.loop().getMemoryBudget());
+              entriesByName.put(declaration.name(), new Entry(cursor, savepointNumber));
+              return savepointNumber == COMMITTED && run.hasSideEffects()
+                  ? holdOrClose(cursor, caller)
+                  : Promise.done();
+            })
+        .map(_ -> StatementResult.ofTag("DECLARE CURSOR"));
+  }
+
+  private Promise<Unit> holdOrClose(Cursor cursor, Interruption caller) {
+    return cursor
+        .holdRows(caller)
+        .recover(
+            failure -> {
+              closeCursor(cursor.getDeclaration().name());
+              return Promise.failed(failure);
             });
   }
 

@@ -12,6 +12,7 @@ import io.kindb.sql.activity.SessionActivity;
 import io.kindb.sql.activity.SessionStatus;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.execution.SessionContext;
+import io.kindb.sql.execution.SessionInputs;
 import io.kindb.sql.execution.SessionLocks;
 import io.kindb.sql.execution.SessionSequences;
 import io.kindb.sql.type.OutputStyle;
@@ -70,7 +71,7 @@ final class SessionState implements SessionContext {
         new SessionSettings(
             SessionSettings.parseStartupParameters(engine.getClusterDefaults(), startupParameters),
             this::reportParameter);
-    advisoryLocks = new SessionLocks(database);
+    advisoryLocks = new SessionLocks(database, processId);
     block = new TransactionBlock(database, settings, advisoryLocks);
   }
 
@@ -129,6 +130,16 @@ final class SessionState implements SessionContext {
     activity.startQuery(sql, statementStartMicros);
   }
 
+  SessionInputs copyInputs() {
+    Settings current = settings.getCurrent();
+    return new FixedInputs(
+        getOutputStyle(),
+        transactionStartMicros,
+        statementStartMicros,
+        getNameScope(),
+        name -> findSetting(name, current));
+  }
+
   SessionActivity getActivity() {
     return activity;
   }
@@ -162,8 +173,7 @@ final class SessionState implements SessionContext {
     return new StatementSettings(
         current.getCascadeWaitMillis(),
         current.getMinCatalogVersion(),
-        new LockSettings(
-            processId, current.getLockTimeoutMillis(), current.getDeadlockTimeoutMillis()),
+        getLockSettings(),
         cancellation,
         notice -> sendNotice(SessionClient.Severity.NOTICE, notice));
   }
@@ -186,6 +196,10 @@ final class SessionState implements SessionContext {
 
   @Override
   public @Nullable String findSetting(String name) {
+    return findSetting(name, settings.getCurrent());
+  }
+
+  private @Nullable String findSetting(String name, Settings current) {
     return switch (Setting.findByName(name)) {
       case CATALOG_VERSION -> Long.toString(schemas.getLatestVersion());
       case IS_SUPERUSER ->
@@ -193,7 +207,7 @@ final class SessionState implements SessionContext {
       case SESSION_AUTHORIZATION -> userName;
       case TRANSACTION_ISOLATION -> block.getIsolation();
       case TRANSACTION_READ_ONLY -> block.getReadOnly();
-      case null, default -> settings.getCurrent().findValue(name);
+      case null, default -> current.findValue(name);
     };
   }
 
@@ -327,7 +341,9 @@ final class SessionState implements SessionContext {
   }
 
   @Override
-  public long getLockTimeoutMillis() {
-    return settings.getCurrent().getLockTimeoutMillis();
+  public LockSettings getLockSettings() {
+    Settings current = settings.getCurrent();
+    return new LockSettings(
+        processId, current.getLockTimeoutMillis(), current.getDeadlockTimeoutMillis());
   }
 }

@@ -5,17 +5,36 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.Statement;
 import java.util.List;
 import java.util.ListIterator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One Query message, whose statements run in turn and share an implicit transaction. */
-record SimpleQueryRun(
-    SqlEngine engine,
-    SessionState state,
-    StatementDispatcher dispatcher,
-    StatementTimer timer,
-    Interruption interruption) {
+final class SimpleQueryRun {
   private static final @Nullable Object[] NO_PARAMETERS = {};
   private static final int STATEMENTS_PER_TURN = 64;
+
+  private final SqlEngine engine;
+  private final SessionState state;
+  private final StatementDispatcher dispatcher;
+  private final StatementTimer timer;
+  private final Supplier<Interruption> interruptionRenewal;
+  private Interruption interruption;
+
+  /** {@code interruptionRenewal} replaces {@code interruption} as the target of cancel requests. */
+  SimpleQueryRun(
+      SqlEngine engine,
+      SessionState state,
+      StatementDispatcher dispatcher,
+      StatementTimer timer,
+      Interruption interruption,
+      Supplier<Interruption> interruptionRenewal) {
+    this.engine = engine;
+    this.state = state;
+    this.dispatcher = dispatcher;
+    this.timer = timer;
+    this.interruption = interruption;
+    this.interruptionRenewal = interruptionRenewal;
+  }
 
   Promise<Unit> executeStatements(String sql) {
     StatementTemplate template = StatementTemplate.extractTemplate(sql);
@@ -36,6 +55,10 @@ record SimpleQueryRun(
     return Promise.repeatWhile(
         () -> {
           if (statements.size() > 1) {
+            // The previous statement has succeeded despite its timeout, as a commit does.
+            if (timer.hasExpired() && state.getBlock().isAutocommit() && !state.isClosed()) {
+              interruption = interruptionRenewal.get();
+            }
             state.getBlock().beginImplicit();
             timer.restartTimeout(interruption);
           }
@@ -46,7 +69,7 @@ record SimpleQueryRun(
           return executeSimple(cached.getStatement(), resolver, !remaining.hasNext())
               .then(
                   _ ->
-                      remaining.nextIndex() % STATEMENTS_PER_TURN == 0
+                      remaining.hasNext() && remaining.nextIndex() % STATEMENTS_PER_TURN == 0
                           ? yieldLoop()
                           : Promise.done())
               .map(_ -> remaining.hasNext());

@@ -38,9 +38,17 @@ final class StatementDispatcher {
     state.getActivity().setStatement(statement);
     checkAllowed(statement);
     SessionLocks locks = state.getAdvisoryLocks();
-    return locks.isEmpty() || statement instanceof SessionStatement.Rollback
-        ? dispatchStatement(statement, resolver, interruption)
-        : locks.confirmLocks().then(_ -> dispatchStatement(statement, resolver, interruption));
+    Promise<Unit> confirmed =
+        locks.isEmpty()
+                || statement instanceof SessionStatement.Rollback
+                || block.getStatus() == TransactionStatus.FAILED
+            ? Promise.done()
+            : locks.confirmLocks();
+    Promise<ResultSender> started =
+        confirmed.then(_ -> dispatchStatement(statement, resolver, interruption));
+    return statement instanceof SessionStatement.Commit
+        ? started.recover(commands::failCommit)
+        : started;
   }
 
   private Promise<ResultSender> dispatchStatement(
@@ -50,7 +58,14 @@ final class StatementDispatcher {
         switch (statement) {
           case SessionStatement command -> commands.execute(command, interruption);
           case DdlStatement ddl ->
-              state.getCursors().holdAll(interruption).then(_ -> executeDdl(ddl, interruption));
+              state
+                  .getCursors()
+                  .holdAll(interruption)
+                  .then(
+                      _ ->
+                          objects.holdPortals(
+                              engine.getServices().loop().getMemoryBudget(), interruption))
+                  .then(_ -> executeDdl(ddl, interruption));
           case Statement.DeclareCursor cursor ->
               state
                   .getCursors()
@@ -76,7 +91,6 @@ final class StatementDispatcher {
               + " cannot run inside a transaction block");
     }
     state.checkReadWriteMode("a schema change");
-    objects.closePortals();
     StatementSettings settings = state.createStatementSettings(interruption.getCancellation());
     DdlExecutor executor = engine.getDdlExecutor();
     var context = new SessionEvaluation(engine.getServices(), state);

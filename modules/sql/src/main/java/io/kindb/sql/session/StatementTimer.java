@@ -8,6 +8,7 @@ final class StatementTimer {
   private final EventLoop loop;
   private final SessionSettings settings;
   private EventLoop.@Nullable Timer timer;
+  private boolean expired;
 
   StatementTimer(EventLoop loop, SessionSettings settings) {
     this.loop = loop;
@@ -16,10 +17,21 @@ final class StatementTimer {
 
   void restartTimeout(Interruption interruption) {
     cancelTimeout();
+    expired = false;
     long timeoutMillis = settings.getCurrent().getStatementTimeoutMillis();
     if (timeoutMillis > 0) {
-      timer = loop.schedule(timeoutMillis, () -> interruption.cancel("statement timeout"));
+      timer =
+          loop.schedule(
+              timeoutMillis,
+              () -> {
+                expired = true;
+                interruption.cancel("statement timeout");
+              });
     }
+  }
+
+  boolean hasExpired() {
+    return expired;
   }
 
   void cancelTimeout() {

@@ -211,6 +211,7 @@ final class TransactionBlock {
     mode = Mode.FAILED;
     if (savepoints.isEmpty()) {
       rollbackTransaction();
+      advisoryLocks.endTransaction();
     } else if (transaction != null) {
       addReversal(transaction.rollbackToSavepoint(savepoints.getLast().writeMarker));
     }

@@ -364,8 +364,8 @@ final class BodyAttempt implements RowAccess {
     return retryDisabled;
   }
 
-  /** Returns whether the body's result depends on a catalog version that no read has confirmed. */
-  boolean needsConfirmation() {
+  @Override
+  public boolean needsConfirmation() {
     return schemaUsed && !keys.isVersionConfirmed();
   }
 

@@ -13,7 +13,6 @@ import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
 import java.util.List;
-import java.util.Optional;
 
 /** Runs transactions on the cluster's partitions. One event loop owns each instance. */
 public final class ClusterDatabase implements Database {
@@ -51,8 +50,13 @@ public final class ClusterDatabase implements Database {
   }
 
   @Override
-  public Promise<Long> getNextValue(Sequence sequence, long catalogVersion) {
-    return sequences.getNextValue(sequence, catalogVersion);
+  public Promise<Long> getNextValue(Sequence sequence, long catalogVersion, boolean fenced) {
+    return sequences.getNextValue(sequence, catalogVersion, fenced);
+  }
+
+  @Override
+  public Promise<Unit> verifyCachedValues(Sequence sequence) {
+    return sequences.verifyCachedValues(sequence);
   }
 
   @Override
@@ -62,8 +66,8 @@ public final class ClusterDatabase implements Database {
   }
 
   @Override
-  public Promise<Optional<AdvisoryLocks.Lock>> tryAdvisoryLock(AdvisoryKey key) {
-    return advisoryLocks.tryAcquire(key);
+  public Promise<AdvisoryLocks.Acquisition> tryAdvisoryLock(AdvisoryKey key, int processId) {
+    return advisoryLocks.tryAcquire(key, processId);
   }
 
   @Override

@@ -1,0 +1,63 @@
+package io.kindb.simulator.sql;
+
+import static io.kindb.simulator.sql.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.session.TransactionStatus;
+import org.junit.jupiter.api.Test;
+
+/** What a statement that reports an error leaves behind. */
+class FailedStatementTest extends TwoSessionTestBase {
+  @Test
+  void failedCommitEndsItsBlockAndAdvisoryLock() {
+    client.executeQuery("BEGIN; SELECT pg_advisory_xact_lock(7)");
+    simulation.getNetwork().isolate(cluster.getMachine(0));
+
+    assertFails(SqlState.SERIALIZATION_FAILURE, () -> client.executeQuery("COMMIT"));
+
+    assertThat(client.session.getTransactionStatus()).isEqualTo(TransactionStatus.IDLE);
+    simulation.getNetwork().heal();
+    other.executeQuery("SET lock_timeout = '10s'; SELECT pg_advisory_xact_lock(7)");
+  }
+
+  @Test
+  void failedBlockReleasesItsAdvisoryLock() {
+    assertFails(
+        SqlState.DIVISION_BY_ZERO,
+        () -> client.executeQuery("BEGIN; SELECT pg_advisory_xact_lock(7); SELECT 1 / 0"));
+
+    assertThat(other.queryValue("SELECT pg_try_advisory_xact_lock(7)")).isEqualTo("t");
+  }
+
+  @Test
+  void writeWhoseResultHasNoTextCommitsNothing() {
+    client.executeQuery("CREATE TABLE documents (body text)");
+    // Each level doubles the quotes.
+    String insert =
+        "INSERT INTO documents VALUES (repeat('\"', 600000)) RETURNING "
+            + "ROW(".repeat(6)
+            + "body"
+            + ")".repeat(6);
+
+    assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery(insert));
+
+    assertThat(other.queryValue("SELECT count(*) FROM documents")).isEqualTo("0");
+  }
+
+  @Test
+  void timeoutDuringACommitDoesNotFailTheNextStatement() {
+    client.executeQuery(
+        """
+        CREATE TABLE projects (id int PRIMARY KEY);
+        CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE);
+        INSERT INTO projects VALUES (1); INSERT INTO tasks VALUES (2, 1)""");
+    other.executeQuery("BEGIN; SELECT * FROM tasks FOR UPDATE");
+    client.executeQuery("SET statement_timeout = '1s'");
+
+    client.executeQuery("BEGIN; DELETE FROM projects; COMMIT; RESET statement_timeout");
+
+    assertThat(client.commandTags).containsExactly("BEGIN", "DELETE 1", "COMMIT", "RESET");
+    assertThat(client.notices).hasSize(1);
+  }
+}
