@@ -11,11 +11,13 @@ more.
 ## Fix
 
 The version is confirmed before the data or the wait, and not again. A statement that fails before it has sent a row releases the
-advisory locks that it took.
+advisory locks that it took. The rows of a COPY whose own table has changed move to the new version
+by the rules for a block's buffered writes.
 
 Cost: PostgreSQL keeps the session-level locks of a failed statement; KinDB now does not.
 
 ## Test
 
-`StatementRetryTest.copyInABlockOutlastsUnrelatedDdl`, `advisoryLockWaitOutlastsUnrelatedDdl` and
+`StatementRetryTest.copyInABlockOutlastsDdl`, `copyWaitsForATableLock`,
+ `advisoryLockWaitOutlastsUnrelatedDdl` and
 `failedStatementKeepsOnlyEarlierAdvisoryLocks`, which failed before the fix.

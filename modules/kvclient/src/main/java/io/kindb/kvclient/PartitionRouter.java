@@ -57,6 +57,7 @@ public final class PartitionRouter {
   private static final int MAX_CLEANUP_BURST_COUNT = 6;
 
   private final EventLoop loop;
+  private final CancellableWaits cancellableWaits;
   private final Network network;
   private final ClusterView cluster;
   private final FollowedTerms followedTerms;
@@ -78,6 +79,7 @@ public final class PartitionRouter {
     this.network = network;
     this.followedTerms = followedTerms;
     this.loop = loop;
+    cancellableWaits = new CancellableWaits(loop);
     this.cluster = cluster;
     pingLimiter = new PingLimiter(this::getPeerCount);
   }
@@ -287,6 +289,11 @@ public final class PartitionRouter {
                             answers.stream().map(Optional::orElseThrow).toList(),
                             scan.descending(),
                             limit)));
+  }
+
+  /** Follows {@code wait}, but fails soon after {@code cancellationCheck} begins to throw. */
+  public <T> Promise<T> interruptOnCancel(Promise<T> wait, Runnable cancellationCheck) {
+    return cancellableWaits.addWait(wait, cancellationCheck);
   }
 
   /** Converts the failure of a request that changed no data into the client's error. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdvisoryLockTest {
@@ -175,6 +176,28 @@ class AdvisoryLockTest {
     assertThat(holder.awaitResult("SELECT 1").getSqlState()).isEqualTo(SqlState.CONNECTION_FAILURE);
     holder.close();
     assertThat(queryFlag(cluster.connect(3), "pg_try_advisory_lock(7)")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 0", "4103, 1"})
+  void runningWriteCommitsOnlyIfItsOwnLockWasNotTaken(int takenKey, long expectedRowCount) {
+    cluster
+        .getSimulation()
+        .await(cluster.callAdmin(new AdminRequest.Configure(null, null, 20, null, null)));
+    holder.query("CREATE TABLE t (id int PRIMARY KEY); SELECT pg_advisory_lock(7)");
+    // Both keys have the same hash.
+    cluster.connect(3).query("SELECT pg_advisory_lock(4103)");
+    Promise<SqlResult> insert = holder.execute("INSERT INTO t VALUES (1) RETURNING pg_sleep(40)");
+    cluster.getSimulation().runFor(1_000);
+
+    cluster.getMachine(3).pause();
+    contender.query("SELECT pg_advisory_lock(%d)".formatted(takenKey));
+    cluster.getMachine(3).resume();
+
+    assertThat(cluster.getSimulation().await(insert).error() == null)
+        .isEqualTo(expectedRowCount == 1);
+    assertThat(contender.query("SELECT count(*) FROM t"))
+        .containsExactly(List.of(expectedRowCount));
   }
 
   private static boolean queryFlag(SimulatedConnection connection, String call) {

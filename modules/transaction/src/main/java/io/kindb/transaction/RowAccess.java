@@ -123,6 +123,12 @@ public interface RowAccess {
   Promise<Unit> beginStreaming();
 
   /**
+   * As {@link #disableRetry}, for a locking query that sends rows and lets its transaction run
+   * other statements before it locks more. Its locks so far outlast its failure.
+   */
+  Promise<Unit> suspendLocking();
+
+  /**
    * Completes when the node has memory for more writes, or after a timeout. A statement that cannot
    * be run again calls it between batches, so that concurrent ones take turns instead of all
    * failing.
@@ -138,8 +144,14 @@ public interface RowAccess {
   /** Revokes {@link #allowUncertainScans}, for a scan that will meet concurrent commits. */
   void forbidUncertainScans();
 
-  /** Takes the snapshot now, and keeps it readable while the body is suspended. */
+  /**
+   * Takes the snapshot now, and keeps it readable while the body is suspended. Later attempts read
+   * the same rows.
+   */
   Promise<Unit> pinSnapshot();
+
+  /** Follows {@code wait}, but fails soon after the statement is cancelled. */
+  <T> Promise<T> interruptOnCancel(Promise<T> wait);
 
   /** Unless {@link #locksWrites} holds, fails the attempt so that it does for the next one. */
   void requireLocking();

@@ -14,6 +14,7 @@ public record StatementSettings(
     long cascadeWaitMillis,
     long minCatalogVersion,
     LockSettings lockSettings,
+    CommitGuard commitGuard,
     Cancellation cancellation,
     Consumer<SqlException> noticeListener) {
   /** Creates settings with {@link LockSettings#DEFAULT}. */
@@ -22,6 +23,12 @@ public record StatementSettings(
       long minCatalogVersion,
       Cancellation cancellation,
       Consumer<SqlException> noticeListener) {
-    this(cascadeWaitMillis, minCatalogVersion, LockSettings.DEFAULT, cancellation, noticeListener);
+    this(
+        cascadeWaitMillis,
+        minCatalogVersion,
+        LockSettings.DEFAULT,
+        CommitGuard.NONE,
+        cancellation,
+        noticeListener);
   }
 }

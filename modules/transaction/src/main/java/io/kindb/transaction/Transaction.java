@@ -9,7 +9,7 @@ import java.util.List;
  * A transaction block. Its writes stay in the gateway, and its row locks are held, until it ends.
  *
  * <p>A statement that writes must finish before the next one starts. A read-only statement may stay
- * open, as a suspended portal does, and its open cursors do not see later writes.
+ * open, as a suspended portal does, and it does not see later writes.
  */
 public interface Transaction {
   /** Runs {@code body} and checks the immediate constraints. A failure undoes its writes. */

@@ -75,6 +75,7 @@ final class TestClient {
         cascadeWaitMillis,
         minCatalogVersion,
         new LockSettings(0, 0, 20),
+        CommitGuard.NONE,
         cancellation,
         notices::add);
   }

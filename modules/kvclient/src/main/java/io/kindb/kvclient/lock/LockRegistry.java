@@ -5,7 +5,6 @@ import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.PartitionRouter;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.FollowedTerms;
-import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.HolderQuery;
 import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -55,13 +54,17 @@ public final class LockRegistry {
    * RetryException} if the partition's fence refuses it.
    */
   Promise<PartitionResponse.Locks> requestLocks(
-      FenceTag tag, TransactionId owner, List<LockRequest> locks, long waitMillis, boolean probes) {
+      LockContext context,
+      TransactionId owner,
+      List<LockRequest> locks,
+      long waitMillis,
+      boolean probes) {
     int partitionId = Keys.getPartitionId(locks.getFirst().key());
     var request =
         new PartitionRequest.AcquireLocks(
-            tag, owner, locks, waitMillis, probes, followedTerms.getTerm(partitionId));
+            context.tag(), owner, locks, waitMillis, probes, followedTerms.getTerm(partitionId));
     return router
-        .sendOrRefuse(partitionId, request)
+        .interruptOnCancel(router.sendOrRefuse(partitionId, request), context.cancellationCheck())
         .map(
             response -> {
               RetryException.throwIfFenced(response);

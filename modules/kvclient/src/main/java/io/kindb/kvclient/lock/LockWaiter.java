@@ -90,7 +90,7 @@ final class LockWaiter {
     return gateway
         .lockRegistry()
         .requestLocks(
-            context.tag(),
+            context,
             wait.owner(),
             List.of(lock),
             Math.clamp(remainingMillis, 1, POLL_MILLIS),

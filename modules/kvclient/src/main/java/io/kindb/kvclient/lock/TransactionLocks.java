@@ -256,7 +256,7 @@ public final class TransactionLocks {
           List<LockRequest> locks = batch.positions().stream().map(requests::get).toList();
           return gateway
               .lockRegistry()
-              .requestLocks(context.tag(), owner, locks, 0, probes)
+              .requestLocks(context, owner, locks, 0, probes)
               .map(
                   response -> {
                     responseHandler.accept(locks, response);

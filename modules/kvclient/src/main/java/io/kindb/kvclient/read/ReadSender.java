@@ -66,23 +66,24 @@ final class ReadSender {
     EventLoop loop = gateway.loop();
     long deadlineMillis = loop.getMonotonicMillis() + PartitionRouter.REQUEST_TIMEOUT_MILLIS;
     var request = new PartitionRequest.GetRows(tag, ReadTime.LATEST, List.of());
-    return Promise.repeatWhile(
-        () ->
-            gateway
-                .router()
-                .send(
-                    selectNearPartition(),
-                    request,
-                    loop.getMonotonicMillis() + CONFIRMATION_TIMEOUT_MILLIS)
-                .handle(
-                    response -> {
-                      checkFence(response);
-                      return Promise.of(false);
-                    },
-                    failure ->
-                        loop.getMonotonicMillis() < deadlineMillis
-                            ? Promise.of(true)
-                            : Promise.failed(PartitionRouter.createRefusal(failure))));
+    return interruptOnCancel(
+        Promise.repeatWhile(
+            () ->
+                gateway
+                    .router()
+                    .send(
+                        selectNearPartition(),
+                        request,
+                        loop.getMonotonicMillis() + CONFIRMATION_TIMEOUT_MILLIS)
+                    .handle(
+                        response -> {
+                          checkFence(response);
+                          return Promise.of(false);
+                        },
+                        failure ->
+                            loop.getMonotonicMillis() < deadlineMillis
+                                ? Promise.of(true)
+                                : Promise.failed(PartitionRouter.createRefusal(failure)))));
   }
 
   /** Yields the first {@code limit} keys of all partitions, or nothing if one of them refuses. */
@@ -125,7 +126,11 @@ final class ReadSender {
     if (restarted) {
       return Promise.failed(new RetryException(Reason.READ_RESTART));
     }
-    return gateway.router().sendRead(partitionId, request);
+    return interruptOnCancel(gateway.router().sendRead(partitionId, request));
+  }
+
+  private <T> Promise<T> interruptOnCancel(Promise<T> wait) {
+    return gateway.router().interruptOnCancel(wait, cancellationCheck);
   }
 
   PartitionResponse checkFence(PartitionResponse response) {

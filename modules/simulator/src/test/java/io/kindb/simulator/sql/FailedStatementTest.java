@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.session.TransactionStatus;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a statement that reports an error leaves behind. */
 class FailedStatementTest extends TwoSessionTestBase {
@@ -59,5 +61,28 @@ class FailedStatementTest extends TwoSessionTestBase {
 
     assertThat(client.commandTags).containsExactly("BEGIN", "DELETE 1", "COMMIT", "RESET");
     assertThat(client.notices).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM t WHERE id = 1",
+        "SELECT * FROM t WHERE id IN (1, 2, 3)",
+        "SELECT count(*) FROM t",
+        "SELECT current_schema()",
+        "INSERT INTO t DEFAULT VALUES",
+        "BEGIN; INSERT INTO t VALUES (1)",
+        "BEGIN; DELETE FROM t WHERE id = 1"
+      })
+  void timeoutEndsTheWaitForALeader(String sql) {
+    client.executeQuery("CREATE TABLE t (id serial PRIMARY KEY)");
+    client.executeQuery("SET statement_timeout = '300ms'");
+    cluster.killNode(1);
+    cluster.killNode(2);
+    long startMillis = simulation.getNowMillis();
+
+    assertFails(SqlState.QUERY_CANCELED, () -> client.executeQuery(sql));
+
+    assertThat(simulation.getNowMillis() - startMillis).isLessThan(1_000);
   }
 }

@@ -8,6 +8,8 @@ import io.kindb.sql.session.Session;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The lifetime and snapshot of portals and statements. PostgreSQL 15 gives the same results. */
 class PortalTest extends TwoSessionTestBase {
@@ -86,6 +88,47 @@ class PortalTest extends TwoSessionTestBase {
   }
 
   @Test
+  void lockingQueryKeepsItsSnapshotAcrossOwnWritesAndUnrelatedDdl() {
+    client.executeQuery(
+        "CREATE TABLE b (id bigint PRIMARY KEY, n int); INSERT INTO b SELECT generate_series(1, 4), 10");
+    client.prepare("lock", "SELECT b.n FROM t JOIN b USING (id) FOR UPDATE OF t");
+    client.executeQuery("BEGIN");
+    bindPortal("cursor", "lock");
+
+    client.executeQuery("UPDATE b SET n = 20");
+    other.executeQuery("INSERT INTO t VALUES (4)");
+    other.executeQuery("CREATE TABLE unrelated (id int)");
+
+    assertThat(fetchIds("cursor", 0)).containsExactly("10", "10", "10");
+  }
+
+  @Test
+  void lockingQueryReturnsTheNewestVersionOfARowThatItsBlockHasLockedSinceBind() {
+    client.executeQuery("ALTER TABLE t ADD n int DEFAULT 0");
+    client.prepare("lock", "SELECT n FROM t WHERE n < 9 ORDER BY id FOR UPDATE");
+    client.executeQuery("BEGIN");
+    bindPortal("cursor", "lock");
+    simulation.await(session.sync());
+
+    other.executeQuery("UPDATE t SET n = 6 + id");
+    client.executeQuery("SELECT id FROM t FOR UPDATE");
+
+    assertThat(fetchIds("cursor", 0)).containsExactly("7", "8");
+  }
+
+  @Test
+  void suspendedQueryIgnoresLaterWrites() {
+    client.executeQuery("BEGIN; INSERT INTO t SELECT generate_series(4, 9000)");
+    client.prepare("", "SELECT id FROM generate_series(1, 9000) n JOIN t ON id = n");
+    bindPortal("cursor", "");
+    fetchIds("cursor", 10);
+
+    client.executeQuery("DELETE FROM t");
+
+    assertThat(fetchIds("cursor", 0)).hasSize(8990);
+  }
+
+  @Test
   void lockingLookupIgnoresARowThatIsInsertedAfterBind() {
     client.prepare("lock", "SELECT id FROM t WHERE id = 4 FOR UPDATE");
     bindPortal("cursor", "lock");
@@ -107,6 +150,39 @@ class PortalTest extends TwoSessionTestBase {
     client.executeQuery("COMMIT");
 
     assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE NOWAIT")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "LIMIT 3"})
+  void executeLocksOnlyTheRowsThatItReturns(String limit) {
+    client.prepare("lock", "SELECT id FROM t ORDER BY id " + limit + " FOR UPDATE SKIP LOCKED");
+    client.executeQuery("BEGIN");
+    bindPortal("cursor", "lock");
+
+    assertThat(fetchIds("cursor", 1)).containsExactly("1");
+    assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE SKIP LOCKED")).hasSize(2);
+    other.executeQuery("CREATE TABLE unrelated (id int)");
+    assertThat(fetchIds("cursor", 1)).containsExactly("2");
+    session.closePortal("cursor");
+
+    assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE SKIP LOCKED"))
+        .containsExactly(List.of("3"));
+    client.executeQuery("COMMIT");
+  }
+
+  @Test
+  void lockingPortalOutlastsARollbackToASavepointAfterItsBind() {
+    client.prepare("lock", "SELECT id FROM t ORDER BY id FOR UPDATE");
+    client.executeQuery("BEGIN");
+    bindPortal("cursor", "lock");
+    client.executeQuery("SAVEPOINT s");
+    fetchIds("cursor", 1);
+
+    client.executeQuery("ROLLBACK TO s");
+
+    assertThat(fetchIds("cursor", 0)).containsExactly("2", "3");
+    assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE SKIP LOCKED"))
+        .containsExactly(List.of("1"));
   }
 
   @Test

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  */
 final class SqlScript {
   private static final Pattern COUNTED_STATEMENT =
-      Pattern.compile("(?is)(INSERT|UPDATE|DELETE|COPY)\\b[^;]*");
+      Pattern.compile("(?is)(INSERT|UPDATE|DELETE|COPY|MOVE)\\b[^;]*");
   private static final Pattern ORDERED_QUERY =
       Pattern.compile("(?is)^EXPLAIN|^COPY|(?<!OVER \\()ORDER BY");
 

@@ -123,18 +123,66 @@ class StatementRetryTest extends TwoSessionTestBase {
     checkLockIsHeldOnce();
   }
 
-  @Test
-  void copyInABlockOutlastsUnrelatedDdl() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE unrelated (id int)",
+        "CREATE INDEX ON users (visit_count)",
+        "ALTER TABLE users ADD name text DEFAULT 'none'",
+        "LOCK TABLE users; SELECT 1"
+      })
+  void copyInABlockOutlastsDdl(String change) {
     client.clearResults("2\t0\n");
     client.copyEnd = new Promise<>();
     Promise<Unit> copy = client.session.executeQuery("BEGIN; COPY users FROM STDIN; COMMIT");
     simulation.runFor(100);
 
-    other.executeQuery(Interference.STALE_CATALOG.sql);
+    other.executeQuery(change);
     client.copyEnd.complete(new byte[0]);
 
     simulation.await(copy);
-    assertThat(other.queryValue("SELECT count(*) FROM users")).isEqualTo("2");
+    assertThat(other.queryValue("SELECT count(*) FROM users WHERE visit_count = 0")).isEqualTo("2");
+  }
+
+  @Test
+  void copyFailsIfItsRowsViolateANewCheck() {
+    client.clearResults("2\t-1\n");
+    client.copyEnd = new Promise<>();
+    Promise<Unit> copy = client.session.executeQuery("COPY users FROM STDIN");
+    simulation.runFor(100);
+
+    other.executeQuery("ALTER TABLE users ADD CHECK (visit_count >= 0)");
+    client.copyEnd.complete(new byte[0]);
+
+    assertFails(SqlState.SERIALIZATION_FAILURE, () -> simulation.await(copy));
+  }
+
+  @Test
+  void copyWaitsForATableLock() {
+    other.executeQuery("BEGIN; LOCK TABLE users");
+    client.clearResults("2\t0\n");
+    Promise<Unit> copy = client.session.executeQuery("COPY users FROM STDIN");
+    simulation.runFor(1_000);
+
+    other.executeQuery("COMMIT");
+
+    simulation.await(copy);
+    assertThat(client.commandTags).containsExactly("COPY 1");
+  }
+
+  @Test
+  void slowReadByKeysFinishesDuringContinuousDdl() {
+    Promise<Unit> read =
+        client.session.executeQuery(
+            "SELECT (SELECT id FROM users WHERE id = 1), pg_sleep(1), (SELECT id FROM users WHERE id = 2)");
+
+    for (int index = 0; index < 20 && !read.isDone(); index++) {
+      other.executeQuery("CREATE SEQUENCE unrelated_" + index);
+      simulation.runFor(500);
+    }
+
+    assertThat(read.isDone()).isTrue();
+    assertThat(client.commandTags).endsWith("SELECT 1");
   }
 
   private void checkSessionEffects(String sql, Interference interference) {

@@ -31,9 +31,42 @@ public record LockRows(
   /** How many rows SKIP LOCKED reads beyond its limit, and how many it probes at once. */
   private static final int EXPECTED_SKIPPED_ROW_COUNT = 32;
 
+  /** Returns the operator that locks the rows which {@code root} emits, or null. */
+  public static @Nullable LockRows findOutermost(Operator root) {
+    return switch (root) {
+      case LockRows locking -> locking;
+      case Project project -> findOutermost(project.input());
+      case Limit limit -> findOutermost(limit.input());
+      default -> null;
+    };
+  }
+
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    var run = new Run(frame, openInput(frame, rowLimit), rowLimit);
+    RowSource source = openInput(frame, rowLimit);
+    RowDemand demand = frame.getExecution().findDemand(this);
+    // Candidates that are in memory need no pinned snapshot while the portal is suspended.
+    boolean readsMore =
+        demand == null || rowLimit != NO_LIMIT || !frame.getExecution().getSlots().isEmpty();
+    var run =
+        new Run(
+            frame,
+            readsMore
+                ? source
+                : RowSource.defer(
+                    source
+                        .readAll(frame)
+                        .map(
+                            rows ->
+                                frame
+                                    .createSource(rows.iterator())
+                                    .mapRows(
+                                        row -> {
+                                          frame.releaseRow(row);
+                                          return row;
+                                        }))),
+            rowLimit,
+            () -> demand == null ? Promise.of(NO_LIMIT) : demand.awaitDemand(readsMore));
     return new ConcatenatedSource(run::lockNextRows);
   }
 
@@ -110,6 +143,7 @@ public record LockRows(
   private final class Run {
     private final Frame frame;
     private final RowSource source;
+    private final Supplier<Promise<Long>> demand;
     private List<@Nullable Object[]> unlockedRows = List.of();
     private long remainingCount;
     private boolean hasSkippedRow;
@@ -117,7 +151,8 @@ public record LockRows(
     /** How many of the first {@code unlockedRows} were free when they were probed. */
     private int probedCount;
 
-    Run(Frame frame, RowSource source, long rowLimit) {
+    Run(Frame frame, RowSource source, long rowLimit, Supplier<Promise<Long>> demand) {
+      this.demand = demand;
       this.frame = frame;
       this.source = source;
       remainingCount = rowLimit;
@@ -133,14 +168,21 @@ public record LockRows(
                 if (batch.isEmpty()) {
                   return Promise.of(Optional.empty());
                 }
-                return hasSkippedRow && probedCount == 0 && batch.size() > remainingCount
-                    ? probeFirstRows(batch)
-                    : lockFirstRows(batch);
+                return demand
+                    .get()
+                    .then(
+                        demandedCount -> {
+                          long maxCount = Math.min(remainingCount, demandedCount);
+                          return hasSkippedRow && probedCount == 0 && batch.size() > maxCount
+                              ? probeFirstRows(batch, maxCount)
+                              : lockFirstRows(batch, maxCount);
+                        });
               });
     }
 
-    private Promise<Optional<RowSource>> probeFirstRows(List<@Nullable Object[]> batch) {
-      int rowCount = (int) Math.min(remainingCount + EXPECTED_SKIPPED_ROW_COUNT, batch.size());
+    private Promise<Optional<RowSource>> probeFirstRows(
+        List<@Nullable Object[]> batch, long maxCount) {
+      int rowCount = (int) Math.min(maxCount + EXPECTED_SKIPPED_ROW_COUNT, batch.size());
       return locker
           .removeSkippedRows(frame, batch.subList(0, rowCount), mode)
           .map(
@@ -152,8 +194,9 @@ public record LockRows(
               });
     }
 
-    private Promise<Optional<RowSource>> lockFirstRows(List<@Nullable Object[]> batch) {
-      int rowCount = (int) Math.min(remainingCount, batch.size());
+    private Promise<Optional<RowSource>> lockFirstRows(
+        List<@Nullable Object[]> batch, long maxCount) {
+      int rowCount = (int) Math.min(maxCount, batch.size());
       unlockedRows = batch.subList(rowCount, batch.size());
       return locker
           .lockRows(frame, batch.subList(0, rowCount), mode, policy)

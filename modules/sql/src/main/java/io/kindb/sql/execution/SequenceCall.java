@@ -83,14 +83,20 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
     frame.getSession().checkWritable("nextval()");
     Database database = frame.getExecution().getServices().database();
     long catalogVersion = frame.getCatalog().version();
+    Promise<Long> nextValue =
+        frame
+            .getSession()
+            .getSequenceValues()
+            .verifyCachedValues(database, target, catalogVersion)
+            .then(
+                _ ->
+                    database.getNextValue(
+                        target,
+                        catalogVersion,
+                        /* fenced= */ frame.getRowAccess().needsConfirmation()));
     return frame
-        .getSession()
-        .getSequenceValues()
-        .verifyCachedValues(database, target, catalogVersion)
-        .then(
-            _ ->
-                database.getNextValue(
-                    target, catalogVersion, /* fenced= */ frame.getRowAccess().needsConfirmation()))
+        .getRowAccess()
+        .interruptOnCancel(nextValue)
         .map(frame::checkRunning)
         .map(value -> frame.getSession().getSequenceValues().recordNextValue(target, value));
   }

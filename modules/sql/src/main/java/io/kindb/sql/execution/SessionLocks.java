@@ -4,13 +4,17 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.advisory.AdvisoryKey;
 import io.kindb.kvclient.advisory.AdvisoryLocks;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.CommitGuard;
 import io.kindb.transaction.Database;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The advisory locks of one session. A session may take a key many times, for its transaction or
  * for itself; the cluster-wide lock is held while any of those acquisitions lasts.
  */
-public final class SessionLocks {
+public final class SessionLocks implements CommitGuard {
   private static final int MAX_KEY_COUNT = 1_000;
 
   private static final class HeldLock {
@@ -58,7 +62,22 @@ public final class SessionLocks {
     return locksByKey.isEmpty();
   }
 
+  @Override
+  public List<Condition> listConditions() {
+    if (locksByKey.isEmpty()) {
+      return List.of();
+    }
+    // Of the locks that share a row, the first acquired has the oldest condition.
+    var conditionsByKey = new TreeMap<byte[], Condition>(Bytes.ORDER);
+    for (HeldLock held : locksByKey.values()) {
+      Condition condition = held.lock.createCondition();
+      conditionsByKey.putIfAbsent(condition.key(), condition);
+    }
+    return List.copyOf(conditionsByKey.values());
+  }
+
   /** Fails with 08006 if another session has taken a lock while this node was declared dead. */
+  @Override
   public Promise<Unit> confirmLocks() {
     return Promise.all(locksByKey.values().stream().map(held -> held.lock.confirm()).toList())
         .map(

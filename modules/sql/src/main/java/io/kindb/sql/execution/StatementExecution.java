@@ -27,6 +27,8 @@ public final class StatementExecution {
   private @Nullable StatementMemory sortMemory;
   private @Nullable StatementMemory scanMemory;
   private @Nullable OperatorProfile profile;
+  private @Nullable LockRows demandedOperator;
+  private @Nullable RowDemand demand;
   private long turnWork;
   private @Nullable Promise<Unit> nextTurn;
   private boolean closed;
@@ -46,6 +48,17 @@ public final class StatementExecution {
   /** Detaches the remaining evaluations from the session's current times and settings. */
   public void setInputs(SessionInputs inputs) {
     this.inputs = inputs;
+  }
+
+  /** Makes {@code operator} lock no more rows than {@code demand} allows. */
+  public void setDemand(LockRows operator, RowDemand demand) {
+    demandedOperator = operator;
+    this.demand = demand;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal operators at two positions of a plan are distinct.
+  @Nullable RowDemand findDemand(LockRows operator) {
+    return operator == demandedOperator ? demand : null;
   }
 
   SessionInputs getInputs() {

@@ -34,11 +34,10 @@ public record Update(
           .mapBatches(batch -> fillRows(frame, fill, batch));
     }
     if (frame.getRowAccess().locksWrites()) {
-      return locker
-          .openInKeyOrder(frame, input, RowLockMode.UPDATE)
+      return splitForSequences(frame, locker.openInKeyOrder(frame, input, RowLockMode.UPDATE))
           .mapBatches(batch -> lockAndUpdate(frame, batch));
     }
-    RowSource source = input.openMeasured(frame, NO_LIMIT);
+    RowSource source = splitForSequences(frame, input.openMeasured(frame, NO_LIMIT));
     return () ->
         source
             .readBatch()
@@ -46,6 +45,15 @@ public record Update(
                 batch ->
                     frame.evaluateRows(
                         batch, row -> updateRow(frame, row, computeValues(frame, row))));
+  }
+
+  private RowSource splitForSequences(Frame frame, RowSource source) {
+    if (!frame.repeatsSequence(newValues)) {
+      return source;
+    }
+    var window = new RowWindow(1, false);
+    return source.flatMapBatches(
+        batch -> window.processRows(batch, rows -> RowSource.ofBatch(Promise.of(rows))));
   }
 
   /**

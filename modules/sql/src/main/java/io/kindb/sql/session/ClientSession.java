@@ -206,7 +206,7 @@ final class ClientSession implements Session {
       block.beginImplicit();
     }
     if (portal.isAwaitingExecute()) {
-      portal.setSavepointNumber(block.getLastSavepointNumber());
+      portal.setExecuteSavepointNumber(block.getLastSavepointNumber());
     }
     return portal.sendRows(rowLimit, () -> startPortal(portal));
   }

@@ -85,9 +85,10 @@ final class NamedObjects {
     }
   }
 
-  Promise<Unit> holdPortals(MemoryBudget budget, Interruption caller) {
+  Promise<Unit> holdPortals(MemoryBudget budget, long lastSavepointNumber, Interruption caller) {
     return Batches.forEachInTurn(
-        List.copyOf(portals.values()), portal -> portal.holdRows(budget, caller));
+        List.copyOf(portals.values()),
+        portal -> portal.holdRows(budget, lastSavepointNumber, caller));
   }
 
   void closePortals() {

@@ -12,6 +12,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.CopyInput;
 import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.execution.Invocation;
+import io.kindb.sql.execution.LockRows;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.RowSource;
 import io.kindb.sql.execution.StatementExecution;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the client never sees a row of an attempt that is retried, or of a write that does
  * not succeed. So rows are buffered until the statement has finished. Only a read whose result
- * outgrows the buffer gives up its retries, and streams: it pauses whenever the buffer is full.
+ * outgrows the buffer gives up its retries, and streams: it pauses whenever the buffer is full. So
+ * does a locking query at the row limit of its Execute.
  */
 final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   private static final long BUFFER_BYTES = 256 << 10;
@@ -38,6 +40,14 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   /** Supplies the plan for an attempt's catalog version. */
   interface PlanResolver {
     ResolvedPlan resolvePlan(NameScope scope, Supplier<Schema> schemaSupplier);
+
+    /** Returns how many rows the client has asked for, over all its requests. */
+    default long getRequestedRowCount() {
+      return Operator.NO_LIMIT;
+    }
+
+    /** Reports that the statement locks no row beyond {@link #getRequestedRowCount}. */
+    default void recordLockingOnDemand() {}
 
     /** Completes when an attempt may run its plan. */
     default Promise<Unit> awaitExecute(RowAccess rows) {
@@ -146,12 +156,35 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
 
   private Promise<Unit> executePlan(Plan plan, Invocation invocation) {
     var execution = new StatementExecution(services, invocation, plan.slots());
+    LockRows locking =
+        resolver.getRequestedRowCount() == Operator.NO_LIMIT
+                || state.getBlock().isAutocommit()
+                || plan.copyFormat() != null
+            ? null
+            : LockRows.findOutermost(plan.root());
+    if (locking != null) {
+      resolver.recordLockingOnDemand();
+      execution.setDemand(
+          locking, readsMore -> awaitDemand(execution, invocation.rows(), readsMore));
+    }
     return Promise.start(
             () ->
                 plan.root()
                     .open(execution.getRootFrame(), Operator.NO_LIMIT)
                     .forEachBatch(batch -> acceptBatch(plan, execution, invocation.rows(), batch)))
         .andFinally(execution::close);
+  }
+
+  private Promise<Long> awaitDemand(
+      StatementExecution execution, RowAccess rows, boolean readsMore) {
+    long demandedCount = resolver.getRequestedRowCount() - rowCount;
+    if (demandedCount > 0) {
+      return Promise.of(demandedCount);
+    }
+    return (readsMore ? rows.beginStreaming() : Promise.done())
+        .then(_ -> rows.suspendLocking())
+        .then(_ -> awaitDrainedBuffer(execution))
+        .then(_ -> awaitDemand(execution, rows, readsMore));
   }
 
   private Promise<Unit> acceptBatch(

@@ -6,6 +6,7 @@ import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.Statement;
+import io.kindb.sql.execution.Operator;
 import io.kindb.transaction.RowAccess;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,10 @@ final class Portal implements PlanRun.PlanResolver {
   private @Nullable HoldableRows unsentRows;
 
   private boolean runnable = true;
+  private long requestedRowCount;
+
+  /** The number of the last savepoint when unsent rows were locked or had their effects. */
+  private long executeSavepointNumber;
 
   /** The number of the session's last savepoint when the portal was bound or, later, started. */
   private long savepointNumber;
@@ -50,7 +55,11 @@ final class Portal implements PlanRun.PlanResolver {
   }
 
   long getSavepointNumber() {
-    return savepointNumber;
+    return Math.max(savepointNumber, executeSavepointNumber);
+  }
+
+  void setExecuteSavepointNumber(long executeSavepointNumber) {
+    this.executeSavepointNumber = executeSavepointNumber;
   }
 
   void setSavepointNumber(long savepointNumber) {
@@ -79,6 +88,18 @@ final class Portal implements PlanRun.PlanResolver {
     }
     startOnce(starter).map(_ -> Unit.VALUE).forwardTo(started);
     return started;
+  }
+
+  @Override
+  public long getRequestedRowCount() {
+    return statement.getKind() == PreparedStatement.Kind.QUERY_WITH_EFFECTS
+        ? requestedRowCount
+        : Operator.NO_LIMIT;
+  }
+
+  @Override
+  public void recordLockingOnDemand() {
+    executeSavepointNumber = 0;
   }
 
   @Override
@@ -114,6 +135,10 @@ final class Portal implements PlanRun.PlanResolver {
   /** Sends up to {@code rowLimit} rows. Yields true if rows may remain. */
   Promise<Boolean> sendRows(int rowLimit, Supplier<Promise<ResultSender>> starter) {
     runnable = false;
+    requestedRowCount =
+        rowLimit == 0 || requestedRowCount == Operator.NO_LIMIT
+            ? Operator.NO_LIMIT
+            : requestedRowCount + rowLimit;
     snapshotTaken = null;
     if (executeReceived != null) {
       executeReceived.complete(Unit.VALUE);
@@ -150,10 +175,14 @@ final class Portal implements PlanRun.PlanResolver {
    * Reads the unsent rows into memory. Unless {@code caller} is cancelled, a failure stays in the
    * portal until its next Execute, which may never come.
    */
-  Promise<Unit> holdRows(MemoryBudget budget, Interruption caller) {
+  Promise<Unit> holdRows(MemoryBudget budget, long lastSavepointNumber, Interruption caller) {
     if (unsentRows == null) {
       return Promise.done();
     }
+    if (getRequestedRowCount() != Operator.NO_LIMIT) {
+      executeSavepointNumber = lastSavepointNumber;
+    }
+    requestedRowCount = Operator.NO_LIMIT;
     return interruption
         .cancelWith(caller, unsentRows.holdRows(budget))
         .recover(

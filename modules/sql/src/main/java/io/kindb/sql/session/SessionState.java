@@ -174,6 +174,7 @@ final class SessionState implements SessionContext {
         current.getCascadeWaitMillis(),
         current.getMinCatalogVersion(),
         getLockSettings(),
+        advisoryLocks,
         cancellation,
         notice -> sendNotice(SessionClient.Severity.NOTICE, notice));
   }

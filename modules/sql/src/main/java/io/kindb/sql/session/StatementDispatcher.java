@@ -2,6 +2,7 @@ package io.kindb.sql.session;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlCommand;
@@ -58,14 +59,7 @@ final class StatementDispatcher {
         switch (statement) {
           case SessionStatement command -> commands.execute(command, interruption);
           case DdlStatement ddl ->
-              state
-                  .getCursors()
-                  .holdAll(interruption)
-                  .then(
-                      _ ->
-                          objects.holdPortals(
-                              engine.getServices().loop().getMemoryBudget(), interruption))
-                  .then(_ -> executeDdl(ddl, interruption));
+              holdOpenResults(interruption).then(_ -> executeDdl(ddl, interruption));
           case Statement.DeclareCursor cursor ->
               state
                   .getCursors()
@@ -78,6 +72,14 @@ final class StatementDispatcher {
           }
         };
     return result.map(started -> new ResultSender(state, started));
+  }
+
+  private Promise<Unit> holdOpenResults(Interruption interruption) {
+    MemoryBudget budget = engine.getServices().loop().getMemoryBudget();
+    return state
+        .getCursors()
+        .holdAll(interruption)
+        .then(_ -> objects.holdPortals(budget, block.getLastSavepointNumber(), interruption));
   }
 
   private Promise<StatementResult> executeDdl(DdlStatement statement, Interruption interruption) {

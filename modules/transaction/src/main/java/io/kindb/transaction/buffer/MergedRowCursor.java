@@ -27,7 +27,7 @@ final class MergedRowCursor implements RowCursor {
   private static final long ROW_OVERHEAD_BYTES = 200;
 
   private final KeyReader keys;
-  private final WriteBuffer buffer;
+  private final BufferView buffer;
   private final int visibleChangeCount;
   private final TableSchema table;
   private final @Nullable IndexSchema index;
@@ -43,7 +43,7 @@ final class MergedRowCursor implements RowCursor {
   private int fetchSize;
   private long rowBytes;
 
-  MergedRowCursor(KeyReader keys, WriteBuffer buffer, ScanRange range) {
+  MergedRowCursor(KeyReader keys, BufferView buffer, ScanRange range) {
     this.keys = keys;
     this.buffer = buffer;
     visibleChangeCount = buffer.getSize();

@@ -32,8 +32,18 @@ public final class RowReader {
 
   private final KeyReader keys;
   private final WriteBuffer buffer;
+  private final BufferView view;
 
   public RowReader(KeyReader keys, WriteBuffer buffer) {
+    this(keys, buffer, Integer.MAX_VALUE);
+  }
+
+  /**
+   * {@link #getRows} and the cursors see only the writes of the first {@code statementCount}
+   * statements.
+   */
+  public RowReader(KeyReader keys, WriteBuffer buffer, int statementCount) {
+    view = new BufferView(buffer, statementCount);
     this.keys = keys;
     this.buffer = buffer;
   }
@@ -45,9 +55,9 @@ public final class RowReader {
     int[] positions = new int[rows.length];
     for (int position = 0; position < rows.length; position++) {
       byte[] key = rowKeys.get(position);
-      RowChange change = key == null ? null : buffer.findChange(key);
+      RowChange change = key == null ? null : view.findChange(key);
       if (change != null) {
-        rows[position] = change.row();
+        rows[position] = BufferView.findRow(table, change);
       } else if (key != null) {
         positions[storedKeys.size()] = position;
         storedKeys.add(key);
@@ -153,7 +163,7 @@ public final class RowReader {
 
   /** Opens a scan. It sees the changes that are buffered now, and no later ones. */
   public RowCursor openCursor(ScanRange range) {
-    return new MergedRowCursor(keys, buffer, range);
+    return new MergedRowCursor(keys, view, range);
   }
 
   /** Projected rows have no keys, so they cannot be merged with buffered changes. */

@@ -405,12 +405,16 @@ public final class WriteBuffer {
       return new TreeMap<>(rowsByEntry.subMap(range.startKey(), range.endKey()));
     }
     var rows = new TreeMap<byte[], Row>(Keys.LOGICAL_ORDER);
-    for (RowChange change : latestChanges.subMap(range.startKey(), range.endKey()).values()) {
+    for (RowChange change : listLatestChanges(range)) {
       if (change.row() != null) {
         rows.put(change.key(), change.row());
       }
     }
     return rows;
+  }
+
+  Collection<RowChange> listLatestChanges(KeyRange range) {
+    return latestChanges.subMap(range.startKey(), range.endKey()).values();
   }
 
   /** Returns a copy of the live rows whose entries on {@code edge} are under {@code prefix}. */
@@ -457,7 +461,7 @@ public final class WriteBuffer {
     byte[] tablePrefix = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, table.getId());
     KeyRange range = KeyRange.forPrefix(tablePrefix, 0);
     var rows = new ArrayList<Row>();
-    for (RowChange change : latestChanges.subMap(range.startKey(), range.endKey()).values()) {
+    for (RowChange change : listLatestChanges(range)) {
       if (change.row() != null) {
         rows.add(change.row());
       }

@@ -12,6 +12,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.RetrySchedule;
 import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
@@ -37,11 +38,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a statement's body: its reads at one snapshot, and the writes that it asks for. */
 final class BodyAttempt implements RowAccess {
+
+  /**
+   * The catalog and the number of the transaction's writing statements when a snapshot was pinned.
+   */
+  record PinnedView(Schema schema, int statementCount) {}
 
   private final TransactionState state;
   private final Schema schema;
@@ -50,16 +57,20 @@ final class BodyAttempt implements RowAccess {
   private final Snapshot snapshot;
   private final KeyReader keys;
   private final RowReader reader;
-  private final StatementWrites writes;
+
   private final int earlierStatementCount;
+  private StatementWrites writes;
+  private Schema writeSchema;
   private @Nullable ConflictFinder conflictFinder;
   private Write.@Nullable PatchRow patch;
   private @Nullable BodyLocks locks;
+  private @Nullable PinnedView pinnedView;
   private @Nullable Promise<Unit> confirmation;
   private boolean lockWaitsEnded;
   private boolean patchAccepted;
   private boolean schemaUsed;
   private boolean retryDisabled;
+  private boolean wasSuspended;
 
   /** The table that the statement updates, until its first read. Otherwise 0. */
   private int updatedTableId;
@@ -69,7 +80,9 @@ final class BodyAttempt implements RowAccess {
       Schema schema,
       Snapshot snapshot,
       Cancellation cancellation,
-      AttemptMode.Access access) {
+      AttemptMode.Access access,
+      @Nullable PinnedView pinnedView) {
+    this.pinnedView = pinnedView;
     this.state = state;
     this.schema = schema;
     this.snapshot = snapshot;
@@ -78,9 +91,11 @@ final class BodyAttempt implements RowAccess {
     keys =
         new KeyReader(
             state.getGateway(), schema, snapshot, state.createCancellationCheck(cancellation));
-    reader = new RowReader(keys, state.getBuffer());
-    earlierStatementCount = state.getBuffer().getStatementCount();
+    earlierStatementCount =
+        pinnedView != null ? pinnedView.statementCount : state.getBuffer().getStatementCount();
+    reader = new RowReader(keys, state.getBuffer(), earlierStatementCount);
     writes = new StatementWrites(state.getBuffer(), this::createInsertPlan);
+    writeSchema = schema;
   }
 
   @Override
@@ -226,20 +241,20 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy) {
-    return getLocks()
-        .lockRows(
-            sharesPatchLock()
-                ? rows.stream()
-                    .map(row -> new RowToLock(row.table(), row.row(), RowLockMode.PATCH))
-                    .toList()
-                : rows,
-            policy,
-            state.getRepeatableSnapshot() != null);
+    List<RowToLock> targets =
+        sharesPatchLock()
+            ? rows.stream()
+                .map(row -> new RowToLock(row.table(), row.row(), RowLockMode.PATCH))
+                .toList()
+            : rows;
+    return requestLocks(
+        rows, current -> current.lockRows(targets, policy, state.getRepeatableSnapshot() != null));
   }
 
   @Override
   public Promise<List<Boolean>> findSkippedRows(List<RowToLock> rows) {
-    return getLocks().findSkippedRows(rows, state.getRepeatableSnapshot() != null);
+    return requestLocks(
+        rows, current -> current.findSkippedRows(rows, state.getRepeatableSnapshot() != null));
   }
 
   @Override
@@ -282,6 +297,18 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
+  public Promise<Unit> suspendLocking() {
+    return disableRetry()
+        .map(
+            unit -> {
+              state.retainLocks();
+              locks = null;
+              wasSuspended = true;
+              return unit;
+            });
+  }
+
+  @Override
   public Promise<Unit> awaitWriteMemory() {
     return state.getBuffer().awaitBatchMemory(cancellation::throwIfCancelled);
   }
@@ -300,7 +327,18 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public Promise<Unit> pinSnapshot() {
-    return keys.pinSnapshot();
+    return keys.pinSnapshot()
+        .then(_ -> confirmCatalog())
+        .map(
+            unit -> {
+              pinnedView = new PinnedView(schema, earlierStatementCount);
+              return unit;
+            });
+  }
+
+  @Override
+  public <T> Promise<T> interruptOnCancel(Promise<T> wait) {
+    return state.getGateway().router().interruptOnCancel(wait, keys::throwIfCancelled);
   }
 
   @Override
@@ -333,12 +371,35 @@ final class BodyAttempt implements RowAccess {
             });
   }
 
+  @Nullable PinnedView findPinnedView() {
+    return pinnedView;
+  }
+
   KeyReader getKeyReader() {
     return keys;
   }
 
   StatementWrites getWrites() {
     return writes;
+  }
+
+  /** Moves the writes of the finished body to {@code newSchema}, or throws SQLSTATE 40001. */
+  void moveWrites(Schema newSchema) {
+    if (newSchema.getVersion() == writeSchema.getVersion()) {
+      return;
+    }
+    WriteScope scope =
+        WriteScope.createReadOnly(
+            state.getGateway(),
+            newSchema,
+            null,
+            state.getResources().node().getErrors(),
+            cancellation);
+    List<RowWrite> moved =
+        SchemaAdoption.moveStatementWrites(writeSchema, writes.getWrites(), scope);
+    writes = new StatementWrites(state.getBuffer(), _ -> null);
+    moved.forEach(writes::addWrite);
+    writeSchema = newSchema;
   }
 
   /** Returns the patch that the partition is to evaluate in place of the body's write, or null. */
@@ -386,6 +447,9 @@ final class BodyAttempt implements RowAccess {
   }
 
   private Promise<Unit> prepareRead(TableSchema table) {
+    if (pinnedView != null && !pinnedView.schema.equals(schema)) {
+      SchemaAdoption.checkUnchanged(table, pinnedView.schema);
+    }
     if (isCopySource(table)) {
       boolean isInPlace = table.getId() == updatedTableId;
       updatedTableId = isInPlace ? 0 : updatedTableId;
@@ -406,22 +470,58 @@ final class BodyAttempt implements RowAccess {
     return patch != null && access == AttemptMode.Access.SHARED_PATCH;
   }
 
+  private <T> Promise<T> requestLocks(
+      List<RowToLock> rows, Function<BodyLocks, Promise<T>> request) {
+    return wasSuspended
+        ? requestUnderLatestSchema(
+            rows, request, new RetrySchedule(state.getGateway(), state::getLockWaitMillis))
+        : request.apply(getLocks());
+  }
+
+  /** A suspended body outlasts its catalog version, unless the tables of {@code rows} change. */
+  private <T> Promise<T> requestUnderLatestSchema(
+      List<RowToLock> rows, Function<BodyLocks, Promise<T>> request, RetrySchedule retries) {
+    Schema latest = state.getTransactionSchema().selectSchema(StatementKind.IN_BLOCK);
+    state.getTransactionSchema().adoptSchema(latest);
+    rows.stream()
+        .map(RowToLock::table)
+        .distinct()
+        .forEach(table -> SchemaAdoption.checkUnchanged(table, latest));
+    return request
+        .apply(createLocks(latest))
+        .recover(
+            failure ->
+                failure instanceof RetryException retry
+                        && (retry.getReason() == RetryException.Reason.STALE_CATALOG
+                            || retry.getReason() == RetryException.Reason.PARTITION_BEHIND)
+                    ? retries
+                        .awaitRetry(retry, latest.getVersion())
+                        .then(_ -> requestUnderLatestSchema(rows, request, retries))
+                    : Promise.failed(failure));
+  }
+
   private BodyLocks getLocks() {
     if (locks == null) {
-      Runnable cancellationCheck =
-          () -> {
-            keys.throwIfCancelled();
-            if (lockWaitsEnded) {
-              throw new SqlException(SqlState.QUERY_CANCELED, "the statement has ended");
-            }
-          };
-      locks =
-          new BodyLocks(
-              state,
-              state.createAttemptLocks(schema, cancellationCheck),
-              snapshot,
-              earlierStatementCount);
+      locks = createLocks(schema);
     }
     return locks;
+  }
+
+  private BodyLocks createLocks(Schema lockSchema) {
+    Runnable cancellationCheck =
+        () -> {
+          keys.throwIfCancelled();
+          if (lockWaitsEnded) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "the statement has ended");
+          }
+        };
+    return new BodyLocks(
+        state,
+        state.createAttemptLocks(lockSchema, cancellationCheck),
+        snapshot,
+        earlierStatementCount,
+        pinnedView != null || wasSuspended
+            ? new KeyReader(state.getGateway(), lockSchema, null, cancellationCheck)
+            : null);
   }
 }

@@ -8,6 +8,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
+import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.RowLockMode;
@@ -45,11 +46,20 @@ final class BodyLocks {
   private final Snapshot snapshot;
   private final long startMark;
   private final int earlierStatementCount;
+  private final @Nullable KeyReader newestRows;
   private @Nullable TentativeLock tentativeLock;
   private boolean hasLockedRows;
 
+  /**
+   * {@code newestRows} is not null if the transaction may have taken locks after {@code snapshot}.
+   */
   BodyLocks(
-      TransactionState state, AttemptLocks locks, Snapshot snapshot, int earlierStatementCount) {
+      TransactionState state,
+      AttemptLocks locks,
+      Snapshot snapshot,
+      int earlierStatementCount,
+      @Nullable KeyReader newestRows) {
+    this.newestRows = newestRows;
     this.earlierStatementCount = earlierStatementCount;
     this.snapshot = snapshot;
     this.state = state;
@@ -144,8 +154,39 @@ final class BodyLocks {
           case SKIP_LOCKED -> OnConflict.SKIP;
         };
     return releaseTentativeLock()
-        .then(_ -> locks.acquireLocks(targets, onConflict))
+        .then(_ -> acquireLocks(targets, onConflict))
         .map(results -> selectVersions(rows, results.iterator(), policy, repeatable));
+  }
+
+  /**
+   * A lock that is already held yields no value, although its row may be newer than the snapshot.
+   */
+  private Promise<List<LockResult>> acquireLocks(List<LockTarget> targets, OnConflict onConflict) {
+    KeyReader reader = newestRows;
+    if (reader == null) {
+      return locks.acquireLocks(targets, onConflict);
+    }
+    List<Integer> heldIndexes =
+        IntStream.range(0, targets.size())
+            .filter(index -> state.getLocks().isHeld(targets.get(index)))
+            .boxed()
+            .toList();
+    return reader
+        .getRows(heldIndexes.stream().map(index -> targets.get(index).key()).toList())
+        .then(
+            rows ->
+                locks
+                    .acquireLocks(targets, onConflict)
+                    .map(
+                        results -> {
+                          var completed = new ArrayList<>(results);
+                          for (int position = 0; position < rows.size(); position++) {
+                            int index = heldIndexes.get(position);
+                            completed.set(
+                                index, results.get(index).withValue(rows.get(position).value()));
+                          }
+                          return completed;
+                        }));
   }
 
   private static void checkKeys(RowToLock target, LockResult result) {

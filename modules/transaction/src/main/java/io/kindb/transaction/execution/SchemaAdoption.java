@@ -16,7 +16,9 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.transaction.buffer.BufferConverter;
+import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.WriteScope;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -47,20 +49,10 @@ final class SchemaAdoption {
   /** Moves the scope's buffer from {@code previous} to its schema. */
   static void moveWrites(Schema previous, WriteScope scope) {
     WriteBuffer buffer = scope.buffer();
-    CopyMark previousMark = CopyMark.getMark(previous.getCatalog());
-    CopyMark mark = CopyMark.getMark(scope.schema().getCatalog());
     var alteredTables = new ArrayList<TableSchema>();
     for (TableSchema table :
         buffer.collectDeltas(previous, 0).stream().map(RowDelta::table).distinct().toList()) {
-      TableSchema current = scope.schema().findTable(table.getId());
-      if (current == null
-          || mark.getEpoch(table.getId()) != previousMark.getEpoch(table.getId())
-          || hasLostName(table, scope.schema())
-          || !listActions(current.getParentEdges())
-              .containsAll(listActions(table.getParentEdges()))) {
-        throw createAlteredError(table);
-      }
-      if (!isSameDefinition(table, current)) {
+      if (!isSameDefinition(table, getSuccessor(table, previous, scope.schema()))) {
         alteredTables.add(table);
       }
     }
@@ -72,6 +64,73 @@ final class SchemaAdoption {
     }
     alteredTables.forEach(table -> checkWrittenColumns(scope, table));
     alteredTables.forEach(table -> convertRows(scope, table));
+  }
+
+  /**
+   * As {@link #moveWrites}, for {@code writes} that are not buffered yet. Returns their new form.
+   * Only inserts can move to another definition of their table.
+   *
+   * @param scope has the new schema and an empty buffer
+   */
+  static List<RowWrite> moveStatementWrites(
+      Schema previous, List<RowWrite> writes, WriteScope scope) {
+    for (TableSchema table : writes.stream().map(RowWrite::table).distinct().toList()) {
+      if (isUnchanged(table, getSuccessor(table, previous, scope.schema()))) {
+        continue;
+      }
+      if (!writes.stream()
+          .allMatch(write -> write instanceof RowWrite.Put put && put.oldRow() == null)) {
+        throw createAlteredError(table);
+      }
+      return moveInserts(previous, writes, scope);
+    }
+    return writes;
+  }
+
+  private static List<RowWrite> moveInserts(
+      Schema previous, List<RowWrite> inserts, WriteScope scope) {
+    WriteBuffer buffer = scope.buffer();
+    for (RowWrite insert : inserts) {
+      buffer.append(
+          RowChange.Kind.PUT,
+          insert.table().getId(),
+          insert.getKey(),
+          null,
+          (RowWrite.Put) insert,
+          /* rekeyed= */ false);
+    }
+    moveWrites(previous, scope);
+    var moved = new ArrayList<RowWrite>(inserts.size());
+    for (int tableId : buffer.listChangedTableIds()) {
+      TableSchema table = scope.schema().getTable(tableId);
+      buffer.forEachPut(
+          tableId,
+          change ->
+              moved.add(
+                  new RowWrite.Put(
+                      table,
+                      null,
+                      requireNonNull(change.row()),
+                      requireNonNull(change.payload()))));
+    }
+    return moved;
+  }
+
+  /**
+   * Returns {@code table} of {@code previous} as {@code schema} has it. Throws if it takes no
+   * earlier writes.
+   */
+  private static TableSchema getSuccessor(TableSchema table, Schema previous, Schema schema) {
+    TableSchema current = schema.findTable(table.getId());
+    if (current == null
+        || CopyMark.getMark(schema.getCatalog()).getEpoch(table.getId())
+            != CopyMark.getMark(previous.getCatalog()).getEpoch(table.getId())
+        || hasLostName(table, schema)
+        || !listActions(current.getParentEdges())
+            .containsAll(listActions(table.getParentEdges()))) {
+      throw createAlteredError(table);
+    }
+    return current;
   }
 
   /**
@@ -93,9 +152,7 @@ final class SchemaAdoption {
    */
   static void checkUnchanged(TableSchema table, Schema schema) {
     TableSchema current = schema.findTable(table.getId());
-    if (current == null
-        || !isSameDefinition(table, current)
-        || !listForeignKeys(table).equals(listForeignKeys(current))) {
+    if (current == null || !isUnchanged(table, current)) {
       throw createAlteredError(table);
     }
   }
@@ -152,6 +209,11 @@ final class SchemaAdoption {
       throw createAlteredError(table)
           .withField(SqlException.Field.DETAIL, requireNonNull(violation.getMessage()));
     }
+  }
+
+  private static boolean isUnchanged(TableSchema first, TableSchema second) {
+    return isSameDefinition(first, second)
+        && listForeignKeys(first).equals(listForeignKeys(second));
   }
 
   private static boolean isSameDefinition(TableSchema first, TableSchema second) {

@@ -16,7 +16,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
-import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.constraint.InsertPlan;
 import io.kindb.transaction.execution.AttemptMode.Progress;
 import io.kindb.transaction.execution.AttemptMode.Repetition;
@@ -28,9 +27,13 @@ import org.jspecify.annotations.Nullable;
  * Repeats attempts at one statement until one succeeds or fails for good. {@link AttemptMode}
  * decides what each attempt repeats.
  *
- * <p>Invariant: under READ COMMITTED, a snapshot is read under one catalog version only.
+ * <p>Invariant: under READ COMMITTED, a snapshot is read under one catalog version only, unless it
+ * is pinned and the tables are the same in both.
  */
 final class StatementRun<T> {
+  /** After this many, the body reads a certain snapshot, which outlasts its catalog version. */
+  private static final int MAX_SUPERSEDED_COUNT = 2;
+
   private final TransactionState state;
   private final StatementKind kind;
   private final StatementSettings settings;
@@ -39,6 +42,10 @@ final class StatementRun<T> {
   private AttemptMode mode;
   private @Nullable RetrySchedule retries;
   private int conflictCount;
+
+  /** How often a new catalog version has ended the body after its first read. */
+  private int supersededCount;
+
   private @Nullable BodyAttempt bodyAttempt;
   private @Nullable WriteAttempt writeAttempt;
 
@@ -116,25 +123,24 @@ final class StatementRun<T> {
     }
     // An older snapshot may precede the backfill of an index or table that this version reads.
     if (bodyAttempt != null && bodyAttempt.getCatalogVersion() != schema.getVersion()) {
+      supersededCount += result == null && bodyAttempt.getKeyReader().isVersionConfirmed() ? 1 : 0;
       discardResult();
     }
-    var attempt = new BodyAttempt(state, schema, snapshot, settings.cancellation(), mode.access());
+    var attempt =
+        new BodyAttempt(
+            state, schema, snapshot, settings.cancellation(), mode.access(), findPinnedView());
     bodyAttempt = attempt;
-    return kind == StatementKind.IN_BLOCK
-            && (isRepeatableRead() || state.getTransactionSchema().hasUnreadCopySource())
+    return supersededCount >= MAX_SUPERSEDED_COUNT
+            || (kind == StatementKind.IN_BLOCK
+                && (isRepeatableRead() || state.getTransactionSchema().hasUnreadCopySource()))
         ? attempt.getKeyReader().requireCertainty().then(_ -> body.run(attempt))
         : body.run(attempt);
   }
 
-  /**
-   * Writes that cannot be recomputed move to a new catalog version if their tables are the same.
-   */
+  /** Writes that cannot be recomputed move to a new catalog version. */
   private static boolean canReuseWrites(BodyAttempt attempt, Schema schema) {
-    if (attempt.getCatalogVersion() != schema.getVersion() && attempt.isRetryDisabled()) {
-      attempt.getWrites().getWrites().stream()
-          .map(RowWrite::table)
-          .distinct()
-          .forEach(table -> SchemaAdoption.checkUnchanged(table, schema));
+    if (attempt.isRetryDisabled()) {
+      attempt.moveWrites(schema);
       return true;
     }
     return attempt.getCatalogVersion() == schema.getVersion();
@@ -148,7 +154,11 @@ final class StatementRun<T> {
     }
     StatementWrites writes = attempt.getWrites();
     InsertPlan insertPlan = writes.findInsertPlan();
-    if (insertPlan != null && !mode.verifies() && !mode.isLocking()) {
+    // The request of the plan is reused, so an attempt must not add conditions to it.
+    if (insertPlan != null
+        && !mode.verifies()
+        && !mode.isLocking()
+        && settings.commitGuard().listConditions().isEmpty()) {
       return createWriteAttempt(schema).commitInserts(insertPlan);
     }
     if (writes.mixesBlindDeletes()) {
@@ -236,6 +246,11 @@ final class StatementRun<T> {
         .then(_ -> checkBlockCanCommit(retry.getReason()))
         .then(
             _ ->
+                kind.commits() && retry.getReason() == Reason.CHECK_CONFLICT
+                    ? settings.commitGuard().confirmLocks()
+                    : Promise.done())
+        .then(
+            _ ->
                 blockedLock == null
                     ? awaitRetry(schedule, retry, schema)
                     : awaitLock(schema, blockedLock));
@@ -256,7 +271,13 @@ final class StatementRun<T> {
               ? Progress.PLAIN_INSERTS
               : Progress.FINISHED;
     }
-    boolean canRunBody = bodyAttempt == null || !bodyAttempt.isRetryDisabled();
+    boolean needsNewSnapshot =
+        reason == Reason.READ_RESTART
+            || reason == Reason.WRITE_CONFLICT
+            || reason == Reason.KEY_CONFLICT;
+    boolean canRunBody =
+        bodyAttempt == null
+            || !(bodyAttempt.isRetryDisabled() || (needsNewSnapshot && findPinnedView() != null));
     return new AttemptMode.Failure(reason, kind, isRepeatableRead(), progress, canRunBody);
   }
 
@@ -315,10 +336,10 @@ final class StatementRun<T> {
                     : Promise.failed(failure));
   }
 
-  /** The body runs again, under READ COMMITTED at a new snapshot. */
+  /** The body runs again, under READ COMMITTED at a new snapshot unless that is pinned. */
   private void discardResult() {
     result = null;
-    if (!isRepeatableRead()) {
+    if (!isRepeatableRead() && findPinnedView() == null) {
       snapshot.close();
       snapshot = new Snapshot(state.getGateway());
     }
@@ -333,6 +354,10 @@ final class StatementRun<T> {
     if (!isRepeatableRead()) {
       snapshot.close();
     }
+  }
+
+  private BodyAttempt.@Nullable PinnedView findPinnedView() {
+    return bodyAttempt == null ? null : bodyAttempt.findPinnedView();
   }
 
   private boolean isRepeatableRead() {

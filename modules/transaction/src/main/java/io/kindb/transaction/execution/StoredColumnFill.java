@@ -15,6 +15,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.ColumnFill;
+import io.kindb.transaction.CommitGuard;
 import io.kindb.transaction.IsolationLevel;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.RowToLock;
@@ -72,6 +73,7 @@ final class StoredColumnFill implements ColumnFill {
             CASCADE_WAIT_MILLIS,
             statement.getSchema().getVersion(),
             LOCK_SETTINGS,
+            CommitGuard.NONE,
             cancellation,
             _ -> {});
   }

@@ -149,6 +149,7 @@ final class WriteAttempt {
   private Promise<Unit> commit(CommitRequest request, List<RowDelta> deltas) {
     Gateway gateway = state.getGateway();
     state.addLockTokens(request);
+    settings.commitGuard().listConditions().forEach(request::addCondition);
     request.setCascadeAwaited(CascadeWait.canBeginWithCommit(settings, deltas));
     return gateway
         .committer()
@@ -158,7 +159,9 @@ final class WriteAttempt {
             () ->
                 gateway
                     .router()
-                    .awaitAdmission(request)
+                    .interruptOnCancel(
+                        gateway.router().awaitAdmission(request),
+                        settings.cancellation()::throwIfCancelled)
                     .then(
                         _ -> {
                           settings.cancellation().throwIfCancelled();
