@@ -18,5 +18,5 @@ Cost: one request for each Parse of a named statement that reads the catalog.
 
 ## Test
 
-`StaleCatalogTest.statementsHaveTheResultsOfACurrentNode` runs twelve statements on a node that has missed one of five changes, in
+`StaleCatalogTest.statementsHaveTheResultsOfACurrentNode` runs each kind of statement on a node that has missed one of five changes, in
 both protocols, and compares the outcomes and the data with those of a current node. 11 of its 15 cases failed before the fixes.

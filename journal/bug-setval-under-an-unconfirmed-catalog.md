@@ -9,11 +9,12 @@ The call acted at once, and the version was confirmed only after the statement's
 
 ## Fix
 
-A plan with `setval`, a signal or an advisory unlock confirms the version before it starts.
+A plan with `setval`, a signal or an advisory unlock confirms the version before it starts. From cluster version 4 on, the
+request of `nextval` is itself tested against the fence, so it needs no further round.
 
 Cost: none: the confirmation has only moved.
 
 ## Test
 
-`StaleCatalogTest.statementsHaveTheResultsOfACurrentNode` runs twelve statements on a node that has missed one of five changes, in
+`StaleCatalogTest.statementsHaveTheResultsOfACurrentNode` runs each kind of statement on a node that has missed one of five changes, in
 both protocols, and compares the outcomes and the data with those of a current node. 11 of its 15 cases failed before the fixes.
