@@ -11,7 +11,10 @@ import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitProtocolTest extends PartitionTestBase {
   @Test
@@ -56,6 +59,21 @@ class CommitProtocolTest extends PartitionTestBase {
     assertThat(partition.recoveredIds).containsExactly(insert.id());
     partition.call(new Resolve(insert.id(), prepare(insert)));
     assertThat(readValue(getParentKey(1), ReadTime.LATEST)).isEqualTo(10L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeTransactionOfASilentGatewayIsRecoveredWithin60Seconds(boolean isLeaderReplaced) {
+    Prepare part = mergePrepares(2_000, id -> insertParent(WITH_OTHERS, id, 0));
+    prepare(
+        createPrepare(IntStream.rangeClosed(1, 4_096).toArray(), part.conditions(), part.writes()));
+    if (isLeaderReplaced) {
+      partition.replaceLeader();
+    }
+
+    partition.runFor(45);
+
+    assertThat(partition.recoveredIds).isNotEmpty();
   }
 
   @Test

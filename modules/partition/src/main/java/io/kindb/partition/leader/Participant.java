@@ -39,6 +39,13 @@ final class Participant {
   private static final long RECOVERY_DELAY_MILLIS = 1_000;
   private static final long RECOVERY_DELAY_MILLIS_PER_PARTICIPANT = 5;
   private static final int RECOVERY_WRITES_PER_MILLI = 40;
+
+  /** Leaves time to resolve a transaction of any size within 60 s. */
+  private static final long MAX_RECOVERY_DELAY_MILLIS = 40_000;
+
+  /** The limit after a change of leader or a failed recovery, when a delay has begun before. */
+  private static final long MAX_REPEATED_RECOVERY_DELAY_MILLIS = 20_000;
+
   private static final int MIN_ENCODED_WRITE_COUNT = 16;
   private static final PartitionResponse.Aborted ALREADY_ABORTED =
       new PartitionResponse.Aborted(AbortReason.ALREADY_ABORTED, -1);
@@ -177,7 +184,7 @@ final class Participant {
             .resolver()
             .recoverTransaction(attempt.id, attempt.participantIds)
             .reportDefect(leadership.context.loop(), "the recovery of a transaction")
-            .onComplete((_, _) -> scheduleRecovery(attempt));
+            .onComplete((_, _) -> scheduleRecovery(attempt, MAX_REPEATED_RECOVERY_DELAY_MILLIS));
       }
     }
   }
@@ -340,7 +347,7 @@ final class Participant {
         !attempt.pending.getMutation().startsCascade() && !PreparedBudget.isCounted(prepare);
     attempt.pending.publish(prepare.voteTimestamp());
     attempt.phase = Attempt.Phase.PREPARED;
-    scheduleRecovery(attempt);
+    scheduleRecovery(attempt, MAX_RECOVERY_DELAY_MILLIS);
     leadership.propose(
         prepare,
         () -> attempt.vote.complete(new PartitionResponse.Prepared(prepare.voteTimestamp())));
@@ -401,15 +408,16 @@ final class Participant {
   }
 
   /** Recovery aborts a transaction whose votes are incomplete, so a large one gets more time. */
-  private void scheduleRecovery(Attempt attempt) {
+  private void scheduleRecovery(Attempt attempt, long maxDelayMillis) {
     int participantCount = ParticipantLists.getParticipantCount(attempt.participantIds);
-    attempt.deadlineMillis =
-        leadership.getMonotonicMillis()
-            + RECOVERY_DELAY_MILLIS
+    long delayMillis =
+        RECOVERY_DELAY_MILLIS
             + RECOVERY_DELAY_MILLIS_PER_PARTICIPANT * participantCount
             + (long) attempt.pending.getMutation().writes().size()
                 * participantCount
                 / RECOVERY_WRITES_PER_MILLI;
+    attempt.deadlineMillis =
+        leadership.getMonotonicMillis() + Math.min(delayMillis, maxDelayMillis);
   }
 
   /**
@@ -429,7 +437,7 @@ final class Participant {
     attempt.pending.publish(prepare.voteTimestamp());
     attempt.phase = Attempt.Phase.PREPARED;
     attempt.vote.complete(new PartitionResponse.Prepared(prepare.voteTimestamp()));
-    scheduleRecovery(attempt);
+    scheduleRecovery(attempt, MAX_REPEATED_RECOVERY_DELAY_MILLIS);
     attempt.deadlineMillis -= RECOVERY_DELAY_MILLIS;
   }
 
