@@ -57,6 +57,11 @@ public final class StatusCollector {
     this.engines = engines;
   }
 
+  /** Yields whether the node has no contact with any leader. Called on loop 0. */
+  public Promise<Boolean> checkIsolation() {
+    return control.checkIsolation();
+  }
+
   /** Called on {@code loop}. */
   public LoopStatistics collectStatistics(EventLoop loop) {
     Gateway gateway = gateways.get(loop.getIndex());

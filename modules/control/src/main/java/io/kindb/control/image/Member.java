@@ -21,6 +21,11 @@ public record Member(int nodeId, NodeDescriptor descriptor, State state) {
     return new Member(nodeId, descriptor, newState);
   }
 
+  /** Returns whether {@code other} joined later and has this member's address. */
+  public boolean isPredecessorOf(Member other) {
+    return nodeId < other.nodeId && descriptor.address().equals(other.descriptor.address());
+  }
+
   public Location toLocation() {
     return new Location(nodeId, descriptor.address().host(), descriptor.zone());
   }

@@ -7,8 +7,7 @@ import io.kindb.control.job.BlockService;
 import io.kindb.control.job.CascadeGate;
 import io.kindb.control.job.JobQueue;
 import io.kindb.control.job.JobRunner;
-import io.kindb.control.membership.MembershipRequest;
-import io.kindb.control.membership.MembershipResponse;
+import io.kindb.control.membership.ApplicantProbe;
 import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.Leadership;
 import io.kindb.control.metadata.MetadataCommand;
@@ -24,7 +23,7 @@ import java.util.stream.Stream;
 
 /** Runs the metadata leader's duties for one {@link Leadership}, and answers its requests. */
 public final class MetadataLeader {
-  private static final long PROBE_TIMEOUT_MILLIS = 2_000;
+
   private static final long MIN_WATCH_TIMEOUT_MILLIS = 1_000;
 
   private final Messenger messenger;
@@ -79,7 +78,7 @@ public final class MetadataLeader {
   private Promise<MetadataResponse> dispatchRequest(int sourceNodeId, MetadataRequest request) {
     return switch (request) {
       case MetadataRequest.Watch watch -> watchImage(sourceNodeId, watch);
-      case MetadataRequest.AdmitNode(NodeDescriptor node) -> admitNode(node);
+      case MetadataRequest.AdmitNode(NodeDescriptor node) -> admitNode(sourceNodeId, node);
       case MetadataRequest.ReportMove report -> {
         topologyManager.recordMove(report.groupId(), report.moveCount());
         yield Promise.of(new MetadataResponse.Done());
@@ -126,18 +125,9 @@ public final class MetadataLeader {
   }
 
   /** Asks the node first, because a delayed request may name a store that was removed since. */
-  private Promise<MetadataResponse> admitNode(NodeDescriptor node) {
-    return messenger
-        .callAddress(
-            MembershipRequest.SERVICE,
-            node.address(),
-            new MembershipRequest.Probe(),
-            PROBE_TIMEOUT_MILLIS)
-        .map(
-            response ->
-                response instanceof MembershipResponse.Waiting waiting
-                    && waiting.node().equals(node))
-        .recover(_ -> Promise.of(false))
+  private Promise<MetadataResponse> admitNode(int sourceNodeId, NodeDescriptor node) {
+    return ApplicantProbe.checkWaiting(
+            messenger, node, sourceNodeId, imageStore.getTopology().clusterVersion())
         .then(
             isWaiting ->
                 isWaiting

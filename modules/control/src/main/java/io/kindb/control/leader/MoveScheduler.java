@@ -46,7 +46,7 @@ final class MoveScheduler {
     for (int groupId = 0; groupId < plan.size(); groupId++) {
       Assignment assignment = topology.assignments().get(groupId);
       List<Integer> voters = plan.get(groupId);
-      if (assignment.isMoving() && areLive(assignment.voters())) {
+      if (assignment.isMoving() && canProceed(assignment)) {
         listAddedNodeIds(assignment)
             .forEach(nodeId -> incomingCounts.merge(nodeId, 1, Integer::sum));
       }
@@ -75,9 +75,21 @@ final class MoveScheduler {
   private boolean canStart(
       Assignment current, Assignment move, Map<Integer, Integer> incomingCounts) {
     return !(current.isMoving() && areLive(current.voters()))
-        && areLive(move.voters())
+        && (current.isMoving() ? areLive(listAddedNodeIds(move)) : canProceed(move))
+        && (areLive(move.voters()) || keepsLiveVoters(current, move))
         && listAddedNodeIds(move).stream()
             .allMatch(nodeId -> incomingCounts.getOrDefault(nodeId, 0) < MAX_INCOMING_MOVE_COUNT);
+  }
+
+  /** Only a group with a majority has a leader to perform its move. No other move holds a slot. */
+  private boolean canProceed(Assignment move) {
+    List<Integer> sourceNodeIds = move.previousVoters();
+    return sourceNodeIds.stream().filter(liveness::test).count() > sourceNodeIds.size() / 2
+        && areLive(listAddedNodeIds(move));
+  }
+
+  private boolean keepsLiveVoters(Assignment current, Assignment move) {
+    return current.voters().stream().filter(liveness::test).allMatch(move.voters()::contains);
   }
 
   private boolean needsRepair(Assignment assignment, List<Integer> plannedVoters) {

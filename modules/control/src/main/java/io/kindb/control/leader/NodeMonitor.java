@@ -53,8 +53,7 @@ final class NodeMonitor {
     return members.stream()
         .filter(
             older ->
-                older.nodeId() < member.nodeId()
-                    && older.descriptor().address().equals(member.descriptor().address())
+                older.isPredecessorOf(member)
                     && (older.state() == Member.State.DEAD || isLive(member.nodeId())))
         .toList();
   }

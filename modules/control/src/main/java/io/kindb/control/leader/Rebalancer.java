@@ -98,12 +98,16 @@ final class Rebalancer {
   }
 
   /**
-   * With too few active nodes, the others keep their replicas: they may be needed for a majority.
+   * With too few active nodes, the others keep their replicas: they may be needed for a majority. A
+   * dead node whose address a newer one has taken does not, since that one replaces it.
    */
   private static PlanInput createInput(Topology topology) {
     int replicaCount = topology.settings().replicaCount();
     List<Member> members =
-        topology.members().values().stream().sorted(Comparator.comparing(Member::state)).toList();
+        topology.members().values().stream()
+            .filter(member -> !isReplaced(topology, member))
+            .sorted(Comparator.comparing(Member::state))
+            .toList();
     long activeCount =
         members.stream().filter(member -> member.state() == Member.State.ACTIVE).count();
     return new PlanInput(
@@ -113,5 +117,10 @@ final class Rebalancer {
             .sorted(Comparator.comparingInt(Location::nodeId))
             .toList(),
         replicaCount);
+  }
+
+  private static boolean isReplaced(Topology topology, Member member) {
+    return member.state() == Member.State.DEAD
+        && topology.members().values().stream().anyMatch(member::isPredecessorOf);
   }
 }

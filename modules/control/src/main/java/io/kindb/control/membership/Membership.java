@@ -6,6 +6,7 @@ import io.kindb.control.ControlOptions;
 import io.kindb.control.image.ClusterImage;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.ImageUpdate;
+import io.kindb.control.image.Member;
 import io.kindb.control.image.NodeDescriptor;
 import io.kindb.control.image.RecordFile;
 import io.kindb.control.metadata.MetadataClient;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ public final class Membership {
   private final ControlOptions options;
   private final ImageStore imageStore;
   private final MetadataClient metadataClient;
+  private final PeerLocator peerLocator;
   private final RecordFile<StoreIdentity> identityFile;
   private final Set<NodeAddress> joinAddresses;
   private final Set<NodeAddress> applicantAddresses = new LinkedHashSet<>();
@@ -67,6 +70,7 @@ public final class Membership {
     this.imageStore = imageStore;
     this.metadataClient = metadataClient;
     loop = runtime.getEventLoop(0);
+    peerLocator = new PeerLocator(runtime, imageStore);
     identityFile = new RecordFile<>(runtime, "control/identity", StoreIdentity.class);
     identity = identityFile.readValue();
     if (identity == null
@@ -88,13 +92,19 @@ public final class Membership {
     loop.getMessenger()
         .serve(
             MembershipRequest.SERVICE,
-            (_, request) -> identityWrite.then(_ -> handleRequest(request)));
+            (sourceNodeId, request) ->
+                identityWrite.then(_ -> handleRequest(sourceNodeId, request)));
     if (isMember()) {
       return identityWrite;
     }
     LOGGER.info("Waiting for 'kindb init' or for admission through {}", joinAddresses);
     identityWrite.onValue(_ -> requestAdmission());
     return joined;
+  }
+
+  /** Makes a member use its join addresses whenever {@code isConnected} is false. */
+  public void startPeerSearch(BooleanSupplier isConnected) {
+    peerLocator.start(getDescriptor(), joinAddresses, isConnected);
   }
 
   public NodeDescriptor getDescriptor() {
@@ -165,11 +175,14 @@ public final class Membership {
             });
   }
 
-  private Promise<MembershipResponse> handleRequest(MembershipRequest request) {
+  private Promise<MembershipResponse> handleRequest(int sourceNodeId, MembershipRequest request) {
+    if (request instanceof MembershipRequest.ForwardProbe(NodeAddress address)) {
+      return ApplicantProbe.sendProbe(loop.getMessenger(), address);
+    }
     if (isMember()) {
       return request instanceof MembershipRequest.Join(NodeDescriptor node)
               && imageStore.findImage() != null
-          ? admitNode(node)
+          ? admitNode(sourceNodeId, node)
           : Promise.of(new MembershipResponse.InCluster());
     }
     StoreIdentity current = requireNonNull(identity);
@@ -192,9 +205,11 @@ public final class Membership {
   }
 
   /** A founder is admitted from the local image, because the metadata group needs it to start. */
-  private Promise<MembershipResponse> admitNode(NodeDescriptor node) {
+  private Promise<MembershipResponse> admitNode(int sourceNodeId, NodeDescriptor node) {
     ClusterImage image = imageStore.getImage();
-    if (image.topology().findMemberByStoreId(node.storeId()) != null) {
+    Member member = image.topology().findMemberByStoreId(node.storeId());
+    if (member != null) {
+      peerLocator.handleJoin(sourceNodeId, member, node);
       return Promise.of(new MembershipResponse.Admitted(image));
     }
     return metadataClient

@@ -4,6 +4,7 @@ import io.kindb.control.image.NodeDescriptor;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 
 /** A request between processes that may not be members yet, sent by address. */
@@ -31,4 +32,9 @@ public sealed interface MembershipRequest {
    */
   @Tag(3)
   record Reserve(NodeAddress founder) implements MembershipRequest {}
+
+  /** Asks a member to send {@code Probe} to {@code address}, and yields the answer. */
+  @Tag(4)
+  @Since(4)
+  record ForwardProbe(NodeAddress address) implements MembershipRequest {}
 }

@@ -1,5 +1,7 @@
 package io.kindb.control.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.ClusterInspector;
@@ -61,9 +63,11 @@ public final class ControlNode {
   private final ImageFetcher fetcher;
   private final List<MetadataClient> clients;
   private final Membership membership;
+  private final ImageWatcher watcher;
   private final List<ReplicaAgent> agents = new ArrayList<>();
   private final Promise<Gateway> controlGateway = new Promise<>();
   private final Promise<Unit> removal = new Promise<>();
+  private @Nullable ReplicationNode replication;
   private @Nullable MetadataLeader leader;
   private @Nullable Replica metadataReplica;
   private List<Assignment> knownAssignments = List.of();
@@ -81,6 +85,7 @@ public final class ControlNode {
     clients =
         runtime.getEventLoops().stream().map(loop -> new MetadataClient(loop, fetcher)).toList();
     membership = new Membership(runtime, options, store, clients.getFirst());
+    watcher = new ImageWatcher(controlLoop, store, clients.getFirst());
   }
 
   /**
@@ -191,7 +196,7 @@ public final class ControlNode {
       List<Gateway> gateways,
       RowEvaluator evaluator,
       long backfillBytes) {
-    var watcher = new ImageWatcher(controlLoop, store, getClient(controlLoop));
+    this.replication = replication;
     int nodeId = runtime.getNetwork().getLocalNodeId();
     for (Gateway gateway : gateways) {
       EventLoop loop = gateway.loop();
@@ -205,12 +210,8 @@ public final class ControlNode {
             new ScanWorker(gateway, fetcher, evaluator, backfillBytes / gateways.size()).start();
           });
     }
-    controlLoop
-        .getMessenger()
-        .serve(
-            NodeReport.SERVICE,
-            (_, request) ->
-                NodeReport.collectReport(runtime, replication, store.getSchemas(), request));
+    controlLoop.getMessenger().serve(NodeReport.SERVICE, (_, request) -> collectReport(request));
+    membership.startPeerSearch(this::isImageFresh);
     store.addListener(() -> handleImageChange(nodeId));
     controlGateway.complete(gateways.getFirst());
     var ready = new Promise<Unit>();
@@ -227,6 +228,21 @@ public final class ControlNode {
   /** Stops reclaiming leaderships. Called on loop 0 before they are handed over for a shutdown. */
   public void prepareShutdown() {
     runOnAgents(ReplicaAgent::stopRequestingLeadership);
+  }
+
+  /** Yields whether the started node has no contact with any leader. Called on loop 0. */
+  public Promise<Boolean> checkIsolation() {
+    return collectReport(new NodeReport.Request(/* includePartitions= */ false))
+        .map(NodeReport::isIsolated);
+  }
+
+  private Promise<NodeReport> collectReport(NodeReport.Request request) {
+    return NodeReport.collectReport(
+        runtime, requireNonNull(replication), store.getSchemas(), isImageFresh(), request);
+  }
+
+  private boolean isImageFresh() {
+    return watcher.isImageFresh(controlLoop.getMonotonicMillis());
   }
 
   private void handleImageChange(int nodeId) {

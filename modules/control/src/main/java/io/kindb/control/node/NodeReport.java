@@ -5,10 +5,12 @@ import io.kindb.replication.GroupStatus;
 import io.kindb.replication.Replica;
 import io.kindb.replication.ReplicationNode;
 import io.kindb.runtime.LoopCalls;
+import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -25,11 +27,21 @@ record NodeReport(
   static final Service<Request, NodeReport> SERVICE =
       new Service<>(46, RecordCodec.create(Request.class), RecordCodec.create(NodeReport.class));
 
+  private static final String ISOLATION_PROBLEM = "no contact with any leader";
+
   record Request(boolean includePartitions) {}
+
+  boolean isIsolated() {
+    return problems.contains(ISOLATION_PROBLEM);
+  }
 
   /** Collects the report from all loops. Called on loop 0. */
   static Promise<NodeReport> collectReport(
-      NodeRuntime runtime, ReplicationNode replication, SchemaRegistry schemas, Request request) {
+      NodeRuntime runtime,
+      ReplicationNode replication,
+      SchemaRegistry schemas,
+      boolean isImageFresh,
+      Request request) {
     return LoopCalls.callAll(
             runtime,
             index -> Promise.of(replication.getHost(runtime.getEventLoop(index)).listReplicas()))
@@ -44,12 +56,20 @@ record NodeReport(
                   replicas.stream()
                       .filter(status -> status.role() == GroupStatus.Role.LEADER)
                       .toList();
+              var problems =
+                  new ArrayList<>(
+                      replication.getHost(runtime.getEventLoop(0)).getHealthView().listProblems());
+              if (!isImageFresh
+                  && replicas.stream()
+                      .allMatch(status -> status.leaderNodeId() == Network.NO_NODE)) {
+                problems.add(ISOLATION_PROBLEM);
+              }
               return new NodeReport(
                   schemas.getLatestVersion(),
                   replicas.size(),
                   led.size(),
                   request.includePartitions() ? led : List.of(),
-                  replication.getHost(runtime.getEventLoop(0)).getHealthView().listProblems());
+                  problems);
             });
   }
 }

@@ -32,6 +32,18 @@ class MoveSchedulerTest {
   }
 
   @Test
+  void movesThatHaveLostTheirMajorityHoldNoSlot() {
+    List<Integer> planned = List.of(1, 4, 5);
+    var assignments =
+        new ArrayList<>(
+            Collections.nCopies(20, Assignment.of(List.of(1, 6, 7)).startMove(planned)));
+    assignments.set(19, Assignment.of(List.of(1, 5, 6)));
+
+    assertThat(selectChanges(6_000, assignments, Collections.nCopies(20, planned)))
+        .containsOnlyKeys(19);
+  }
+
+  @Test
   void repairGoesBeforeBalancing() {
     liveNodeIds.remove(5);
     List<Assignment> assignments =

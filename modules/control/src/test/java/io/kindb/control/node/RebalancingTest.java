@@ -133,14 +133,14 @@ class RebalancingTest {
   @Test
   void leadersReturnAfterARestartWithoutAnyMove() {
     TestCluster cluster = createLoadedCluster(1, 4, 64);
-    List<PartitionStatus> before = listPartitions(cluster);
+    List<PartitionStatus> before = cluster.listPartitions();
     TestNode node = cluster.nodes.getLast();
     node.machine.kill();
     cluster.simulation.runFor(20_000);
-    assertThat(listPartitions(cluster)).allMatch(partition -> partition.state().equals("ready"));
+    assertThat(cluster.listPartitions()).allMatch(partition -> partition.state().equals("ready"));
     cluster.restartNode(node);
     cluster.simulation.runFor(ReplicaAgent.WARM_UP_MILLIS + 5_000);
-    assertThat(listPartitions(cluster)).isEqualTo(before);
+    assertThat(cluster.listPartitions()).isEqualTo(before);
   }
 
   @Test
@@ -188,11 +188,6 @@ class RebalancingTest {
       case PROMOTED -> promoted;
       case SOURCE_REMOVED -> promoted && target.configuration().voters().size() == 3;
     };
-  }
-
-  private static List<PartitionStatus> listPartitions(TestCluster cluster) {
-    TestNode node = cluster.nodes.getFirst();
-    return cluster.await(node.control.getInspector(node.gateway.loop()).listPartitions());
   }
 
   private static long countReplicas(TestNode node, int partitionCount) {

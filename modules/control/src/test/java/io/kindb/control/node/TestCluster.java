@@ -14,7 +14,9 @@ import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.CatalogEditor;
 import io.kindb.control.NodeStatus;
+import io.kindb.control.PartitionStatus;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.SimulatedProcess;
@@ -60,7 +62,11 @@ final class TestCluster {
   }
 
   TestNode restartNode(TestNode node) {
-    TestNode restarted = startNode(node.machine);
+    return restartNode(node, List.of(nodes.getFirst().machine.getAddress()));
+  }
+
+  TestNode restartNode(TestNode node, List<NodeAddress> joinAddresses) {
+    var restarted = new TestNode(node.machine, joinAddresses);
     nodes.set(nodes.indexOf(node), restarted);
     return restarted;
   }
@@ -82,6 +88,11 @@ final class TestCluster {
   TestNode findLeader(int groupId) {
     simulation.runUntil(() -> nodes.stream().filter(node -> node.isLeader(groupId)).count() == 1);
     return nodes.stream().filter(node -> node.isLeader(groupId)).findFirst().orElseThrow();
+  }
+
+  List<PartitionStatus> listPartitions() {
+    TestNode node = nodes.getFirst();
+    return await(node.control.getInspector(node.gateway.loop()).listPartitions());
   }
 
   <T> T await(Promise<T> promise) {

@@ -37,7 +37,8 @@ final class LoopServices {
     walWriter = new WalWriter(node.wal(), node.storage(), loop);
     scheduler = new ReplicaScheduler(loop, node.options());
     entrySender = new EntrySender(node, loop, links);
-    snapshotSender = new SnapshotSender(loop, session, node.options());
+    snapshotSender =
+        new SnapshotSender(loop, session, node.options(), node.runtime().getClusterVersion());
     snapshotLoader = new SnapshotLoader(loop, node.runtime().getDisk(), session);
   }
 }

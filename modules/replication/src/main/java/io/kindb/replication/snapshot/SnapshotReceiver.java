@@ -86,12 +86,15 @@ public final class SnapshotReceiver {
       this.offer = offer;
     }
 
-    /** A duplicate gets the answer of the latest step. */
+    /**
+     * A duplicate gets the answer of the latest step. Fragments are verified when the file is
+     * loaded.
+     */
     Promise<Boolean> handleChunk(Chunk chunk) {
       if (chunk.offset() != sizeBytes || isFinishing) {
         return lastStep;
       }
-      if (!SnapshotChunks.isIntact(chunk.bytes())) {
+      if (!chunk.isFragment() && !SnapshotChunks.isIntact(chunk.bytes())) {
         abandon();
         return Promise.of(false);
       }

@@ -3,6 +3,7 @@ package io.kindb.replication.snapshot;
 import io.kindb.replication.raft.EntryId;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 
 /** The steps of one transfer, in order. The response is false if the transfer is not to go on. */
@@ -18,9 +19,10 @@ public sealed interface SnapshotRequest {
   @Tag(1)
   record Offer(long transferId, int groupId, EntryId compactedId) implements SnapshotRequest {}
 
-  /** {@code bytes} is a chunk in the format of {@link SnapshotChunks}. */
+  /** {@code bytes} is a chunk in the format of {@link SnapshotChunks}, or a fragment of one. */
   @Tag(2)
-  record Chunk(long transferId, long offset, byte[] bytes) implements SnapshotRequest {}
+  record Chunk(long transferId, long offset, byte[] bytes, @Since(4) boolean isFragment)
+      implements SnapshotRequest {}
 
   @Tag(3)
   record Finish(long transferId, long sizeBytes, SnapshotHeader header)

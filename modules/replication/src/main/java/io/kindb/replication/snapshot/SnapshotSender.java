@@ -8,6 +8,7 @@ import io.kindb.replication.raft.EntryId;
 import io.kindb.replication.snapshot.SnapshotRequest.Chunk;
 import io.kindb.replication.snapshot.SnapshotRequest.Finish;
 import io.kindb.replication.snapshot.SnapshotRequest.Offer;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.ExpectedFailure;
 import io.kindb.runtime.Promise;
@@ -15,6 +16,7 @@ import io.kindb.runtime.WorkClass;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSnapshot;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,16 +43,24 @@ public final class SnapshotSender {
   /** Allows for the recipient's sync of the file at 10 MB/s. */
   private static final long SYNC_BYTES_PER_MILLI = 10_000;
 
+  private static final int FRAGMENT_VERSION = 4;
+
   private final EventLoop loop;
+  private final ClusterVersion clusterVersion;
   private final StorageSession session;
   private final ReplicationOptions options;
   private final ArrayDeque<Transfer> waitingTransfers = new ArrayDeque<>();
   private int runningCount;
 
-  public SnapshotSender(EventLoop loop, StorageSession session, ReplicationOptions options) {
+  public SnapshotSender(
+      EventLoop loop,
+      StorageSession session,
+      ReplicationOptions options,
+      ClusterVersion clusterVersion) {
     this.loop = loop;
     this.session = session;
     this.options = options;
+    this.clusterVersion = clusterVersion;
   }
 
   /** Queues a transfer. The queue holds at most one current request per group and member. */
@@ -118,13 +128,25 @@ public final class SnapshotSender {
                       snapshot, startKey, range.endKey(), options.snapshotChunkBytes()))
           .then(
               chunk -> {
-                var request = new Chunk(transferId, offset, chunk.bytes());
                 nextKey = chunk.nextKey();
-                offset += chunk.bytes().length;
-                return loop.getScheduler()
-                    .runOperation(WorkClass.MOVE, () -> call(request, STEP_TIMEOUT_MILLIS));
+                return sendFragments(chunk.bytes(), 0);
               })
           .map(isOpen -> isOpen && nextKey != null);
+    }
+
+    /** A chunk with a wide value goes in fragments, so that heartbeats pass between them. */
+    private Promise<Boolean> sendFragments(byte[] chunk, int startOffset) {
+      boolean isLast =
+          chunk.length - startOffset <= 2 * options.snapshotChunkBytes()
+              || clusterVersion.getActive() < FRAGMENT_VERSION;
+      int endOffset = isLast ? chunk.length : startOffset + options.snapshotChunkBytes();
+      boolean isFragment = endOffset - startOffset < chunk.length;
+      byte[] bytes = isFragment ? Arrays.copyOfRange(chunk, startOffset, endOffset) : chunk;
+      var request = new Chunk(transferId, offset, bytes, isFragment);
+      offset += bytes.length;
+      return loop.getScheduler()
+          .runOperation(WorkClass.MOVE, () -> call(request, STEP_TIMEOUT_MILLIS))
+          .then(isOpen -> isOpen && !isLast ? sendFragments(chunk, endOffset) : Promise.of(isOpen));
     }
 
     private Promise<Boolean> sendFinish(SnapshotHeader header) {

@@ -69,7 +69,7 @@ final class AdminHandler implements HttpHandler {
           source.areLoopsResponsive()
               ? Response.createText(HTTP_OK, "healthy")
               : Response.createText(HTTP_UNAVAILABLE, "an event loop does not respond");
-      case "/ready" -> source.isReady() ? Response.createText(HTTP_OK, "ready") : NOT_READY;
+      case "/ready" -> source.canServe() ? Response.createText(HTTP_OK, "ready") : NOT_READY;
       case "/metrics" -> new Response(HTTP_OK, Metrics.CONTENT_TYPE, Metrics.formatMetrics(source));
       case "/status.json" -> createStatusResponse();
       case "/graph.json" -> createGraphResponse();

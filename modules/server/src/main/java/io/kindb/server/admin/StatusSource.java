@@ -93,6 +93,15 @@ public final class StatusSource {
     return readiness.getAsBoolean();
   }
 
+  /** Returns whether the node accepts SQL, and has contact with a leader. */
+  boolean canServe() {
+    return isReady()
+        && !awaitResult(
+                LoopFutures.startOperation(runtime.getEventLoop(0), collector::checkIsolation),
+                System.nanoTime())
+            .orElse(true);
+  }
+
   int getNodeId() {
     return runtime.getNetwork().getLocalNodeId();
   }

@@ -22,6 +22,7 @@ public final class SimulatedNetwork {
   private final Map<Integer, Long> idleTimeNanosByNodeIndex = new HashMap<>();
   private final Map<Integer, Double> retransmissionProbabilitiesByNodeIndex = new HashMap<>();
   private long frameCostNanos;
+  private long nanosPerByte;
   private long frameCount;
 
   SimulatedNetwork(Simulation simulation, RandomGenerator random) {
@@ -36,6 +37,11 @@ public final class SimulatedNetwork {
   /** Makes each node send and receive one frame at a time, each in {@code costMicros}. */
   public void setFrameCostMicros(long costMicros) {
     frameCostNanos = 1_000 * costMicros;
+  }
+
+  /** Limits the bandwidth of each connection. */
+  public void setBytesPerSecond(long bytesPerSecond) {
+    nanosPerByte = 1_000_000_000 / bytesPerSecond;
   }
 
   /** Makes {@code source} lose packets, each of which delays its connection as it does in TCP. */
@@ -108,7 +114,9 @@ public final class SimulatedNetwork {
         retransmissionProbabilitiesByNodeIndex.getOrDefault(source.getIndex(), 0.0))) {
       queueDelayNanos += RETRANSMISSION_TIMEOUT_NANOS;
     }
-    long arrivalNanos = Math.max(previousArrivalNanos, drawArrivalNanos() + queueDelayNanos);
+    long arrivalNanos =
+        Math.max(previousArrivalNanos, drawArrivalNanos() + queueDelayNanos)
+            + nanosPerByte * frame.length;
     if (drawOutcome(conditions.duplicateProbability())) {
       simulation.scheduleAt(
           arrivalNanos + drawDelayNanos(conditions.maxDuplicateDelayMicros()), delivery);

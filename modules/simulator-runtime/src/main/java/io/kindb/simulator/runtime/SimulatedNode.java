@@ -34,7 +34,7 @@ public final class SimulatedNode {
 
   private final Simulation simulation;
   private final int index;
-  private final NodeAddress address;
+  private NodeAddress address;
   private final SplittableRandom random;
   private final long sessionTierBytes;
   private int loopCount;
@@ -65,6 +65,11 @@ public final class SimulatedNode {
 
   public NodeAddress getAddress() {
     return address;
+  }
+
+  public void setAddress(NodeAddress newAddress) {
+    checkStopped();
+    address = newAddress;
   }
 
   public boolean isRunning() {

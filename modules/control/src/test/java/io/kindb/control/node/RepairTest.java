@@ -1,0 +1,75 @@
+package io.kindb.control.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.control.AdminRequest;
+import io.kindb.control.PartitionStatus;
+import io.kindb.replication.Replica;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Lost replicas are re-created wherever a group has a majority. */
+class RepairTest {
+  @Test
+  void partitionsWithoutAMajorityBlockNoOtherRepair() {
+    TestCluster cluster = TestCluster.createInitialized(1, 6, 256);
+    cluster.administer(new AdminRequest.Configure(null, null, 10, null, null));
+    List<TestNode> deadNodes =
+        cluster.nodes.stream()
+            .filter(node -> node.getReplicaStatus(Replica.METADATA_GROUP_ID) == null)
+            .limit(2)
+            .toList();
+    List<Integer> deadNodeIds = deadNodes.stream().map(TestNode::getNodeId).toList();
+
+    deadNodes.forEach(node -> node.machine.kill());
+    cluster.simulation.runFor(40_000);
+
+    assertThat(cluster.listPartitions())
+        .anyMatch(partition -> partition.state().equals("unavailable"))
+        .filteredOn(partition -> !partition.state().equals("unavailable"))
+        .isNotEmpty()
+        .allSatisfy(
+            partition ->
+                assertThat(partition.replicaNodeIds())
+                    .hasSize(3)
+                    .doesNotContainAnyElementsOf(deadNodeIds));
+  }
+
+  @Test
+  void emptyNodeGetsItsReplicasWhileADeadNodeMustKeepItsOwn() {
+    TestCluster cluster = createWithFiveReplicas(5);
+    cluster.nodes.get(4).machine.kill();
+    cluster.simulation.runFor(15_000);
+
+    replaceDisk(cluster, cluster.nodes.get(3));
+
+    assertThat(cluster.listPartitions())
+        .extracting(PartitionStatus::replicaNodeIds)
+        .containsOnly(List.of(1, 2, 3, 5, 6));
+  }
+
+  @Test
+  void emptyNodeGetsItsReplicasInAClusterWithFewerNodesThanReplicas() {
+    TestCluster cluster = createWithFiveReplicas(3);
+
+    replaceDisk(cluster, cluster.nodes.get(2));
+
+    assertThat(cluster.listPartitions())
+        .extracting(PartitionStatus::replicaNodeIds)
+        .containsOnly(List.of(1, 2, 4));
+  }
+
+  private static TestCluster createWithFiveReplicas(int nodeCount) {
+    TestCluster cluster = TestCluster.createInitialized(1, nodeCount, 4);
+    cluster.administer(new AdminRequest.Configure(5, null, 10, null, null));
+    cluster.simulation.runFor(10_000);
+    return cluster;
+  }
+
+  private static void replaceDisk(TestCluster cluster, TestNode node) {
+    node.machine.kill();
+    node.machine.wipeDisk();
+    cluster.restartNode(node);
+    cluster.simulation.runFor(30_000);
+  }
+}
