@@ -3,11 +3,13 @@ package io.kindb.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -62,11 +64,7 @@ class CascadeDeadlineTest {
   @Test
   void chainReportsProgressAndElapsedTimeAfterAClockStep() {
     int depth = 3_000;
-    connection.query(
-        "CREATE TABLE parents (id int PRIMARY KEY, parent_id int REFERENCES parents ON DELETE CASCADE)");
-    connection.query(
-        "INSERT INTO parents SELECT n, nullif(n - 1, 0) FROM generate_series(1, %d) n"
-            .formatted(depth));
+    createChain(depth);
     cluster.getMachine(1).jumpClock(3_600_000);
     simulation.runFor(2_000);
     cluster.getMachine(1).jumpClock(-3_600_000);
@@ -84,6 +82,61 @@ class CascadeDeadlineTest {
 
     simulation.runUntil(this::isIdle, 60_000);
     assertThat(connection.query("SELECT id FROM parents")).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("deletes that arrive together are admitted before any has shown its size")
+  void burstOfDeletesWithManyGrandchildrenIsDelayed() {
+    int parentCount = 60;
+    connection.query(
+        "CREATE TABLE parents (id int PRIMARY KEY, parent_id int REFERENCES parents ON DELETE CASCADE)");
+    connection.query(
+        "CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents ON DELETE CASCADE)");
+    connection.query("INSERT INTO parents SELECT generate_series(1, %d)".formatted(parentCount));
+    connection.query("INSERT INTO parents SELECT -id, id FROM parents");
+    for (int parentId = 1; parentId <= parentCount / 2; parentId++) {
+      connection.query(
+          "INSERT INTO children SELECT %d * 1100 + n, -%<d FROM generate_series(1, 1100) n"
+              .formatted(parentId));
+      connection.query("DELETE FROM parents WHERE id = " + (parentCount / 2 + parentId));
+    }
+    delaySteps(1_000);
+
+    IntStream.rangeClosed(1, parentCount / 2).forEach(this::startDelete);
+    simulation.runFor(500);
+
+    // Two for each of at most three loops of a node.
+    assertThat(connection.query("SELECT * FROM kindb.cascades").size())
+        .isLessThanOrEqualTo(2 * 3 * NODE_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure("a chain takes two round trips for each row, and a long one is not refused")
+  void longChainIsRemovedWithin60Seconds() {
+    createChain(2_000);
+    // As 100,000 rows at a round trip of 1 ms.
+    delaySteps(50);
+
+    simulation.await(startDelete(1));
+
+    assertThat(simulation.tryRunUntil(this::isIdle, 60_000)).isTrue();
+  }
+
+  private void createChain(int depth) {
+    connection.query(
+        "CREATE TABLE parents (id int PRIMARY KEY, parent_id int REFERENCES parents ON DELETE CASCADE)");
+    connection.query(
+        "INSERT INTO parents SELECT n, nullif(n - 1, 0) FROM generate_series(1, %d) n"
+            .formatted(depth));
+  }
+
+  private void delaySteps(long delayMillis) {
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.ApplySteps
+                ? delayMillis
+                : 0);
   }
 
   /** The delete is acknowledged at its commit. */

@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
  *
  * <p>A delete is large if its rows have many children. If they have few, which may have children of
  * their own, it is presumed large unless the last such cascade of its table was small. A running
- * cascade shows its size by the width of the steps that it sends to this loop.
+ * cascade shows its size by the width and depth of the steps that it sends to this loop.
  */
 public final class CascadeAdmission {
   /** With two, a single giant cascade blocks no delete. */
@@ -34,6 +34,9 @@ public final class CascadeAdmission {
 
   /** A cascade that has not shown a large level after this long is small, or blocked. */
   static final long PRESUMPTION_MILLIS = 2_000;
+
+  /** A cascade of narrow levels is large once its depth times its width reaches this. */
+  private static final long MIN_DEEP_STEP_COUNT = 32_768;
 
   /** What the deleted rows' own child ranges show of a cascade. */
   enum Size {
@@ -122,9 +125,10 @@ public final class CascadeAdmission {
     return cascade.roots.width;
   }
 
-  /** Notes that the cascade {@code id}, whose roots may be elsewhere, has a level of this width. */
-  void recordWidth(TransactionId id, int width) {
-    Cascade cascade = CascadePriority.isLarge(width) ? cascadesById.get(id) : null;
+  /** Notes a level of the cascade {@code id}, whose roots may be elsewhere. */
+  void recordLevel(TransactionId id, int depth, int width) {
+    boolean large = CascadePriority.isLarge(width) || (long) depth * width >= MIN_DEEP_STEP_COUNT;
+    Cascade cascade = large ? cascadesById.get(id) : null;
     if (cascade != null && !cascade.large) {
       cascade.large = true;
       countedCascades.add(cascade);

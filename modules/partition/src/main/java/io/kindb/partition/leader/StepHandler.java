@@ -63,7 +63,10 @@ final class StepHandler {
       return Promise.of(refusal != null ? refusal : new PartitionResponse.PartitionBehind());
     }
     var run = new StepRun(request, schema);
-    leadership.context.cascadeAdmission().recordWidth(request.cascade().id(), request.width());
+    leadership
+        .context
+        .cascadeAdmission()
+        .recordLevel(request.cascade().id(), request.depth(), request.width());
     long pollMillis = POLL_MILLIS;
     if (!leadership.context.staleEntryCollector().isFull()) {
       pollMillis += request.getExtraWaitMillis();

@@ -45,7 +45,7 @@ class CascadeAdmissionTest {
     assertThat(admitAll(Size.UNKNOWN)).isEqualTo(CascadeAdmission.MIN_LIMIT);
     completeRoot(0);
     assertThat(admitAll(Size.UNKNOWN)).isGreaterThan(CascadeAdmission.MAX_LIMIT);
-    admission.recordWidth(roots.get(2).id, CascadePriority.MIN_LARGE_WIDTH);
+    admission.recordLevel(roots.get(2).id, /* depth= */ 1, CascadePriority.MIN_LARGE_WIDTH);
     completeRoot(3);
     assertThat(tryDelete(Size.UNKNOWN)).isFalse();
   }
@@ -56,6 +56,15 @@ class CascadeAdmissionTest {
     nowMillis += CascadeAdmission.PRESUMPTION_MILLIS + 1;
     admission.handleTick();
     assertThat(tryDelete(Size.UNKNOWN)).isTrue();
+  }
+
+  @Test
+  void narrowAndDeepCascadesKeepCounting() {
+    admitAll(Size.UNKNOWN);
+    roots.forEach(root -> admission.recordLevel(root.id, /* depth= */ 50, /* width= */ 1_000));
+    nowMillis += CascadeAdmission.PRESUMPTION_MILLIS + 1;
+    admission.handleTick();
+    assertThat(tryDelete(Size.UNKNOWN)).isFalse();
   }
 
   @Test
