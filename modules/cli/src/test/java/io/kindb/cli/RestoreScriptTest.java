@@ -115,12 +115,26 @@ class RestoreScriptTest {
     assertThat(cluster.queryNumbers(0, "TABLE archive.tasks")).containsExactly(1L);
   }
 
+  @Test
+  void statementAfterASettingRunsOnce() throws Exception {
+    restoreScript("SET statement_timeout = 0; -- a comment\nUPDATE tasks SET id = id + 1;\n");
+    assertThat(listTaskIds()).containsExactly(101L);
+  }
+
+  @Test
+  void scriptWithoutRowsIsCheckedBeforeItDropsATable() throws Exception {
+    assertThatThrownBy(() -> restoreScript("DROP TABLE tasks;\nCREATE TABLE tasks (id inet);\n"))
+        .hasMessageContaining("nothing was restored");
+    assertThat(listTaskIds()).containsExactly(100L);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
         "BEGIN; INSERT INTO tasks VALUES (2)",
         "BEGIN;\nSAVEPOINT a;\nROLLBACK TO a",
         "CREATE INDEX ON tasks USING gin (string_to_array(id::text, ';'))",
+        "DROP TABLE tasks;\nCREATE TABLE tasks (id int, address inet)",
         "SELECT pg_catalog.lo_create('1')",
         "COPY tasks FROM stdin WITH (FORMAT csv);\n2\n\\.\nSELECT 1"
       })

@@ -74,6 +74,10 @@ final class ScriptReader {
     return line.stripTrailing().equals(DumpFormat.END_OF_ROWS) ? null : line;
   }
 
+  void skipRows() throws IOException {
+    while (readRow() != null) {}
+  }
+
   /** Returns whether {@code line} is empty, a comment, or pg_dump's guard for psql's commands. */
   private boolean skipAnnotation(String line) {
     if (line.startsWith(DumpFormat.HEADER_PREFIX)) {

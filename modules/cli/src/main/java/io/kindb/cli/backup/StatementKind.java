@@ -7,8 +7,7 @@ import java.util.stream.Stream;
 enum StatementKind {
   TEXT_COPY("COPY\\b.*\\bFROM\\s+STDIN$"),
   COPY_WITH_OPTIONS("COPY\\b"),
-  INSERT("INSERT\\b"),
-  DEFINITION("(CREATE|ALTER|COMMENT|GRANT|REVOKE)\\b"),
+  DEFINITION("(CREATE|ALTER|DROP|COMMENT|GRANT|REVOKE)\\b"),
   SETTING("(RE)?SET\\b(?!\\s+CONSTRAINTS\\b)|SELECT\\s+(pg_catalog\\.)?set_config\\b"),
   QUERY("SELECT\\b"),
   BEGIN("(BEGIN|START)\\b"),
@@ -35,7 +34,7 @@ enum StatementKind {
   boolean affectsSettings() {
     return switch (this) {
       case SETTING, BEGIN, SAVEPOINT, ROLLBACK_TO_SAVEPOINT, ROLLBACK, COMMIT -> true;
-      case TEXT_COPY, COPY_WITH_OPTIONS, INSERT, DEFINITION, QUERY, OTHER -> false;
+      case TEXT_COPY, COPY_WITH_OPTIONS, DEFINITION, QUERY, OTHER -> false;
     };
   }
 }

@@ -24,14 +24,11 @@ final class SupportCheck {
 
   private SupportCheck() {}
 
-  /**
-   * Throws if the script is truncated, or if a statement is unsupported and the script has rows.
-   */
+  /** Throws if the script is truncated, or if a statement is unsupported. */
   static void checkScript(ConnectionSource target, ScriptReader script, Progress progress)
       throws IOException, SQLException, InterruptedException {
     var definitions = new ArrayList<Definition>();
     var queryPrefixes = new HashSet<String>();
-    boolean hasRows = false;
     boolean inBlock = false;
     for (String sql = script.readStatement(); sql != null; sql = script.readStatement()) {
       long lineNumber = script.getLineNumber();
@@ -44,15 +41,10 @@ final class SupportCheck {
             definitions.add(new Definition("EXPLAIN " + sql, lineNumber));
           }
         }
-        case TEXT_COPY -> {
-          while (script.readRow() != null) {
-            hasRows = true;
-          }
-        }
+        case TEXT_COPY -> script.skipRows();
         case COPY_WITH_OPTIONS ->
             reportProblems(
                 List.of("line %d: a COPY must end with FROM stdin".formatted(lineNumber)));
-        case INSERT -> hasRows = true;
         case BEGIN -> inBlock = true;
         case COMMIT, ROLLBACK -> inBlock = false;
         case SAVEPOINT, ROLLBACK_TO_SAVEPOINT, OTHER -> {}
@@ -63,10 +55,8 @@ final class SupportCheck {
           "the script is truncated after line %d, or its last transaction has no COMMIT",
           script.getLineNumber());
     }
-    if (hasRows) {
-      progress.printStep("Checking %,d definitions", definitions.size());
-      reportProblems(listProblems(target, definitions));
-    }
+    progress.printStep("Checking %,d definitions", definitions.size());
+    reportProblems(listProblems(target, definitions));
   }
 
   private static List<String> listProblems(ConnectionSource target, List<Definition> definitions)
