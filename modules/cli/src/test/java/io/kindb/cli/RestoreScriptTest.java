@@ -128,6 +128,17 @@ class RestoreScriptTest {
     assertThat(listTaskIds()).containsExactly(100L);
   }
 
+  @Test
+  void supplementaryCharactersSurviveAtEveryOffset() throws Exception {
+    String emoji = "😀".repeat(50_000);
+    restoreScript(
+        "ALTER TABLE tasks ADD title text;\nCOPY tasks FROM stdin;\n1\t%s\n2\t%s\n\\.\n"
+            .formatted(emoji, emoji));
+    assertThat(
+            cluster.queryNumbers(0, "SELECT count(*) FROM tasks WHERE title = repeat('😀', 50000)"))
+        .containsExactly(2L);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

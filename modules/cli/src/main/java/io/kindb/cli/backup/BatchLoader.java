@@ -1,8 +1,9 @@
 package io.kindb.cli.backup;
 
 import io.kindb.cli.client.CommandException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -23,11 +24,12 @@ final class BatchLoader implements AutoCloseable {
   record Batch(String statement, String rows, int rowCount, long firstLineNumber) {
     /** Runs the COPY, and returns its number of rows, which must be {@code rowCount}. */
     long copyRows(Connection connection) throws SQLException, IOException {
+      // The driver would encode a Reader in pieces, and split surrogate pairs.
       long loadedRowCount =
           connection
               .unwrap(PGConnection.class)
               .getCopyAPI()
-              .copyIn(statement, new StringReader(rows));
+              .copyIn(statement, new ByteArrayInputStream(rows.getBytes(StandardCharsets.UTF_8)));
       if (loadedRowCount != rowCount) {
         throw new CommandException(
             "its %d lines gave %d rows; check those from line %d for a stray backslash",
