@@ -82,13 +82,17 @@ public final class SimulatedCluster {
 
   /** Returns a new cluster, with three replicas of each partition, whose nodes all serve SQL. */
   public static SimulatedCluster start(long seed, int nodeCount, int partitionCount) {
-    return start(seed, nodeCount, partitionCount, CascadeThresholds.DEFAULT);
+    return start(seed, nodeCount, partitionCount, CascadeThresholds.DEFAULT, ClusterVersion.LATEST);
   }
 
   public static SimulatedCluster start(
-      long seed, int nodeCount, int partitionCount, CascadeThresholds thresholds) {
+      long seed,
+      int nodeCount,
+      int partitionCount,
+      CascadeThresholds thresholds,
+      int clusterVersion) {
     return start(
-        seed, nodeCount, partitionCount, /* maxLoopCount= */ 3, thresholds, ClusterVersion.LATEST);
+        seed, nodeCount, partitionCount, /* maxLoopCount= */ 3, thresholds, clusterVersion);
   }
 
   /** Returns a cluster whose nodes have one event loop each, as on two cores. */

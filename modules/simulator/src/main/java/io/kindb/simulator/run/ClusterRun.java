@@ -7,6 +7,7 @@ import io.kindb.control.AdminResponse;
 import io.kindb.control.NodeStatus;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -32,8 +33,7 @@ public final class ClusterRun {
   private static final int MIN_OPERATION_COUNT = 1_000;
   private static final int MIN_RACE_OPERATION_COUNT = 1_500;
 
-  /** A run's CPU time is proportional to its simulated time, and faults make clients wait. */
-  private static final long MAX_FAULT_PHASE_MILLIS = 40_000;
+  private static final long MAX_FAULT_PHASE_MILLIS = 120_000;
 
   private static final long CLIENT_DEADLINE_MILLIS = 120_000;
   private static final long CASCADE_DEADLINE_MILLIS = 60_000;
@@ -53,12 +53,20 @@ public final class ClusterRun {
     int partitionCount = sizes.nextInt(4, 17);
     cluster =
         SimulatedCluster.start(
-            seed, sizes.nextInt(3, 5), partitionCount, drawThresholds(new Choices(sizes)));
+            seed,
+            sizes.nextInt(3, 5),
+            partitionCount,
+            drawThresholds(new Choices(sizes)),
+            scenario == Scenario.FAULTS && seed % 4 == 0
+                ? ClusterVersion.OLDEST
+                : ClusterVersion.LATEST);
     new RarePathCounter(cluster, partitionCount, statistics).start();
     simulation = cluster.getSimulation();
     simulation.setPacingForced(sizes.nextInt(4) == 0);
     faults = new FaultInjector(cluster, statistics);
     workloads = WorkloadMix.drawWorkloads(scenario, cluster, faults, statistics);
+    workloads.forEach(
+        workload -> statistics.countEvent("seeds with " + workload.getClass().getSimpleName()));
   }
 
   /** Throws if the run violates a promise or an internal invariant. */

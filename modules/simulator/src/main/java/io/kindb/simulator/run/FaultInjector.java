@@ -2,6 +2,7 @@ package io.kindb.simulator.run;
 
 import io.kindb.control.AdminRequest;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.runtime.NetworkConditions;
 import io.kindb.simulator.runtime.SimulatedNetwork;
@@ -66,7 +67,8 @@ final class FaultInjector {
       IntStream.range(0, initialNodeCount)
           .forEach(index -> cluster.getMachine(index).jumpClock(random.nextLong(1_000)));
     }
-    if (random.nextInt(3) == 0) {
+    if (random.nextInt(3) == 0
+        || cluster.getMachine(0).getMaxClusterVersion() < ClusterVersion.LATEST) {
       upgrade.start();
     }
     startBaseConditions();

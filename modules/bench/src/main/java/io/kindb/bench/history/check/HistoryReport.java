@@ -29,7 +29,11 @@ public record HistoryReport(
     List<String> violations) {
 
   public boolean hasPassed() {
-    return complete && familyCount > 0 && unverifiedFamilyCount == 0 && violationCounts.isEmpty();
+    return complete
+        && familyCount > 0
+        && unverifiedFamilyCount == 0
+        && lateConfirmationCount == 0
+        && violationCounts.isEmpty();
   }
 
   public String formatText() {

@@ -86,6 +86,17 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void failsIfNoReadConfirmsACascadeInTime() {
+    recordWrite(new Delete(PROJECT_0));
+    clockMicros += 61_000_000;
+    checker.checkEntry(new HistoryEntry.LoadEnd(clockMicros));
+    recordRead(CASCADED);
+
+    assertThat(checker.createReport(true).lateConfirmationCount()).isOne();
+    assertThat(checker.createReport(true).hasPassed()).isFalse();
+  }
+
+  @Test
   void failsWithoutAFinalRead() {
     recordRead(INITIAL);
     checker.checkEntry(new HistoryEntry.LoadEnd(clockMicros));
