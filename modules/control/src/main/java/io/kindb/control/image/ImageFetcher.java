@@ -94,6 +94,15 @@ public final class ImageFetcher implements ClusterView {
         .map(_ -> reached.getAsBoolean());
   }
 
+  /** Returns the least memory budget that a member has stated, or {@code Long.MAX_VALUE}. */
+  public long getMinMemoryBudgetBytes() {
+    return store.getTopology().members().values().stream()
+        .mapToLong(member -> member.descriptor().memoryBudgetBytes())
+        .filter(byteCount -> byteCount > 0)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Keeps one sample while the members stay the same, so that fetches open few connections. */
   private List<Integer> samplePeers(Set<Integer> nodeIds) {
     if (!nodeIds.equals(sampledNodeIds)) {

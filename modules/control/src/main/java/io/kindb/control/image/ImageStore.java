@@ -3,6 +3,7 @@ package io.kindb.control.image;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.control.plan.CatalogSizes;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
@@ -31,10 +32,12 @@ public final class ImageStore {
   private final ClusterVersion clusterVersion;
   private final SchemaRegistry schemas;
   private final ImageCache cache;
+  private final long maxHistoryBytes;
   private final ArrayDeque<ImageDelta> history = new ArrayDeque<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private volatile @Nullable Current current;
   private long catalogRevision;
+  private long historyBytes;
 
   /** Loads the cached image, if there is one. Blocks on the disk. */
   public ImageStore(NodeRuntime runtime, SchemaRegistry schemas) {
@@ -42,6 +45,7 @@ public final class ImageStore {
     network = runtime.getNetwork();
     clusterVersion = runtime.getClusterVersion();
     cache = new ImageCache(runtime);
+    maxHistoryBytes = runtime.getEventLoop(0).getMemoryBudget().getCacheBytes();
     ClusterImage image = cache.readImage();
     if (image != null) {
       publishImage(image);
@@ -109,6 +113,7 @@ public final class ImageStore {
     if (image.revision() > oldImage.revision()) {
       if (update instanceof ImageUpdate.Snapshot) {
         history.clear();
+        historyBytes = 0;
       }
       publishImage(image);
       cache.scheduleWrite(image);
@@ -133,12 +138,20 @@ public final class ImageStore {
       if (revision++ == image.revision()) {
         image = image.applyDelta(delta);
         history.addLast(delta);
-        if (history.size() > HISTORY_LENGTH) {
-          history.removeFirst();
+        historyBytes += estimateDeltaBytes(delta);
+        while (history.size() > HISTORY_LENGTH
+            || (history.size() > 1 && historyBytes > maxHistoryBytes)) {
+          historyBytes -= estimateDeltaBytes(history.removeFirst());
         }
       }
     }
     return image;
+  }
+
+  private static long estimateDeltaBytes(ImageDelta delta) {
+    return delta instanceof ImageDelta.CatalogChange change
+        ? CatalogSizes.estimateDeltaBytes(change.delta())
+        : 0;
   }
 
   private void publishImage(ClusterImage image) {

@@ -8,10 +8,25 @@ import io.kindb.runtime.Since;
  *
  * @param storeId a random number that identifies the node's data directory
  * @param maxClusterVersion the newest cluster version that the node's release supports
+ * @param memoryBudgetBytes 0 until cluster version 4 is active
  */
 public record NodeDescriptor(
     long storeId,
     NodeAddress address,
     String zone,
     int loopCount,
-    @Since(2) int maxClusterVersion) {}
+    @Since(2) int maxClusterVersion,
+    @Since(4) long memoryBudgetBytes) {
+  public NodeDescriptor(
+      long storeId, NodeAddress address, String zone, int loopCount, int maxClusterVersion) {
+    this(storeId, address, zone, loopCount, maxClusterVersion, 0);
+  }
+
+  /**
+   * An earlier version would not store the budget, and so would replace the descriptor for ever.
+   */
+  public NodeDescriptor withMemoryBudget(long byteCount, int clusterVersion) {
+    return new NodeDescriptor(
+        storeId, address, zone, loopCount, maxClusterVersion, clusterVersion >= 4 ? byteCount : 0);
+  }
+}

@@ -63,14 +63,18 @@ final class BlockJob {
     List<Step> steps = Stream.concat(plan.steps().stream(), plan.commitSteps().stream()).toList();
     return new CascadeClearance(jobs, cancellation)
         .obtainClearance(header, published, steps)
-        .then(_ -> startBatch(plan, cancellation));
+        .then(_ -> startBatch(plan, steps, cancellation));
   }
 
-  private Promise<Unit> startBatch(BatchPlan plan, Promise<Unit> cancellation) {
+  private Promise<Unit> startBatch(BatchPlan plan, List<Step> steps, Promise<Unit> cancellation) {
     int number = ++batchNumber;
     var batch =
         new Batch(number, plan.rollback(), plan.steps(), plan.commitSteps(), plan.sequenceIds());
-    return jobs.sendRequest(new MetadataRequest.StartBatch(jobId, batch))
+    return Promise.start(
+            () -> {
+              jobs.getLimits().checkChange(published, steps, plan.rollback());
+              return jobs.sendRequest(new MetadataRequest.StartBatch(jobId, batch));
+            })
         .then(response -> awaitBatch(number, response, cancellation))
         .then(finished -> jobs.awaitCatalog(finished.catalogVersion()).map(_ -> finished))
         .recover(

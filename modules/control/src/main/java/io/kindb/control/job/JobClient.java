@@ -85,6 +85,13 @@ record JobClient(
                         new RetryException(RetryException.Reason.STALE_CATALOG).toSqlException()));
   }
 
+  CatalogLimits getLimits() {
+    return new CatalogLimits(
+        Math.min(
+            gateway.loop().getMemoryBudget().getCapacityBytes(),
+            fetcher.getMinMemoryBudgetBytes()));
+  }
+
   Promise<MetadataResponse> sendRequest(MetadataRequest request) {
     return client.sendForStatement(request, SqlState.SERIALIZATION_FAILURE);
   }
@@ -123,7 +130,9 @@ record JobClient(
       CascadeClearance clearance) {
     PlannedJob job = null;
     try {
-      job = planner.apply(base, header);
+      PlannedJob planned = planner.apply(base, header);
+      getLimits().checkChange(base, planned.steps(), List.of());
+      job = planned;
     } finally {
       if (job == null || job.request() == null) {
         client.sendOnce(new MetadataRequest.ReleaseTurn(header.requestId()));

@@ -41,7 +41,10 @@ final class ImageWatcher {
     return nowMillis < freshUntilMillis;
   }
 
-  private Promise<Boolean> watchOnce(NodeDescriptor descriptor) {
+  private Promise<Boolean> watchOnce(NodeDescriptor identity) {
+    NodeDescriptor descriptor =
+        identity.withMemoryBudget(
+            loop.getMemoryBudget().getCapacityBytes(), store.getTopology().clusterVersion());
     long startMillis = loop.getMonotonicMillis();
     return client
         .sendOnce(new MetadataRequest.Watch(descriptor, store.getImage().revision(), connected))

@@ -54,6 +54,13 @@ class ImageStoreTest {
   }
 
   @Test
+  void historyOfLargeChangesIsShort() {
+    IntStream.range(0, 3).forEach(index -> createTable("t".repeat(200_000) + index));
+    assertThat(source.createUpdate(1)).isInstanceOf(ImageUpdate.Snapshot.class);
+    assertThat(source.createUpdate(2)).isInstanceOf(ImageUpdate.Deltas.class);
+  }
+
+  @Test
   void nodeBeyondTheHistoryGetsTheWholeImage() {
     IntStream.range(0, 300).forEach(_ -> createTable());
     assertThat(source.createUpdate(1)).isInstanceOf(ImageUpdate.Snapshot.class);
@@ -90,12 +97,12 @@ class ImageStoreTest {
   }
 
   private void createTable() {
+    createTable("t" + source.getImage().revision());
+  }
+
+  private void createTable(String name) {
     ClusterImage image = source.getImage();
-    Catalog target =
-        new CatalogEditor(image.catalog())
-            .createTable("t" + image.revision(), "id")
-            .toChange()
-            .target();
+    Catalog target = new CatalogEditor(image.catalog()).createTable(name, "id").toChange().target();
     var delta = new ImageDelta.CatalogChange(CatalogDelta.compute(image.catalog(), target), false);
     source.applyUpdate(new ImageUpdate.Deltas(image.revision(), List.of(delta)));
   }

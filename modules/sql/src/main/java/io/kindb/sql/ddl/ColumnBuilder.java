@@ -33,6 +33,7 @@ final class ColumnBuilder {
     state = ElementState.DROPPED;
     notNull = false;
     defaultExpression = null;
+    missingValue = null;
     identity = Column.Identity.NONE;
     sequenceId = 0;
   }

@@ -1,0 +1,75 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The nodes have a budget of 64 MiB, which allows a catalog of 8 MiB. */
+class CatalogSizeTest {
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, 4);
+  private final SimulatedConnection client = cluster.connect(0);
+
+  @BeforeEach
+  void createTables() {
+    client.query(
+        "CREATE TABLE notes (id int PRIMARY KEY); CREATE TABLE pages (id int PRIMARY KEY)");
+    client.query("INSERT INTO notes VALUES (1)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "INSERT INTO notes VALUES (2);", "ALTER TABLE notes ADD title text;"})
+  void oversizedDefaultIsRefusedWithoutEffect(String earlierStatement) {
+    assertRefused(
+        earlierStatement + "ALTER TABLE notes ADD body text DEFAULT repeat('x', 3000000)",
+        "the catalog");
+    assertThat(client.query("TABLE notes")).containsExactly(List.of(1L));
+    client.query("ALTER TABLE notes ADD body text DEFAULT repeat('x', 1000000)");
+  }
+
+  @Test
+  void limitCoversAllTables() {
+    client.query("ALTER TABLE notes ADD body text DEFAULT repeat('x', 1200000)");
+    String secondDefault = "ALTER TABLE pages ADD body text DEFAULT repeat('x', 1200000)";
+    assertRefused(secondDefault, "the catalog");
+    client.query("ALTER TABLE notes DROP body");
+    client.query(secondDefault);
+  }
+
+  @Test
+  void changeOfManyCopiesOfAnEnumIsRefused() {
+    client.query(
+        IntStream.range(0, 9_000)
+            .mapToObj("'label%d'"::formatted)
+            .collect(Collectors.joining(",", "CREATE TYPE code AS ENUM (", ")")));
+    IntStream.range(0, 6)
+        .forEach(index -> client.query("CREATE TABLE t%d (c code)".formatted(index)));
+    assertRefused("ALTER TYPE code ADD VALUE 'last'", "the schema change");
+  }
+
+  @Test
+  void smallestNodeSetsTheLimitAndCatalogCanShrink() {
+    client.query("ALTER TABLE notes ADD body text DEFAULT repeat('x', 1200000)");
+    cluster.killNode(2);
+    cluster.getMachine(2).setMemoryBudgetBytes(32 << 20);
+    cluster.startNode(2);
+    cluster.getSimulation().runFor(10_000);
+
+    assertRefused("ALTER TABLE pages ADD title text", "the catalog");
+    client.query("DROP TABLE pages");
+    client.query("DROP TABLE notes");
+    client.query("CREATE TABLE pages (title text)");
+  }
+
+  private void assertRefused(String sql, String subject) {
+    assertThatThrownBy(() -> client.query(sql)).hasMessageContaining(subject + " would take");
+  }
+}
