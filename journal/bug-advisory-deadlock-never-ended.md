@@ -10,11 +10,10 @@ Waiters poll, and nothing recorded who waits for whom.
 
 A holder reports its process id, from cluster version 4 on, so `pg_blocking_pids` covers advisory locks. After `deadlock_timeout`
 a waiter follows those edges and the ones of row locks. If it finds itself, it hides its own edge and searches again, so at most
-one waiter of a cycle gets 40P01. A statement also takes its keys one after another now; before, it took later keys while it
-waited for an earlier one.
+one waiter of a cycle gets 40P01.
 
 Cost: a search for each `deadlock_timeout` of waiting.
 
 ## Test
 
-`AdvisoryLockTest.deadlockFailsOneSession` and `statementTakesItsLocksInTheOrderOfItsRows`, which failed before the fix.
+`AdvisoryLockTest.deadlockFailsOneSession`, which failed before the fix.

@@ -2,6 +2,7 @@
 
 Found by an independent model tester (clients). `SELECT pg_try_advisory_lock(id), (SELECT count(*) FROM tasks) FROM projects WHERE
 id = 1` failed on an idle cluster, and kept the lock.
+Another tester saw 40001 from an autocommit UPDATE with such a call that met a write conflict.
 
 ## Cause
 

@@ -107,6 +107,14 @@ class AdvisoryLockTest {
   }
 
   @Test
+  void derivedTableTakesNoLockBeyondTheLimit() {
+    holder.query(
+        "SELECT * FROM (SELECT pg_try_advisory_lock(n) locked FROM generate_series(1, 9) n) jobs WHERE locked LIMIT 1");
+
+    assertThat(queryFlag(contender, "pg_try_advisory_lock(2)")).isTrue();
+  }
+
+  @Test
   void statementTimeoutEndsWait() {
     holder.query("SELECT pg_advisory_lock(7)");
     contender.query("SET statement_timeout = '1s'");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,5 +44,23 @@ class RepeatedEvaluationTest extends TwoSessionTestBase {
         .hasSize(500)
         .doesNotHaveDuplicates();
     assertThat(client.queryValue("SELECT nextval('numbers') <= 3001")).isEqualTo("t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE jobs SET state = state + 1 FROM", "DELETE FROM jobs USING"})
+  void recheckTriesEachJoinRowOfItsTarget(String command) {
+    other.executeQuery("BEGIN; UPDATE jobs SET state = 10 * id WHERE id <= 3");
+    Promise<Unit> write =
+        client.session.executeQuery(
+            "BEGIN; "
+                + command
+                + " (VALUES (5), (25), (26)) quotas (quota) WHERE id <= 4 AND state < quota RETURNING id, state / 10");
+    simulation.runFor(500);
+
+    other.executeQuery("COMMIT");
+
+    simulation.await(write);
+    assertThat(client.rows)
+        .containsExactlyInAnyOrder(List.of("1", "1"), List.of("2", "2"), List.of("4", "0"));
   }
 }

@@ -21,10 +21,14 @@ public record Delete(Operator input, RowLocker locker, TableSchema table) implem
     int handleIndex = table.getTable().columns().size();
     RowSource source =
         frame.getRowAccess().locksWrites()
-            ? locker
-                .openInKeyOrder(frame, input, RowLockMode.DELETE)
-                .mapBatches(
-                    batch -> locker.lockRows(frame, batch, RowLockMode.DELETE, WaitPolicy.WAIT))
+            ? TargetRows.open(
+                frame,
+                input,
+                locker,
+                RowLockMode.DELETE,
+                rows ->
+                    RowSource.ofBatch(
+                        locker.lockRows(frame, rows, RowLockMode.DELETE, WaitPolicy.WAIT)))
             : input.openMeasured(frame, NO_LIMIT);
     return source.mapRows(
         row -> {

@@ -266,14 +266,27 @@ public final class Frame extends SessionEvaluation {
   }
 
   /**
-   * Returns whether {@code expressions} may use one sequence twice, or share it with another kind
-   * of call. Their rows must then be evaluated one at a time, or the calls of different rows would
-   * interleave.
+   * Returns whether the rows of {@code expressions} must be evaluated one at a time, so that their
+   * calls do not interleave, and no advisory lock is taken for a row that is never read.
    */
-  boolean repeatsSequence(List<BoundExpression> expressions) {
-    if (execution.getSlots().isEmpty()) {
-      return false;
-    }
+  boolean requiresSingleRows(List<BoundExpression> expressions) {
+    List<Slot> slots = execution.getSlots();
+    return !slots.isEmpty()
+        && (repeatsSequence(expressions)
+            || expressions.stream()
+                .anyMatch(
+                    expression ->
+                        expression.containsMatch(
+                            node ->
+                                node instanceof BoundSlot slot
+                                    && slots.get(slot.index()) instanceof AdvisoryLockCall)));
+  }
+
+  /**
+   * Returns whether {@code expressions} may use one sequence twice, or share it with another kind
+   * of call.
+   */
+  private boolean repeatsSequence(List<BoundExpression> expressions) {
     var calls = new ArrayList<SequenceCall>();
     expressions.forEach(expression -> collectSequenceCalls(expression, calls));
     if (!calls.isEmpty() && execution.readsOwnSequenceValues()) {

@@ -29,7 +29,7 @@ public record Project(Operator input, List<BoundExpression> expressions) impleme
     }
     // A row beyond the limit must raise no error and have no effect.
     var window =
-        frame.repeatsSequence(expressions)
+        frame.requiresSingleRows(expressions)
             ? new RowWindow(1, false)
             : new RowWindow(FIRST_WINDOW_ROW_COUNT, true);
     return Limit.truncateSource(source, rowLimit)

@@ -34,8 +34,14 @@ public record Update(
           .mapBatches(batch -> fillRows(frame, fill, batch));
     }
     if (frame.getRowAccess().locksWrites()) {
-      return splitForSequences(frame, locker.openInKeyOrder(frame, input, RowLockMode.UPDATE))
-          .mapBatches(batch -> lockAndUpdate(frame, batch));
+      return TargetRows.open(
+          frame,
+          input,
+          locker,
+          RowLockMode.UPDATE,
+          rows ->
+              splitForSequences(frame, RowSource.ofBatch(Promise.of(rows)))
+                  .mapBatches(batch -> lockAndUpdate(frame, batch)));
     }
     RowSource source = splitForSequences(frame, input.openMeasured(frame, NO_LIMIT));
     return () ->
@@ -48,7 +54,7 @@ public record Update(
   }
 
   private RowSource splitForSequences(Frame frame, RowSource source) {
-    if (!frame.repeatsSequence(newValues)) {
+    if (!frame.requiresSingleRows(newValues)) {
       return source;
     }
     var window = new RowWindow(1, false);

@@ -20,7 +20,7 @@ public record Values(List<List<BoundExpression>> rows) implements Operator {
     // Each input row holds its index, so that the subqueries of a batch run concurrently.
     var window =
         new RowWindow(
-            rows.stream().anyMatch(frame::repeatsSequence) ? 1 : RowSource.BATCH_SIZE, false);
+            rows.stream().anyMatch(frame::requiresSingleRows) ? 1 : RowSource.BATCH_SIZE, false);
     return frame
         .createSource(
             IntStream.range(0, rows.size()).mapToObj(index -> new Object[] {index}).iterator())

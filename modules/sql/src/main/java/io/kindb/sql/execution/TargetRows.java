@@ -1,0 +1,85 @@
+package io.kindb.sql.execution;
+
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.transaction.WaitPolicy;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes each target of a locking UPDATE or DELETE to its writer once. If a join has several rows
+ * for a target that has changed, the first that still qualifies is used, as in PostgreSQL.
+ */
+final class TargetRows {
+  /** Locks and writes the targets of distinct rows, and emits those that still qualify. */
+  interface Writer {
+    RowSource writeRows(List<@Nullable Object[]> rows);
+  }
+
+  private final Frame frame;
+  private final RowLocker locker;
+  private final RowLockMode mode;
+  private final Writer writer;
+  private final Set<ByteBuffer> writtenKeys = new HashSet<>();
+
+  private TargetRows(Frame frame, RowLocker locker, RowLockMode mode, Writer writer) {
+    this.frame = frame;
+    this.locker = locker;
+    this.mode = mode;
+    this.writer = writer;
+  }
+
+  /** {@code input} is a {@link Distinct} on the target's key if the statement has a join. */
+  static RowSource open(
+      Frame frame, Operator input, RowLocker locker, RowLockMode mode, Writer writer) {
+    return input instanceof Distinct join
+        ? locker
+            .openInKeyOrder(frame, join.input(), mode)
+            .flatMapBatches(new TargetRows(frame, locker, mode, writer)::writeJoinRows)
+        : locker.openInKeyOrder(frame, input, mode).flatMapBatches(writer::writeRows);
+  }
+
+  private RowSource writeJoinRows(List<@Nullable Object[]> rows) {
+    var otherRows = new ArrayList<@Nullable Object[]>();
+    return ConcatenatedSource.of(
+        List.<Supplier<RowSource>>of(
+            () -> writeFirstRows(rows, otherRows), () -> writeOtherRows(otherRows)),
+        Supplier::get);
+  }
+
+  private RowSource writeOtherRows(List<@Nullable Object[]> rows) {
+    rows.removeIf(row -> writtenKeys.contains(getKey(row)));
+    return RowSource.defer(
+        locker
+            .lockRows(frame, rows, mode, WaitPolicy.WAIT)
+            .map(qualifyingRows -> writeFirstRows(qualifyingRows, new ArrayList<>())));
+  }
+
+  /** Writes the first row of each unwritten target, and adds the rest to {@code otherRows}. */
+  private RowSource writeFirstRows(
+      List<@Nullable Object[]> rows, List<@Nullable Object[]> otherRows) {
+    var firstRows = new ArrayList<@Nullable Object[]>();
+    var seenKeys = new HashSet<ByteBuffer>();
+    for (@Nullable Object[] row : rows) {
+      ByteBuffer key = getKey(row);
+      if (!writtenKeys.contains(key)) {
+        (seenKeys.add(key) ? firstRows : otherRows).add(row);
+      }
+    }
+    return writer
+        .writeRows(firstRows)
+        .mapRows(
+            row -> {
+              writtenKeys.add(getKey(row));
+              return row;
+            });
+  }
+
+  private ByteBuffer getKey(@Nullable Object[] row) {
+    return ByteBuffer.wrap(locker.tables().getFirst().getHandle(row).key());
+  }
+}
