@@ -84,7 +84,7 @@ class DetachedContext implements EvaluationContext {
   }
 
   @Override
-  public void changeSetting(String name, String value, boolean isLocal) {
+  public void changeSetting(String name, @Nullable String value, boolean isLocal) {
     throw createError("the setting " + name);
   }
 

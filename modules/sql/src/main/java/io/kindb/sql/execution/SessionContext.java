@@ -5,6 +5,7 @@ import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.ast.Statement;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The state of a session that its statements read and change. */
 public interface SessionContext extends SessionInputs {
@@ -28,7 +29,7 @@ public interface SessionContext extends SessionInputs {
   Promise<List<Integer>> listBlockers(int processId);
 
   /** Acts as SET, or as SET LOCAL if {@code local}. */
-  void changeSetting(String name, String value, boolean local);
+  void changeSetting(String name, @Nullable String value, boolean local);
 
   /**
    * Throws 25006, naming {@code operation}, in a read-only transaction, and 42501 for a role that

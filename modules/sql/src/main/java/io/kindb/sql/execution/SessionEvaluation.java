@@ -110,7 +110,7 @@ public class SessionEvaluation implements EvaluationContext {
   }
 
   @Override
-  public void changeSetting(String name, String value, boolean isLocal) {
+  public void changeSetting(String name, @Nullable String value, boolean isLocal) {
     session.changeSetting(name, value, isLocal);
   }
 

@@ -67,7 +67,7 @@ public interface EvaluationContext {
   }
 
   /** Acts as SET, or as SET LOCAL if {@code isLocal}. */
-  void changeSetting(String name, String value, boolean isLocal);
+  void changeSetting(String name, @Nullable String value, boolean isLocal);
 
   /** Warns the client, if there is one. */
   default void sendWarning(SqlException warning) {}

@@ -56,14 +56,12 @@ final class SessionFunctions {
             arguments.getBoolean(1)
                 ? arguments.getContext().findSetting(arguments.getText(0))
                 : getSetting(arguments, arguments.getText(0)));
-    registry.addVolatile(
-        Signature.of("set_config", TEXT, TEXT, TEXT, BOOLEAN),
-        arguments -> {
-          arguments
-              .getContext()
-              .changeSetting(arguments.getText(0), arguments.getText(1), arguments.getBoolean(2));
-          return getSetting(arguments, arguments.getText(0));
-        });
+    registry.add(
+        new ScalarFunction(
+            Signature.of("set_config", TEXT, TEXT, TEXT, BOOLEAN),
+            Volatility.VOLATILE,
+            /* isStrict= */ false,
+            SessionFunctions::changeSetting));
     registry.addNullAccepting(
         Signature.of("pg_typeof", REGTYPE, ANY),
         arguments ->
@@ -78,6 +76,18 @@ final class SessionFunctions {
         .getContext()
         .getNameScope()
         .listExistingSchemas(arguments.getContext().getCatalog());
+  }
+
+  /** A NULL value resets the setting. */
+  private static String changeSetting(Arguments arguments) {
+    if (!(arguments.findValue(0) instanceof String name)) {
+      throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+    }
+    arguments
+        .getContext()
+        .changeSetting(
+            name, (String) arguments.findValue(1), Boolean.TRUE.equals(arguments.findValue(2)));
+    return getSetting(arguments, name);
   }
 
   private static String getSetting(Arguments arguments, String name) {

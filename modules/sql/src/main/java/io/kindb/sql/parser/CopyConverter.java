@@ -6,7 +6,6 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COPY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CSV;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FORCE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FROM;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NOT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NULL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.QUOTE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_columns;
@@ -81,8 +80,10 @@ final class CopyConverter {
     if (node.acceptTokens(FORCE, QUOTE)) {
       return "force_quote";
     }
-    if (node.acceptTokens(FORCE, NOT, NULL)) {
-      return "force_not_null";
+    if (node.acceptTokens(FORCE)) {
+      String name = node.readText().isEmpty() ? "force_null" : "force_not_null";
+      node.requireTokens(NULL);
+      return name;
     }
     return switch (node.peekToken()) {
       case CSV, TEXT, BINARY -> "format";

@@ -102,8 +102,7 @@ final class SessionConverter {
               ? List.of()
               : node.readRule(RULE_names_references, NameConverter::readQualifiedNames);
       return new SetConstraints(
-          names.stream().map(SessionConverter::getConstraintName).toList(),
-          node.readToken().getType() == DEFERRED);
+          names.stream().map(QualifiedName::name).toList(), node.readToken().getType() == DEFERRED);
     }
     boolean sessionDefault = node.acceptTokens(SESSION, CHARACTERISTICS, AS);
     if (node.acceptTokens(TRANSACTION)) {
@@ -114,10 +113,6 @@ final class SessionConverter {
     return node.readRule(
         RULE_session_local_option,
         option -> new SetParameter(readParameterName(option), readParameterValues(option), local));
-  }
-
-  private static String getConstraintName(QualifiedName name) {
-    return "public".equals(name.schema()) ? name.name() : name.toString();
   }
 
   private static String readParameterName(SyntaxNode node) {

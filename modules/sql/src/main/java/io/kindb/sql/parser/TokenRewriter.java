@@ -11,9 +11,14 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CREATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEC;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DECIMAL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEFERRABLE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DELIMITER;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DOT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DROP;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ENCODING;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ESCAPE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FORCE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FORMAT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FROM;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FUNCTION;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INTEGER;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ISOLATION;
@@ -22,8 +27,10 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LOCAL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MINUS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NAMES;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NOT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NULL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NUMERIC;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ONLY;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.QUOTE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.READ;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.REPEATABLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RIGHT_PAREN;
@@ -36,6 +43,8 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SESSION
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SET;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SMALLINT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.START;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.STDIN;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.STDOUT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TABLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TO;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNCOMMITTED;
@@ -68,7 +77,7 @@ final class TokenRewriter {
         ConstraintAttributeOrder.sortClauses(tokens);
       }
       case DROP -> respellDropFunction(tokens);
-      case COPY -> unquoteCopyFormat(tokens);
+      case COPY -> respellCopyOptions(tokens);
       default -> {}
     }
   }
@@ -194,13 +203,32 @@ final class TokenRewriter {
     }
   }
 
-  /** Rewrites {@code FORMAT 'csv'} as {@code FORMAT csv}. */
-  private static void unquoteCopyFormat(List<SqlToken> tokens) {
-    for (int index = 1; index < tokens.size(); index++) {
+  /** Gives each option after STDIN or STDOUT the one spelling that the grammar has. */
+  private static void respellCopyOptions(List<SqlToken> tokens) {
+    boolean inOptions = false;
+    for (int index = 1; index < tokens.size() - 1; index++) {
       SqlToken token = tokens.get(index);
-      if (tokens.get(index - 1).getType() == FORMAT
-          && token.getType() == SQLParser.StringConstant) {
+      int type = token.getType();
+      int previousType = tokens.get(index - 1).getType();
+      if (!inOptions) {
+        inOptions =
+            (type == STDIN && previousType == FROM) || (type == STDOUT && previousType == TO);
+      } else if (previousType == FORMAT
+          && (type == SQLParser.StringConstant || type == SQLParser.QuotedIdentifier)) {
         token.setType(Keywords.getTokenType(token.getText()));
+      } else if (previousType == ENCODING && type == SQLParser.Identifier) {
+        token.setType(SQLParser.StringConstant);
+      } else if (type == AS && (previousType == QUOTE || previousType == ESCAPE)) {
+        tokens.remove(index--);
+      } else if (token.getText().equals("delimiters")
+          && tokens.get(index + 1).getType() == SQLParser.StringConstant) {
+        tokens.set(index, new SqlToken(DELIMITER, "delimiter", token));
+        if (previousType == USING) {
+          tokens.remove(--index);
+        }
+      } else if (type == NULL && previousType == FORCE) {
+        // The grammar has only FORCE NOT NULL, so CopyConverter tells them apart by the text.
+        tokens.add(index++, new SqlToken(NOT, "", token));
       }
     }
   }

@@ -29,10 +29,10 @@ final class SubqueryBinder {
   }
 
   BoundExpression bindExists() {
+    Operator rows =
+        plan.operator() instanceof Project selectList ? selectList.input() : plan.operator();
     return context.addSlot(
-        new Subquery(Subquery.Kind.EXISTS, plan.operator(), SqlType.BOOLEAN, arguments),
-        SqlType.BOOLEAN,
-        -1);
+        new Subquery(Subquery.Kind.EXISTS, rows, SqlType.BOOLEAN, arguments), SqlType.BOOLEAN, -1);
   }
 
   BoundExpression bindScalar() {

@@ -63,15 +63,20 @@ final class SessionSettings {
 
   /** Sets {@code name} to {@code text}, or to its value at the session's start if that is null. */
   void changeValue(String name, @Nullable String text, boolean local) {
-    String value = text != null ? text : Objects.requireNonNullElse(initial.findValue(name), "");
+    String value = text != null ? text : getResetValue(name);
     restoreState(
         new State(
             state.current.withValue(name, value),
             local ? state.afterCommit : state.afterCommit.withValue(name, value)));
   }
 
+  String getResetValue(String name) {
+    return Objects.requireNonNullElse(initial.findValue(name), "");
+  }
+
   void resetAll() {
-    restoreState(new State(initial, initial));
+    Settings reset = initial.withCustomNamesOf(state.current);
+    restoreState(new State(reset, reset));
   }
 
   State getState() {
@@ -91,7 +96,8 @@ final class SessionSettings {
 
   void endTransaction(boolean commit) {
     if (!state.equals(committed)) {
-      committed = commit ? new State(state.afterCommit, state.afterCommit) : committed;
+      Settings lasting = (commit ? state : committed).afterCommit.withCustomNamesOf(state.current);
+      committed = new State(lasting, lasting);
       restoreState(committed);
     }
   }

@@ -213,7 +213,8 @@ final class SessionState implements SessionContext {
   }
 
   @Override
-  public void changeSetting(String name, String value, boolean local) {
+  public void changeSetting(String name, @Nullable String text, boolean local) {
+    String value = text != null ? text : settings.getResetValue(name);
     switch (Setting.findByName(name)) {
       case TRANSACTION_ISOLATION ->
           block.setIsolation(Setting.TRANSACTION_ISOLATION.normalizeValue(value));

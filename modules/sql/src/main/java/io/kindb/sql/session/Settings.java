@@ -81,6 +81,16 @@ final class Settings {
     return new Settings(changedValues, values);
   }
 
+  /** A custom setting that was once set stays defined, with an empty value. */
+  Settings withCustomNamesOf(Settings other) {
+    if (customValues.keySet().containsAll(other.customValues.keySet())) {
+      return this;
+    }
+    var values = new TreeMap<>(customValues);
+    other.customValues.keySet().forEach(name -> values.putIfAbsent(name, ""));
+    return new Settings(changedValues, values);
+  }
+
   private static void refuseUnsupportedName(String name) {
     if (PostgresList.SETTINGS.containsName(name.toLowerCase(Locale.ROOT))) {
       throw SqlException.createUnsupported("the configuration parameter \"" + name + "\"");
