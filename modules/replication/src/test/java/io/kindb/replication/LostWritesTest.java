@@ -2,6 +2,7 @@ package io.kindb.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Disk;
 import io.kindb.simulator.runtime.SimulatedNetwork;
 import io.kindb.simulator.runtime.SimulatedNode.DiskImage;
@@ -65,6 +66,31 @@ final class LostWritesTest {
     nodeB.machine.getDisk().replaceFile("assume-complete", new byte[0]);
     nodeB.start();
     cluster.writeToAllGroups();
+    assertThat(cluster.getHistory(0).getCommandCount()).isEqualTo(2);
+  }
+
+  @Test
+  void restoredSoleVoterDoesNotLeadAGroupThatHasGrown() {
+    assertSoleVoterDoesNotLead(ClusterVersion.LATEST);
+  }
+
+  @Test
+  @ExpectedFailure("a sole voter that is restored from a copy of release 0.2.0 serves at once")
+  void restoredSoleVoterOfVersion3DoesNotLeadAGroupThatHasGrown() {
+    assertSoleVoterDoesNotLead(3);
+  }
+
+  @Test
+  void restoredSoleVoterThatIsAssumedCompleteServes() {
+    cluster.moveGroup(0, List.of(1), 1);
+    nodeA.machine.kill();
+    nodeA.machine.restoreDisk(nodeA.machine.copyDisk());
+    nodeA.machine.getDisk().replaceFile("assume-complete", new byte[0]);
+    nodeA.clusterVersion = ClusterVersion.LATEST;
+    nodeA.start();
+
+    cluster.write(0, 0);
+
     assertThat(cluster.getHistory(0).getCommandCount()).isEqualTo(2);
   }
 
@@ -142,6 +168,19 @@ final class LostWritesTest {
     nodeB.machine.getDisk().deleteFile("wal/000000.wal");
     nodeB.start();
     assertThat(nodeB.invalidStore).hasMessageContaining("before the previous boot");
+  }
+
+  private void assertSoleVoterDoesNotLead(int clusterVersion) {
+    cluster.moveGroup(0, List.of(1), 1);
+    DiskImage image = nodeA.machine.copyDisk();
+    cluster.moveGroup(0, List.of(1, 2, 3), 1);
+    cluster.write(0, 0);
+    cluster.nodes.forEach(node -> node.machine.kill());
+    nodeA.machine.restoreDisk(image);
+    nodeA.clusterVersion = clusterVersion;
+    nodeA.start();
+
+    assertThat(simulation.tryRunUntil(() -> nodeA.isLeading(0), 10_000)).isFalse();
   }
 
   private void assertNoServiceWithoutTheWrites(Consumer<DiskImage> diskFault) {

@@ -1,5 +1,6 @@
 package io.kindb.replication;
 
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.SimulatedProcess;
@@ -19,6 +20,9 @@ final class TestNode {
   /** The number of state machines that were created from a snapshot. */
   int installedSnapshotCount;
 
+  /** The active version at the next start. */
+  int clusterVersion = ClusterVersion.OLDEST;
+
   private final TestCluster cluster;
   private final Map<Integer, TestStateMachine> stateMachines = new HashMap<>();
   private ReplicationNode replication;
@@ -32,6 +36,7 @@ final class TestNode {
 
   void start() {
     SimulatedProcess process = machine.start();
+    process.getClusterVersion().observeVersion(clusterVersion, "the test");
     process.getNetwork().setIdentity(1, nodeId);
     cluster.nodes.forEach(
         peer -> process.getNetwork().setPeerAddress(peer.nodeId, peer.machine.getAddress()));

@@ -1,12 +1,15 @@
 package io.kindb.control.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.NodeStatus;
+import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.NodeAddress;
+import io.kindb.simulator.runtime.SimulatedNode;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -63,6 +66,25 @@ class ReconnectionTest {
     assertThat(listNodes(cluster).getFirst().problems()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void peersReturnToANodeAfterACopyOfItHasConnected(int nodeIndex) {
+    TestCluster cluster = TestCluster.createInitialized(1, 3, 4);
+    cluster.simulation.runFor(3_000);
+    SimulatedNode machine = cluster.simulation.addNode(2);
+    machine.restoreDisk(cluster.nodes.get(nodeIndex).machine.copyDisk());
+    cluster.createParentsAndChildren(2, 20);
+    cluster.simulation.runFor(1_000);
+
+    var _ = new TestNode(machine, List.of());
+    assertThatThrownBy(() -> cluster.simulation.runFor(5_000))
+        .hasStackTraceContaining("rolled back");
+    machine.kill();
+    cluster.simulation.runFor(10_000);
+
+    assertThat(listNodes(cluster)).allSatisfy(node -> assertThat(node.problems()).isEmpty());
+  }
+
   @Test
   void nodeJoinsWhileItsLinkToTheMetadataLeaderIsCut() {
     TestCluster cluster = TestCluster.createInitialized(1, 3, 4);
@@ -77,6 +99,16 @@ class ReconnectionTest {
     cluster.simulation.runUntil(applicant::isServing, 30_000);
 
     assertThat(cluster.await(applicant.readRows("t"))).hasSize(20);
+  }
+
+  @Test
+  void storeWithoutItsControlFilesDoesNotJoinAsANewNode() {
+    TestCluster cluster = TestCluster.createInitialized(1, 3, 4);
+    TestNode node = cluster.nodes.getLast();
+    node.machine.kill();
+    node.machine.getDisk().listFiles("control").forEach(node.machine.getDisk()::deleteFile);
+
+    assertThatThrownBy(() -> cluster.restartNode(node)).isInstanceOf(InvalidStoreException.class);
   }
 
   private static List<NodeStatus> listNodes(TestCluster cluster) {

@@ -62,10 +62,13 @@ final class RestoreGuard {
     }
   }
 
-  /** A group of one or two voters has no majority without this replica; all others must report. */
+  /**
+   * A group of one or two voters has no majority without this replica; all others must report. A
+   * sole voter cannot know that it still is one, so it needs a confirmed leader.
+   */
   private boolean hasEnoughReports() {
     int otherVoterCount = getVoters().size() - (getVoters().contains(state.localNodeId) ? 1 : 0);
-    return reportingNodeIds.size() >= Math.min(otherVoterCount, getVoters().size() / 2 + 1);
+    return reportingNodeIds.size() >= Math.clamp(otherVoterCount, 1, getVoters().size() / 2 + 1);
   }
 
   private List<Integer> getVoters() {

@@ -144,7 +144,8 @@ public final class StoreIdentity {
     LOGGER.warn(
         "the store may have been restored from a copy, because {} is not the file that this node"
             + " created. Each replica takes no part until a majority of its partition's other"
-            + " replicas has answered. If one of those is lost and this store has lost no write,"
+            + " replicas has answered. If those are lost or do not exist, and this store has"
+            + " lost no write,"
             + " create the file {} in the data directory and restart the node",
         isMarkerIntact ? stampName : WalEndMarker.DIRECTORY,
         OVERRIDE_FILE);

@@ -18,6 +18,10 @@ public final class AddressBook implements Network {
 
   private final NodeAddress localAddress;
   private final Map<Integer, NodeAddress> addressesByNodeId = new ConcurrentHashMap<>();
+
+  /** The addresses from {@link #setPeerAddress}, which a peer's connection does not change. */
+  private final Map<Integer, NodeAddress> assignedAddressesByNodeId = new ConcurrentHashMap<>();
+
   private volatile Identity identity = new Identity(0, NO_NODE);
 
   /** Built on first use, since most changes of the placement are superseded before any. */
@@ -50,7 +54,15 @@ public final class AddressBook implements Network {
 
   @Override
   public void setPeerAddress(int nodeId, NodeAddress address) {
+    assignedAddressesByNodeId.put(nodeId, address);
     addressesByNodeId.put(nodeId, address);
+  }
+
+  /**
+   * Forgets the address that a connection announced. Its source may have been a copy of the peer.
+   */
+  void resetPeerAddress(int nodeId) {
+    addressesByNodeId.computeIfPresent(nodeId, assignedAddressesByNodeId::getOrDefault);
   }
 
   @Override
@@ -79,7 +91,7 @@ public final class AddressBook implements Network {
     if (!identity.equals(new Identity(hello.clusterId(), hello.destinationNodeId()))) {
       return false;
     }
-    setPeerAddress(hello.sourceNodeId(), hello.sourceAddress());
+    addressesByNodeId.put(hello.sourceNodeId(), hello.sourceAddress());
     return true;
   }
 

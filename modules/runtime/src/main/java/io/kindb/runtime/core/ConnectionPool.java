@@ -64,6 +64,9 @@ final class ConnectionPool {
       anonymousConnections.values().remove(connection);
       return false;
     }
+    if (!connection.isAccepted()) {
+      messenger.getContext().getNetwork().resetPeerAddress(nodeId);
+    }
     reconnectTimesMillis.put(
         nodeId, messenger.getLoop().getMonotonicMillis() + RECONNECT_DELAY_MILLIS);
     return true;

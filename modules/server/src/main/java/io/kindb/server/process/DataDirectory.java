@@ -62,7 +62,7 @@ final class DataDirectory implements AutoCloseable {
     if (Files.isDirectory(root)
         && !Files.exists(formatFile)
         && !hasIdentity(root)
-        && !listStoreEntries(root).isEmpty()) {
+        && (!listStoreEntries(root).isEmpty() || hasForeignTemporaryFiles(root))) {
       throw new UsageException(root + " is neither empty nor a KinDB data directory");
     }
     FileSystemDisk disk = FileSystemDisk.open(root);
@@ -83,6 +83,14 @@ final class DataDirectory implements AutoCloseable {
 
   private static boolean hasIdentity(Path root) {
     return Files.exists(root.resolve(IDENTITY_FILE_NAME));
+  }
+
+  /** A node creates its lock file before it writes a temporary one. */
+  private static boolean hasForeignTemporaryFiles(Path root) {
+    Path directory = root.resolve(FileSystemDisk.TEMPORARY_DIRECTORY_NAME);
+    return Files.isDirectory(directory)
+        && !Files.exists(root.resolve(FileSystemDisk.LOCK_FILE_NAME))
+        && !listNames(directory).isEmpty();
   }
 
   private static boolean isWellFormed(byte[] format) {
@@ -142,13 +150,17 @@ final class DataDirectory implements AutoCloseable {
   }
 
   private static List<String> listStoreEntries(Path root) {
-    try (Stream<Path> entries = Files.list(root)) {
-      return entries
-          .map(entry -> entry.getFileName().toString())
-          .filter(name -> !PERMANENT_NAMES.contains(name) && !name.startsWith(DISCARDED_PREFIX))
-          .toList();
+    return listNames(root).stream()
+        .filter(name -> !PERMANENT_NAMES.contains(name) && !name.startsWith(DISCARDED_PREFIX))
+        .toList();
+  }
+
+  private static List<String> listNames(Path directory) {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.map(entry -> entry.getFileName().toString()).toList();
+
     } catch (IOException exception) {
-      throw new UncheckedIOException("cannot list " + root + ": " + exception, exception);
+      throw new UncheckedIOException("cannot list " + directory + ": " + exception, exception);
     }
   }
 }

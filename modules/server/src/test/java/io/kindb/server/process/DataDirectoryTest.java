@@ -76,6 +76,15 @@ class DataDirectoryTest {
     assertThat(root.resolve("format")).hasContent("KinDB data directory, version 3");
   }
 
+  @Test
+  void foreignFileInTheTemporaryDirectoryIsRefusedAndKept() throws IOException {
+    Path file = Files.createFile(Files.createDirectory(root.resolve("tmp")).resolve("1"));
+
+    assertThatThrownBy(() -> DataDirectory.open(root)).hasMessageContaining("neither empty");
+
+    assertThat(file).exists();
+  }
+
   private void createStore(String format) throws IOException {
     Files.createFile(Files.createDirectory(root.resolve("control")).resolve("identity"));
     Files.writeString(root.resolve("format"), format);
