@@ -12,6 +12,9 @@ A cancellation was noticed only before the next request.
 `CancellableWaits` checks every 50 ms whether the statement behind a read, a row lock request, `nextval` or the admission of a
 commit is cancelled. A commit that was sent, `setval` and the requests of advisory locks still wait for their own timeout.
 
+The first version also checked the downgrade of unused locks, which follows the end of the body, and so gave 57014 to a statement
+that nobody had cancelled. `RepeatedEvaluationTest.slowDowngradeOfAnUnusedLockDoesNotFailItsStatement` covers that.
+
 Cost: one map entry and one promise for each such request; not measured.
 
 ## Test

@@ -8,6 +8,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -206,6 +207,27 @@ class AdvisoryLockTest {
         .isEqualTo(expectedRowCount == 1);
     assertThat(contender.query("SELECT count(*) FROM t"))
         .containsExactly(List.of(expectedRowCount));
+  }
+
+  @Test
+  @ExpectedFailure("a schema change outside a block continues without its session and its locks")
+  void ddlDoesNotTakeEffectAfterItsLockWasTaken() {
+    holder.query("CREATE TABLE t (id int PRIMARY KEY, n int)");
+    holder.query(
+        "INSERT INTO t SELECT n, n FROM generate_series(1, 5000) n; SELECT pg_advisory_lock(7)");
+    long version = cluster.getLatestSchema().getVersion();
+    holder.execute("CREATE INDEX later ON t (n)");
+    cluster.getSimulation().runUntil(() -> cluster.getLatestSchema().getVersion() > version);
+    cluster.killNode(3);
+    cluster.startNode(3);
+
+    contender.query("SELECT pg_advisory_lock(7)");
+    String isValid =
+        "EXISTS (SELECT FROM pg_index WHERE indexrelid = to_regclass('later') AND indisvalid)";
+    boolean wasValid = queryFlag(contender, isValid);
+    cluster.getSimulation().runFor(30_000);
+
+    assertThat(queryFlag(contender, isValid)).isEqualTo(wasValid);
   }
 
   private static boolean queryFlag(SimulatedConnection connection, String call) {

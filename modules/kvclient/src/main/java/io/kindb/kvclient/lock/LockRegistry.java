@@ -5,6 +5,7 @@ import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.PartitionRouter;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.FollowedTerms;
+import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.HolderQuery;
 import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -54,7 +55,8 @@ public final class LockRegistry {
    * RetryException} if the partition's fence refuses it.
    */
   Promise<PartitionResponse.Locks> requestLocks(
-      LockContext context,
+      FenceTag tag,
+      Runnable cancellationCheck,
       TransactionId owner,
       List<LockRequest> locks,
       long waitMillis,
@@ -62,9 +64,9 @@ public final class LockRegistry {
     int partitionId = Keys.getPartitionId(locks.getFirst().key());
     var request =
         new PartitionRequest.AcquireLocks(
-            context.tag(), owner, locks, waitMillis, probes, followedTerms.getTerm(partitionId));
+            tag, owner, locks, waitMillis, probes, followedTerms.getTerm(partitionId));
     return router
-        .interruptOnCancel(router.sendOrRefuse(partitionId, request), context.cancellationCheck())
+        .interruptOnCancel(router.sendOrRefuse(partitionId, request), cancellationCheck)
         .map(
             response -> {
               RetryException.throwIfFenced(response);

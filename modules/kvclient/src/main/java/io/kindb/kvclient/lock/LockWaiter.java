@@ -90,7 +90,8 @@ final class LockWaiter {
     return gateway
         .lockRegistry()
         .requestLocks(
-            context,
+            context.tag(),
+            context.cancellationCheck(),
             wait.owner(),
             List.of(lock),
             Math.clamp(remainingMillis, 1, POLL_MILLIS),

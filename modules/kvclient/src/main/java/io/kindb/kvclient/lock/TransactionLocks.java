@@ -11,6 +11,7 @@ import io.kindb.kvclient.KeyBatch;
 import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.Slices;
+import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.LockResult.Status;
@@ -140,7 +141,8 @@ public final class TransactionLocks {
     }
     var answers = new Answer[targets.size()];
     return sendRequests(
-            context,
+            context.tag(),
+            context.cancellationCheck(),
             requests,
             /* probes= */ true,
             (locks, response) -> Acquisition.storeAnswers(locks, response, 0, answers))
@@ -155,7 +157,8 @@ public final class TransactionLocks {
     return runInTurn(
         () ->
             sendRequests(
-                context,
+                context.tag(),
+                /* cancellationCheck= */ () -> {},
                 held.downgradeLocks(mark, isWritten),
                 /* probes= */ false,
                 (locks, response) ->
@@ -242,7 +245,8 @@ public final class TransactionLocks {
 
   /** Sends {@code requests} without waiting for a busy lock, in one batch or more per partition. */
   private Promise<Unit> sendRequests(
-      LockContext context,
+      FenceTag tag,
+      Runnable cancellationCheck,
       List<LockRequest> requests,
       boolean probes,
       BiConsumer<List<LockRequest>, PartitionResponse.Locks> responseHandler) {
@@ -256,7 +260,7 @@ public final class TransactionLocks {
           List<LockRequest> locks = batch.positions().stream().map(requests::get).toList();
           return gateway
               .lockRegistry()
-              .requestLocks(context, owner, locks, 0, probes)
+              .requestLocks(tag, cancellationCheck, owner, locks, 0, probes)
               .map(
                   response -> {
                     responseHandler.accept(locks, response);
@@ -369,7 +373,8 @@ public final class TransactionLocks {
               ? awaitLock(
                   requireNonNull(single), requests.getFirst().number(), startNumber, answers)
               : sendRequests(
-                  context,
+                  context.tag(),
+                  context.cancellationCheck(),
                   requests,
                   /* probes= */ false,
                   (locks, response) -> storeAnswers(locks, response, startNumber, answers)))

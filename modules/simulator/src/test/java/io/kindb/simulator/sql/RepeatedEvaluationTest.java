@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.simulator.runtime.NetworkConditions;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,5 +63,19 @@ class RepeatedEvaluationTest extends TwoSessionTestBase {
     simulation.await(write);
     assertThat(client.rows)
         .containsExactlyInAnyOrder(List.of("1", "1"), List.of("2", "2"), List.of("4", "0"));
+  }
+
+  @Test
+  void slowDowngradeOfAnUnusedLockDoesNotFailItsStatement() {
+    other.executeQuery("BEGIN; UPDATE jobs SET state = 1 WHERE id <= 8");
+    Promise<Unit> update =
+        client.session.executeQuery("BEGIN; UPDATE jobs SET state = 2 WHERE id <= 9 AND state = 0");
+    simulation.runFor(500);
+    simulation.getNetwork().setConditions(new NetworkConditions(40_000, 40_000, 0, 0, 0, 0));
+
+    other.executeQuery("COMMIT");
+
+    simulation.await(update);
+    assertThat(client.commandTags).endsWith("UPDATE 1");
   }
 }
