@@ -190,10 +190,26 @@ public final class TableSchema {
     if (hasComputedKey || mayExceedKeySize(values)) {
       for (IndexSchema index : indexes) {
         if (index.getIndex().state().isWritable()) {
-          index.checkValues(values);
+          try {
+            index.checkValues(values);
+          } catch (SqlException error) {
+            throw attributeError(error, index.getIndex().name(), index.getIndex().state());
+          }
         }
       }
     }
+  }
+
+  /**
+   * Returns {@code error}, which arose in the expression of an index or CHECK. Unless that is
+   * public, the error names it, so that the writer can wait for the outcome of the schema change.
+   */
+  public SqlException attributeError(SqlException error, String elementName, ElementState state) {
+    return state == ElementState.PUBLIC
+        ? error
+        : error
+            .withField(SqlException.Field.TABLE, table.name())
+            .withField(SqlException.Field.CONSTRAINT, elementName);
   }
 
   private boolean mayExceedKeySize(@Nullable Object[] values) {

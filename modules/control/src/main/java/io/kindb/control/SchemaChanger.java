@@ -4,6 +4,7 @@ import io.kindb.catalog.Catalog;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Database;
+import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
 import java.util.function.Function;
 
@@ -23,7 +24,11 @@ public interface SchemaChanger {
    * @param cancellation completed by the caller to cancel the statement
    */
   Promise<Unit> changeSchema(
-      String statement, Function<Catalog, SchemaChange> binder, Promise<Unit> cancellation);
+      String statement,
+      Function<Catalog, SchemaChange> binder,
+      ColumnRenamer renamer,
+      StatementSettings settings,
+      Promise<Unit> cancellation);
 
   /** Returns the means of changing the schema inside {@code transaction}. It holds nothing yet. */
   StagedChanges beginStaging(Database database, Transaction transaction, ColumnRenamer renamer);

@@ -37,7 +37,7 @@ public interface StagedChanges {
   /**
    * Reverses the changes since the savepoint. The transaction's writes must be rolled back first.
    */
-  Promise<Unit> rollbackToSavepoint(int savepoint);
+  Promise<Unit> rollbackToSavepoint(int savepoint, StatementSettings settings);
 
   /**
    * Commits the transaction with its changes, and completes when they are published. Any failure

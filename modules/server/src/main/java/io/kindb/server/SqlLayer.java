@@ -69,7 +69,12 @@ final class SqlLayer {
     var monitor = new ActivityMonitor(loop);
     var collector =
         new ActivityCollector(
-            loop, loopCount, control::getMemberIds, monitor, directory::describeSessions);
+            loop,
+            loopCount,
+            control::getMemberIds,
+            gateway.cluster()::isNodeDeadOrRemoved,
+            monitor,
+            directory::describeSessions);
     AuditWorker.serveSlices(loop, new Auditor(gateway, rowEvaluator));
     var sources =
         new SystemSources(

@@ -6,6 +6,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Migrations in a transaction block, beside other sessions that use the same tables. */
 class OnlineMigrationTest {
@@ -255,6 +257,62 @@ class OnlineMigrationTest {
 
     assertThat(other.query("SELECT count(*), sum(points) FROM tasks"))
         .containsExactly(List.of(TASK_COUNT + 1, TASK_COUNT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE INDEX ON projects (id)", "INSERT INTO tasks (id) VALUES (0)"})
+  void waitForABlockEndsAfterLockTimeout(String statement) {
+    migration.query("BEGIN; LOCK TABLE tasks");
+    other.query("SET lock_timeout = '500ms'");
+    Promise<SqlResult> waiting = other.execute(statement);
+    simulation.runFor(3_000);
+    migration.query("ROLLBACK");
+
+    assertThat(simulation.await(waiting).getSqlState()).isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK TO s", "COMMIT"})
+  void waitForACascadeEndsAfterStatementTimeout(String statement) {
+    SimulatedConnection holder = cluster.connect(2);
+    migration.query(
+        "BEGIN; SAVEPOINT s; CREATE INDEX by_points ON tasks (points); SET statement_timeout = '1s'");
+    holder.query("BEGIN; SELECT FROM tasks WHERE id < 100 FOR UPDATE");
+    other.query("SET cascade_wait = 0; DELETE FROM projects WHERE id = 1");
+    Promise<SqlResult> waiting = migration.execute(statement);
+    simulation.runFor(3_000);
+    assertThat(waiting.isDone()).isTrue();
+    holder.query("COMMIT");
+
+    assertThat(simulation.await(waiting).getSqlState()).isEqualTo(SqlState.QUERY_CANCELED);
+    migration.query("ROLLBACK; CREATE INDEX by_points ON tasks (points)");
+  }
+
+  /** The gateway gets no vote, so only the job learns that the block has committed. */
+  @Test
+  void commitWithUnknownOutcomeReportsItsUnfinishedCascade() {
+    migration.query(
+        "SET cascade_wait = 0; BEGIN; CREATE TABLE labels (id int); DELETE FROM projects");
+    var isolated = new Promise<Unit>();
+    simulation.setCallDelay(
+        call -> {
+          if (call instanceof PartitionRequest.Envelope envelope
+              && envelope.request() instanceof PartitionRequest.Prepare) {
+            isolated.complete(Unit.VALUE);
+          }
+          return 0;
+        });
+    isolated.onValue(
+        _ -> {
+          simulation.getNetwork().block(cluster.getMachine(1), cluster.getMachine(0));
+          simulation.getNetwork().block(cluster.getMachine(2), cluster.getMachine(0));
+          simulation.schedule(29_000, simulation.getNetwork()::heal);
+        });
+
+    assertThat(migration.awaitResult("COMMIT").requireSuccess().notices())
+        .singleElement()
+        .asString()
+        .contains("its cascade continues");
   }
 
   @Test

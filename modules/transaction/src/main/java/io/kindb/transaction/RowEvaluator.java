@@ -4,6 +4,7 @@ import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.RowConversion;
 import io.kindb.catalog.Table;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -16,6 +17,11 @@ public interface RowEvaluator {
    * The test may throw a {@link SqlException}. It is used by one thread.
    */
   Predicate<@Nullable Object[]> compileCheck(Table table, CheckConstraint check);
+
+  /** Returns an evaluator with the time zone of a session, if its results depend on one. */
+  default RowEvaluator withTimeZone(ZoneId timeZone) {
+    return this;
+  }
 
   /**
    * Returns {@code value} rounded or padded to the modifier of {@code type}, as an assignment does.

@@ -1,12 +1,15 @@
 package io.kindb.transaction;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -22,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * 40001.
  *
  * <p>The <i>changed tables</i> are those that the transaction has named in DDL, and those whose
- * definition, or a foreign key at either end of which, it has changed. No method may be called
- * while a statement runs.
+ * definition, or a foreign key at either end of which, it has changed. Only {@link #confirmOrphans}
+ * may be called while a statement runs.
  */
 public interface SchemaStaging {
   /** Returns the error of a transaction whose schema changes were reversed without its request. */
@@ -58,8 +61,22 @@ public interface SchemaStaging {
   /** Makes the commit run under {@code catalog}, and pass its request to {@code decision} first. */
   void setCommitCatalog(Catalog catalog, Consumer<CommitRequest> decision);
 
-  /** Exempts the writes so far from a foreign key that the transaction adds as NOT VALID. */
-  void exemptEarlierWrites(int foreignKeyId);
+  /**
+   * Waits for the cascades of a commit that reported SQLSTATE 40003, and is known to have
+   * succeeded.
+   */
+  Promise<Unit> awaitCascades(StatementSettings settings);
+
+  /**
+   * Exempts the writes so far from a new NOT VALID key, and locks the parents that they do have.
+   */
+  Promise<Unit> exemptEarlierWrites(int foreignKeyId, StatementSettings settings);
+
+  /** Keeps the timing and the deferred checks of {@code key}. Precedes its {@link #setCatalog}. */
+  Promise<Unit> replaceKey(ReplacedKey key, StatementSettings settings);
+
+  /** Yields those of {@code children} that have no parent once its cascade has passed them. */
+  Promise<List<Row>> confirmOrphans(Edge edge, List<Row> children, Cancellation cancellation);
 
   /**
    * Fails with SQLSTATE 40001 if another transaction has changed a row that this one has written.

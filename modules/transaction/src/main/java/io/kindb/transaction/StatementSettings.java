@@ -2,6 +2,8 @@ package io.kindb.transaction;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.kvclient.lock.LockSettings;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.function.Consumer;
 
 /**
@@ -15,6 +17,7 @@ public record StatementSettings(
     long minCatalogVersion,
     LockSettings lockSettings,
     CommitGuard commitGuard,
+    ZoneId timeZone,
     Cancellation cancellation,
     Consumer<SqlException> noticeListener) {
   /** Creates settings with {@link LockSettings#DEFAULT}. */
@@ -28,6 +31,7 @@ public record StatementSettings(
         minCatalogVersion,
         LockSettings.DEFAULT,
         CommitGuard.NONE,
+        ZoneOffset.UTC,
         cancellation,
         noticeListener);
   }

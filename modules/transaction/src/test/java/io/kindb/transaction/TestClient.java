@@ -19,6 +19,7 @@ import io.kindb.transaction.audit.AuditReport;
 import io.kindb.transaction.audit.Auditor;
 import io.kindb.transaction.execution.ClusterDatabase;
 import io.kindb.transaction.execution.NodeResources;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -76,6 +77,7 @@ final class TestClient {
         minCatalogVersion,
         new LockSettings(0, 0, 20),
         CommitGuard.NONE,
+        ZoneOffset.UTC,
         cancellation,
         notices::add);
   }

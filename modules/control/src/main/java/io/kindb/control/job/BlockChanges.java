@@ -21,7 +21,6 @@ import io.kindb.control.plan.StatementStage;
 import io.kindb.control.plan.Step;
 import io.kindb.control.scan.BlockWorker;
 import io.kindb.kvclient.CommitRequest;
-import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.SchemaStaging;
@@ -29,7 +28,6 @@ import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -77,7 +75,8 @@ final class BlockChanges implements StagedChanges {
           () -> stageChange(binder.apply(history.getLast().view()), settings, cancellation));
     }
     var first = new FirstChange(binder);
-    return startJob(statement, first, selectTurnTimeoutMillis(settings), cancellation)
+    return jobs.startJob(statement, first::planJob, selectTurnTimeoutMillis(settings), cancellation)
+        .recover(failure -> Promise.failed(convertStartFailure(failure)))
         .then(
             jobId -> jobId.isEmpty() ? Promise.done() : first.stageChange(settings, cancellation));
   }
@@ -94,7 +93,7 @@ final class BlockChanges implements StagedChanges {
   }
 
   @Override
-  public Promise<Unit> rollbackToSavepoint(int savepoint) {
+  public Promise<Unit> rollbackToSavepoint(int savepoint, StatementSettings settings) {
     if (savepoint >= history.size() - 1) {
       return job == null || !job.hasEnded()
           ? Promise.done()
@@ -103,7 +102,8 @@ final class BlockChanges implements StagedChanges {
     StagedCatalog restored = history.get(savepoint).reserveIdsOf(history.getLast());
     // After a failure the history is unchanged, so the next call plans the reversal again.
     return getJob()
-        .runBatch(BatchPlan.planReversal(getJob().getPublished(), restored), new Promise<>())
+        .runBatch(
+            BatchPlan.planReversal(getJob().getPublished(), restored), settings, new Promise<>())
         .map(
             _ -> {
               history.subList(savepoint, history.size()).clear();
@@ -126,10 +126,14 @@ final class BlockChanges implements StagedChanges {
                     .commit(settings)
                     .handle(
                         _ -> running.end().map(BlockChanges::checkCommitted),
-                        failure -> resolveFailedCommit(running, failure)),
+                        failure -> resolveFailedCommit(running, failure, settings)),
             failure -> {
               transaction.rollback();
-              return rollback().then(_ -> Promise.failed(failure));
+              Promise<Unit> reversal = rollback();
+              // The reversal waits for the same cascades as the cancelled commit.
+              return settings.cancellation().isCancelled()
+                  ? Promise.failed(failure)
+                  : reversal.then(_ -> Promise.failed(failure));
             });
   }
 
@@ -152,20 +156,6 @@ final class BlockChanges implements StagedChanges {
         : timeoutMillis;
   }
 
-  /** {@code timeoutMillis} limits the wait for the turn, unless it is 0. */
-  private Promise<Optional<Long>> startJob(
-      String statement, FirstChange first, long timeoutMillis, Promise<Unit> cancellation) {
-    var abandoned = new Promise<Unit>();
-    cancellation.forwardTo(abandoned);
-    EventLoop.Timer timer =
-        timeoutMillis == 0
-            ? null
-            : jobs.gateway().loop().schedule(timeoutMillis, () -> abandoned.complete(Unit.VALUE));
-    return jobs.startJob(statement, first::planJob, abandoned)
-        .andFinally(() -> Optional.ofNullable(timer).ifPresent(EventLoop.Timer::cancel))
-        .recover(failure -> Promise.failed(convertStartFailure(failure, !cancellation.isDone())));
-  }
-
   private Promise<Unit> stageChange(
       SchemaChange change, StatementSettings settings, Promise<Unit> cancellation) {
     var stage = new StatementStage(history.getLast(), change);
@@ -183,31 +173,45 @@ final class BlockChanges implements StagedChanges {
               history.add(plan.staged());
               lastIsSavepoint = false;
               return getJob()
-                  .runBatch(plan.batch(), cancellation)
+                  .runBatch(plan.batch(), settings, cancellation)
                   .then(
                       _ ->
                           staging.runValidation(() -> runLocalWorks(plan, previousView, settings)));
-            });
+            })
+        .then(
+            _ ->
+                Tasks.runForEach(
+                    stage.listResequencedTableIds(), 1, id -> worker.recordRead(id, settings)));
   }
 
   private Promise<Unit> runLocalWorks(
       StatementStage.Plan plan, Catalog previousView, StatementSettings settings) {
-    Catalog view = plan.staged().view();
-    Promise<Unit> copied = Promise.done();
-    if (!plan.localCopies().isEmpty()) {
-      // The source is read-only by now, so rows that are unchanged here cannot lose an update.
-      setCatalog(StatementStage.createCopyCatalog(previousView, view, plan.localCopies()));
-      copied =
-          staging
-              .checkWrittenRows(settings.cancellation())
-              .then(_ -> worker.runWorks(plan.localCopies(), settings));
+    if (!plan.replacedKeys().isEmpty()) {
+      // The statement's batch has closed the version number that this view had.
+      setCatalog(previousView);
     }
-    return copied.then(
-        _ -> {
-          setCatalog(view);
-          plan.unvalidatedKeyIds().forEach(staging::exemptEarlierWrites);
-          return worker.runWorks(plan.localValidations(), settings);
-        });
+    return Tasks.runForEach(plan.replacedKeys(), 1, key -> staging.replaceKey(key, settings))
+        .then(
+            _ ->
+                plan.localCopies().isEmpty()
+                    ? Promise.done()
+                    : runLocalCopies(plan, previousView, settings))
+        .map(_ -> setCatalog(plan.staged().view()))
+        .then(
+            _ ->
+                Tasks.runForEach(
+                    plan.unvalidatedKeyIds(), 1, id -> staging.exemptEarlierWrites(id, settings)))
+        .then(_ -> worker.runWorks(plan.localValidations(), settings));
+  }
+
+  /** The source is read-only by now, so rows that are unchanged here cannot lose an update. */
+  private Promise<Unit> runLocalCopies(
+      StatementStage.Plan plan, Catalog previousView, StatementSettings settings) {
+    setCatalog(
+        StatementStage.createCopyCatalog(previousView, plan.staged().view(), plan.localCopies()));
+    return staging
+        .checkWrittenRows(settings.cancellation())
+        .then(_ -> worker.runWorks(plan.localCopies(), settings));
   }
 
   /**
@@ -236,7 +240,8 @@ final class BlockChanges implements StagedChanges {
         new CommitStage(
             history.getLast(), staging.listWrittenTableIds(), staging.describeCopySources());
     return running
-        .runBatch(stage.planBatch(jobs.gateway().clusterVersion().getActive()), new Promise<>())
+        .runBatch(
+            stage.planBatch(jobs.gateway().clusterVersion().getActive()), settings, new Promise<>())
         .then(
             _ -> {
               staging.setCommitCatalog(
@@ -250,14 +255,15 @@ final class BlockChanges implements StagedChanges {
   }
 
   /** The job reads the decision, so its result also settles a commit whose outcome was unknown. */
-  private Promise<Unit> resolveFailedCommit(BlockJob running, RuntimeException failure) {
+  private Promise<Unit> resolveFailedCommit(
+      BlockJob running, RuntimeException failure, StatementSettings settings) {
     return isUnknownOutcome(failure)
         ? running
             .end()
             .then(
                 result ->
                     result.error() == null
-                        ? Promise.done()
+                        ? staging.awaitCascades(settings)
                         : Promise.failed(result.error().toException()))
         : rollback().then(_ -> Promise.failed(failure));
   }
@@ -289,16 +295,7 @@ final class BlockChanges implements StagedChanges {
   }
 
   /** A job that started without its gateway's knowledge has changed nothing, and ends by itself. */
-  private static RuntimeException convertStartFailure(
-      RuntimeException failure, boolean stillWaiting) {
-    if (stillWaiting
-        && failure instanceof SqlException error
-        && error.getSqlState() == SqlState.QUERY_CANCELED) {
-      return new SqlException(
-              SqlState.LOCK_NOT_AVAILABLE, "timed out waiting for another schema change")
-          .withField(
-              SqlException.Field.HINT, "kindb.schema_changes lists the running schema change.");
-    }
+  private static RuntimeException convertStartFailure(RuntimeException failure) {
     return isUnknownOutcome(failure)
         ? new SqlException(SqlState.SERIALIZATION_FAILURE, requireNonNull(failure.getMessage()))
         : failure;

@@ -13,6 +13,8 @@ import io.kindb.control.plan.Step;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.SchemaStaging;
+import io.kindb.transaction.StatementSettings;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -52,8 +54,12 @@ final class BlockJob {
     return published;
   }
 
-  /** Runs the steps of {@code plan}. If their outcome cannot be learned, the job is ended. */
-  Promise<Unit> runBatch(BatchPlan plan, Promise<Unit> cancellation) {
+  /**
+   * Runs the steps of {@code plan}. If their outcome cannot be learned, the job is ended. The
+   * cancellation of {@code settings} ends only the preceding wait for cascades; {@code
+   * cancellation} also stops the steps.
+   */
+  Promise<Unit> runBatch(BatchPlan plan, StatementSettings settings, Promise<Unit> cancellation) {
     if (hasEnded()) {
       return Promise.failed(SchemaStaging.createReversedError());
     }
@@ -61,15 +67,21 @@ final class BlockJob {
       return Promise.done();
     }
     List<Step> steps = Stream.concat(plan.steps().stream(), plan.commitSteps().stream()).toList();
-    return new CascadeClearance(jobs, cancellation)
+    return new CascadeClearance(jobs, settings.cancellation()::isCancelled)
         .obtainClearance(header, published, steps)
-        .then(_ -> startBatch(plan, steps, cancellation));
+        .then(_ -> startBatch(plan, steps, settings.timeZone(), cancellation));
   }
 
-  private Promise<Unit> startBatch(BatchPlan plan, List<Step> steps, Promise<Unit> cancellation) {
+  private Promise<Unit> startBatch(
+      BatchPlan plan, List<Step> steps, ZoneId timeZone, Promise<Unit> cancellation) {
     int number = ++batchNumber;
     var batch =
-        new Batch(number, plan.rollback(), plan.steps(), plan.commitSteps(), plan.sequenceIds());
+        new Batch(
+            number,
+            plan.rollback(),
+            jobs.applyTimeZone(plan.steps(), timeZone),
+            plan.commitSteps(),
+            plan.sequenceIds());
     return Promise.start(
             () -> {
               jobs.getLimits().checkChange(published, steps, plan.rollback());

@@ -9,8 +9,8 @@ import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.control.plan.Step;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.Unit;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Makes one statement wait for the running cascades that can reach its tables before its versions
@@ -20,12 +20,12 @@ import java.util.List;
  */
 final class CascadeClearance {
   private final JobClient jobs;
-  private final Promise<Unit> cancellation;
+  private final BooleanSupplier isCancelled;
   private int waitCount;
 
-  CascadeClearance(JobClient jobs, Promise<Unit> cancellation) {
+  CascadeClearance(JobClient jobs, BooleanSupplier isCancelled) {
     this.jobs = jobs;
-    this.cancellation = cancellation;
+    this.isCancelled = isCancelled;
   }
 
   /**
@@ -50,7 +50,7 @@ final class CascadeClearance {
               jobs.client().sendOnce(new MetadataRequest.ReleaseTurn(header.requestId()));
               return Promise.repeatWhile(
                       () ->
-                          cancellation.isDone()
+                          isCancelled.getAsBoolean()
                               ? Promise.failed(JobQueue.createCancellationError())
                               : isPending(request))
                   .map(_ -> false);

@@ -15,8 +15,10 @@ import io.kindb.control.plan.Step;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 record JobClient(
     Gateway gateway, ImageFetcher fetcher, MetadataClient client, int maxCascadeWaitCount) {
 
+  private static final int TIME_ZONE_CLUSTER_VERSION = 4;
   private static final int MAX_STATEMENT_LENGTH = 4_096;
   private static final long CATALOG_TIMEOUT_MILLIS = 5_000;
 
@@ -38,14 +41,41 @@ record JobClient(
    *
    * @param planner receives the cluster's catalog and the job's header, again if another statement
    *     was ordered first.
+   * @param timeoutMillis limits the wait with SQLSTATE 55P03, unless it is 0
    */
   Promise<Optional<Long>> startJob(
+      String statement,
+      BiFunction<Catalog, JobHeader, PlannedJob> planner,
+      long timeoutMillis,
+      Promise<Unit> cancellation) {
+    var abandoned = new Promise<Unit>();
+    cancellation.forwardTo(abandoned);
+    EventLoop.Timer timer =
+        timeoutMillis == 0
+            ? null
+            : gateway.loop().schedule(timeoutMillis, () -> abandoned.complete(Unit.VALUE));
+    return startInTurn(statement, planner, abandoned)
+        .andFinally(() -> Optional.ofNullable(timer).ifPresent(EventLoop.Timer::cancel))
+        .recover(
+            failure -> Promise.failed(cancellation.isDone() ? failure : convertTimeout(failure)));
+  }
+
+  private static RuntimeException convertTimeout(RuntimeException failure) {
+    return failure instanceof SqlException error && error.getSqlState() == SqlState.QUERY_CANCELED
+        ? new SqlException(
+                SqlState.LOCK_NOT_AVAILABLE, "timed out waiting for another schema change")
+            .withField(
+                SqlException.Field.HINT, "kindb.schema_changes lists the running schema change.")
+        : failure;
+  }
+
+  private Promise<Optional<Long>> startInTurn(
       String statement,
       BiFunction<Catalog, JobHeader, PlannedJob> planner,
       Promise<Unit> cancellation) {
     TransactionId requestId = gateway.committer().createTransactionId();
     String text = statement.substring(0, Math.min(statement.length(), MAX_STATEMENT_LENGTH));
-    var clearance = new CascadeClearance(this, cancellation);
+    var clearance = new CascadeClearance(this, cancellation::isDone);
     return Tasks.repeatUntilPresent(
         () ->
             acquireTurn(requestId, cancellation)
@@ -90,6 +120,20 @@ record JobClient(
         Math.min(
             gateway.loop().getMemoryBudget().getCapacityBytes(),
             fetcher.getMinMemoryBudgetBytes()));
+  }
+
+  /** Returns {@code steps} with the session's {@code timeZone}, if every node can read that. */
+  List<Step> applyTimeZone(List<Step> steps, ZoneId timeZone) {
+    return gateway.clusterVersion().getActive() < TIME_ZONE_CLUSTER_VERSION
+        ? steps
+        : steps.stream()
+            .map(
+                step ->
+                    new Step(
+                        step.delta(),
+                        step.works().stream().map(work -> work.withTimeZone(timeZone)).toList(),
+                        step.rollback()))
+            .toList();
   }
 
   Promise<MetadataResponse> sendRequest(MetadataRequest request) {

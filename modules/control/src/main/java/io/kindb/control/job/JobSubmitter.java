@@ -10,6 +10,7 @@ import io.kindb.control.metadata.JobResult;
 import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.control.plan.PendingChecks;
 import io.kindb.control.plan.SchemaChangePlanner;
 import io.kindb.control.plan.Step;
 import io.kindb.control.scan.BlockWorker;
@@ -18,6 +19,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Database;
 import io.kindb.transaction.RowEvaluator;
+import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
 import java.util.List;
 import java.util.function.Function;
@@ -42,14 +44,26 @@ public final class JobSubmitter implements SchemaChanger {
 
   @Override
   public Promise<Unit> changeSchema(
-      String statement, Function<Catalog, SchemaChange> binder, Promise<Unit> cancellation) {
+      String statement,
+      Function<Catalog, SchemaChange> binder,
+      ColumnRenamer renamer,
+      StatementSettings settings,
+      Promise<Unit> cancellation) {
     return jobs.startJob(
             statement,
             (base, header) -> {
-              List<Step> steps = SchemaChangePlanner.planChange(base, binder.apply(base));
+              SchemaChange change = binder.apply(base);
+              var checks = new PendingChecks(base, change.target(), renamer);
+              List<Step> steps =
+                  jobs.applyTimeZone(
+                      SchemaChangePlanner.planChange(base, change).stream()
+                          .map(checks::convertStep)
+                          .toList(),
+                      settings.timeZone());
               return new JobClient.PlannedJob(
                   steps.isEmpty() ? null : new MetadataRequest.StartJob(header, steps), steps);
             },
+            settings.lockSettings().lockTimeoutMillis(),
             cancellation)
         .then(jobId -> jobId.isEmpty() ? Promise.done() : followJob(jobId.get(), cancellation));
   }

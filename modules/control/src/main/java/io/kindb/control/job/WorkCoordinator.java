@@ -25,12 +25,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs one {@link Work} on all partitions. Each event loop of each node works through the
  * partitions that it leads, one task at a time; the cursors stay here. When a task fails, its
- * partitions go to their current leaders.
+ * partitions go to their current leaders. Each timeout doubles the next, without a limit, so the
+ * work advances at any pace.
  */
 final class WorkCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkCoordinator.class);
   private static final long FIRST_TASK_TIMEOUT_MILLIS = 12_000;
-  private static final long MAX_TASK_TIMEOUT_MILLIS = 60_000;
+
   private static final long RETRY_DELAY_MILLIS = 100;
 
   private record Worker(int nodeId, int loopIndex) {}
@@ -104,15 +105,20 @@ final class WorkCoordinator {
 
   private Promise<Unit> runTasks(Worker worker, List<Cursor> initialCursors, long timeoutMillis) {
     var cursors = new ArrayList<>(initialCursors);
+    long[] taskStartMillis = {0};
     return Promise.repeatWhile(
-            () ->
-                cursors.isEmpty() || isStopped()
-                    ? Promise.of(false)
-                    : runTask(worker, cursors, timeoutMillis))
+            () -> {
+              taskStartMillis[0] = gateway.loop().getMonotonicMillis();
+              return cursors.isEmpty() || isStopped()
+                  ? Promise.of(false)
+                  : runTask(worker, cursors, timeoutMillis);
+            })
         .reportDefect(gateway.loop(), "the coordination of a schema change")
         .recover(
-            _ ->
-                redistributeCursors(cursors, Math.min(2 * timeoutMillis, MAX_TASK_TIMEOUT_MILLIS)));
+            _ -> {
+              long taskMillis = gateway.loop().getMonotonicMillis() - taskStartMillis[0];
+              return redistributeCursors(cursors, Math.max(timeoutMillis, 2 * taskMillis));
+            });
   }
 
   private Promise<Boolean> runTask(Worker worker, List<Cursor> cursors, long timeoutMillis) {

@@ -9,7 +9,6 @@ import io.kindb.control.ColumnRenamer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /** Adds the elements of a table in a block's view to the definition that other sessions have. */
 final class SharedTables {
@@ -84,14 +83,10 @@ final class SharedTables {
       List<Column> viewedColumns,
       List<Column> sharedColumns,
       ColumnRenamer renamer) {
-    var sharedNames = new TreeMap<String, String>();
-    check
-        .columnIds()
-        .forEach(id -> sharedNames.put(viewedColumns.get(id).name(), sharedColumns.get(id).name()));
     return new CheckConstraint(
         check.id(),
         check.name(),
-        renamer.renameColumns(check.expression(), sharedNames),
+        PendingChecks.convertExpression(check, viewedColumns, sharedColumns, renamer),
         check.columnIds(),
         false,
         ElementState.WRITE_ONLY);

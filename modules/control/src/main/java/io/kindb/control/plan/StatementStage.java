@@ -5,16 +5,19 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.Table;
 import io.kindb.control.ColumnRenamer;
 import io.kindb.control.SchemaChange;
+import io.kindb.transaction.ReplacedKey;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -35,7 +38,7 @@ public final class StatementStage {
   /**
    * What the statement does.
    *
-   * @param unvalidatedKeyIds the foreign keys that it adds without validating them
+   * @param unvalidatedKeyIds the foreign keys that it adds or replaces, and that are NOT VALID
    * @param needsNewSnapshot whether the block must read stored rows at a time after the batch
    */
   public record Plan(
@@ -44,6 +47,7 @@ public final class StatementStage {
       List<Work> localCopies,
       List<Work> localValidations,
       List<Integer> unvalidatedKeyIds,
+      List<ReplacedKey> replacedKeys,
       boolean needsNewSnapshot) {}
 
   private final StagedCatalog previous;
@@ -108,6 +112,28 @@ public final class StatementStage {
     return tableIds;
   }
 
+  /**
+   * Returns the existing tables in which the statement replaces the sequence of a column. The new
+   * counter depends on the values in use, so the table counts as read.
+   */
+  public List<Integer> listResequencedTableIds() {
+    NavigableMap<Integer, Table> changedTables = Elements.mapById(delta.tables(), Table::id);
+    var tableIds = new ArrayList<Integer>();
+    for (Table base : previous.base().tables()) {
+      Table table = changedTables.get(previous.resolveTableId(base.id()));
+      if (table != null
+          && base.columns().stream()
+              .anyMatch(
+                  column ->
+                      column.sequenceId() != 0
+                          && table.columns().get(column.id()).sequenceId()
+                              >= previous.base().nextId())) {
+        tableIds.add(table.id());
+      }
+    }
+    return tableIds;
+  }
+
   /** Called once. {@code bufferedTableIds} are the tables that the block has written so far. */
   public Plan planStatement(Set<Integer> bufferedTableIds, ColumnRenamer renamer) {
     writtenTableIds.addAll(bufferedTableIds);
@@ -163,6 +189,7 @@ public final class StatementStage {
         copies,
         localValidations,
         unvalidatedKeyIds,
+        change.replacedKeys(),
         needsNewSnapshot);
   }
 
@@ -224,10 +251,20 @@ public final class StatementStage {
             || writtenTableIds.contains(key.parentTableId());
     EdgeIdentity identity = EdgeIdentity.of(key);
     return key.validated()
+        && !replacesValidatedKey(key)
         && Stream.concat(
                 previousKeys.values().stream(),
                 written ? Stream.empty() : previous.base().foreignKeys().stream())
             .noneMatch(other -> other.validated() && EdgeIdentity.of(other).equals(identity));
+  }
+
+  private boolean replacesValidatedKey(ForeignKey key) {
+    return change.replacedKeys().stream()
+        .anyMatch(
+            replaced ->
+                replaced.newId() == key.id()
+                    && !replaced.convertsValues()
+                    && requireNonNull(previousKeys.get(replaced.oldId())).validated());
   }
 
   /** Returns the table that {@code work} scans, followed by any other that it reads. */
@@ -258,15 +295,20 @@ public final class StatementStage {
       return false;
     }
     return tableIds.stream().anyMatch(writtenTableIds::contains)
-        || (work instanceof Work.ValidateRows && hasWidenedColumn(scannedId));
+        || (work instanceof Work.ValidateRows && hasNewColumnType(scannedId));
   }
 
   /** The workers would evaluate a CHECK in the type that other sessions still have. */
-  private boolean hasWidenedColumn(int tableId) {
+  private boolean hasNewColumnType(int tableId) {
     List<Column> sharedColumns = requireNonNull(sharedTables.get(tableId)).columns();
     return requireNonNull(viewTables.get(tableId)).columns().stream()
         .anyMatch(
-            column -> column.type().dataType() != sharedColumns.get(column.id()).type().dataType());
+            column -> {
+              ColumnType sharedType = sharedColumns.get(column.id()).type();
+              return column.type().dataType() != sharedType.dataType()
+                  || (column.isVisible()
+                      && !Objects.equals(column.type().enumType(), sharedType.enumType()));
+            });
   }
 
   /** The workers need each CHECK in the column names of the shared catalog. */
@@ -277,11 +319,7 @@ public final class StatementStage {
     NavigableMap<Integer, CheckConstraint> checks =
         Elements.mapById(
             requireNonNull(sharedTables.get(rows.tableId())).checks(), CheckConstraint::id);
-    return new Work.ValidateRows(
-        rows.tableId(),
-        rows.notNullColumnIds(),
-        rows.checks().stream().map(check -> requireNonNull(checks.get(check.id()))).toList(),
-        rows.matchFullKeys());
+    return rows.mapChecks(check -> requireNonNull(checks.get(check.id())));
   }
 
   private Catalog createDeleteOnlyCatalog() {

@@ -79,6 +79,11 @@ final class StorageReplacement {
     return Collections.unmodifiableMap(newIds);
   }
 
+  /** See {@link TableRewrite#changesValues}. */
+  boolean changesValues(ForeignKey key) {
+    return rewrites.values().stream().anyMatch(rewrite -> rewrite.changesValues(key));
+  }
+
   Catalog computeCatalog(Phase phase) {
     if (replacedTables.isEmpty()) {
       return transition.computeCatalog(phase);
@@ -154,7 +159,7 @@ final class StorageReplacement {
 
   private boolean needsValidation(ForeignKey key) {
     return key.validated()
-        && (rewrites.values().stream().anyMatch(rewrite -> rewrite.changesValues(key))
+        && (changesValues(key)
             || base.foreignKeys().stream()
                 .noneMatch(old -> old.id() == key.id() && old.validated()));
   }

@@ -1,10 +1,13 @@
 package io.kindb.control.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.Table;
 import io.kindb.control.SchemaChange;
+import io.kindb.transaction.ReplacedKey;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,18 +25,22 @@ import java.util.TreeSet;
  *
  * @param replacedTableIds the tables of the previous view that have new storage
  * @param works the statement's work on all tables, apart from the validation of references
+ * @param replacedKeys the foreign keys of the previous view that have new ids
  */
-record ViewChange(Catalog view, Set<Integer> replacedTableIds, List<Work> works) {
+record ViewChange(
+    Catalog view, Set<Integer> replacedTableIds, List<Work> works, List<ReplacedKey> replacedKeys) {
   static ViewChange compute(StagedCatalog staged, SchemaChange change) {
     Catalog previous = staged.view();
     Catalog target = ReverseIndexAllocator.allocateIndexes(previous, change.target());
     var replacement = new StorageReplacement(previous, target, change);
     Map<Integer, Integer> reusedIds = findReusableIndexes(previous, target, staged.shared());
+    var newKeyIds = new TreeMap<Integer, Integer>();
     Catalog view =
         replaceIds(
             replacement.computeCatalog(Phase.COMPLETE),
             reusedIds,
-            Set.copyOf(replacement.getNewIds().values()));
+            Set.copyOf(replacement.getNewIds().values()),
+            newKeyIds);
     var works = new ArrayList<Work>();
     for (Phase phase : Phase.values()) {
       for (Work work : replacement.listWorks(phase)) {
@@ -49,7 +56,17 @@ record ViewChange(Catalog view, Set<Integer> replacedTableIds, List<Work> works)
     }
     Set<Integer> replacedTableIds = new TreeSet<>(replacement.getNewIds().keySet());
     replacedTableIds.retainAll(Elements.mapById(previous.tables(), Table::id).keySet());
-    return new ViewChange(view, replacedTableIds, works);
+    List<ReplacedKey> replacedKeys =
+        previous.foreignKeys().stream()
+            .filter(key -> newKeyIds.containsKey(key.id()))
+            .map(
+                key ->
+                    new ReplacedKey(
+                        key.id(),
+                        requireNonNull(newKeyIds.get(key.id())),
+                        replacement.changesValues(key)))
+            .toList();
+    return new ViewChange(view, replacedTableIds, works, replacedKeys);
   }
 
   /**
@@ -73,15 +90,22 @@ record ViewChange(Catalog view, Set<Integer> replacedTableIds, List<Work> works)
     return reusedIds;
   }
 
+  /** Adds the new id of each replaced foreign key to {@code newKeyIds}. */
   private static Catalog replaceIds(
-      Catalog catalog, Map<Integer, Integer> reusedIds, Set<Integer> replacementIds) {
+      Catalog catalog,
+      Map<Integer, Integer> reusedIds,
+      Set<Integer> replacementIds,
+      Map<Integer, Integer> newKeyIds) {
     int nextId = catalog.nextId();
     var keys = new TreeMap<Integer, ForeignKey>();
     for (ForeignKey key : catalog.foreignKeys()) {
       boolean replaced =
           replacementIds.contains(key.childTableId())
               || replacementIds.contains(key.parentTableId());
-      int id = replaced ? nextId++ : key.id();
+      if (replaced) {
+        newKeyIds.put(key.id(), nextId++);
+      }
+      int id = newKeyIds.getOrDefault(key.id(), key.id());
       keys.put(
           id,
           replaced || reusedIds.containsKey(key.reverseIndexId())

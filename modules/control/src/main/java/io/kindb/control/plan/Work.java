@@ -5,13 +5,20 @@ import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.RowConversion;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
+import java.time.ZoneId;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A pass over all partitions, which runs once every transaction of earlier versions has drained.
  */
 public sealed interface Work {
+  /** Returns this work with the time zone of its session. Needs cluster version 4. */
+  default Work withTimeZone(ZoneId timeZone) {
+    return this;
+  }
+
   /** Adds the entries that existing rows have in the indexes {@code indexIds}. */
   @Tag(1)
   record Backfill(int tableId, List<Integer> indexIds) implements Work {}
@@ -25,8 +32,32 @@ public sealed interface Work {
       int tableId,
       List<Integer> notNullColumnIds,
       List<CheckConstraint> checks,
-      List<ForeignKey> matchFullKeys)
-      implements Work {}
+      List<ForeignKey> matchFullKeys,
+      @Since(4) @Nullable String timeZoneId)
+      implements Work {
+    /** Creates a validation whose CHECK constraints are evaluated in UTC. */
+    public ValidateRows(
+        int tableId,
+        List<Integer> notNullColumnIds,
+        List<CheckConstraint> checks,
+        List<ForeignKey> matchFullKeys) {
+      this(tableId, notNullColumnIds, checks, matchFullKeys, null);
+    }
+
+    @Override
+    public Work withTimeZone(ZoneId timeZone) {
+      return new ValidateRows(tableId, notNullColumnIds, checks, matchFullKeys, timeZone.getId());
+    }
+
+    ValidateRows mapChecks(UnaryOperator<CheckConstraint> mapper) {
+      return new ValidateRows(
+          tableId,
+          notNullColumnIds,
+          checks.stream().map(mapper).toList(),
+          matchFullKeys,
+          timeZoneId);
+    }
+  }
 
   @Tag(3)
   record ValidateUnique(int tableId, int indexId) implements Work {}

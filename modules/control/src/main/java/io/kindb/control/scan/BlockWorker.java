@@ -13,6 +13,7 @@ import io.kindb.control.plan.Work;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.Database;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.RowConverter;
@@ -22,12 +23,15 @@ import io.kindb.transaction.ScanRange;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
 import io.kindb.transaction.constraint.Edges;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,28 +46,40 @@ public record BlockWorker(
   /** Runs {@code works} in turn. A violation fails with its {@link SqlException}. */
   public Promise<Unit> runWorks(List<Work> works, StatementSettings settings) {
     return Tasks.runForEach(
-        works, 1, work -> transaction.executeStatement(settings, rows -> runWork(work, rows)));
+        works,
+        1,
+        work -> transaction.executeStatement(settings, rows -> runWork(work, rows, settings)));
   }
 
-  private Promise<Unit> runWork(Work work, RowAccess rows) {
+  /** Makes a table one of the block's copy sources, by a lookup of no keys. */
+  public Promise<Unit> recordRead(int tableId, StatementSettings settings) {
+    return transaction.executeStatement(
+        settings,
+        rows -> rows.getRows(rows.getSchema().getTable(tableId), List.of()).map(_ -> Unit.VALUE));
+  }
+
+  private Promise<Unit> runWork(Work work, RowAccess rows, StatementSettings settings) {
     Schema schema = rows.getSchema();
     return switch (work) {
       case Work.ValidateRows validation ->
-          validateRows(rows, schema.getTable(validation.tableId()), validation);
+          validateRows(
+              rows, schema.getTable(validation.tableId()), validation, settings.timeZone());
       case Work.ValidateUnique(int tableId, int indexId) ->
           validateUnique(rows, schema.getTable(tableId), indexId);
       case Work.ValidateReferences validation ->
-          validateReferences(rows, schema.getEdge(validation.foreignKeyId()));
+          validateReferences(
+              rows, schema.getEdge(validation.foreignKeyId()), settings.cancellation());
       case Work.CopyRows copy -> copyRows(rows, copy);
       case Work.Backfill _, Work.RemoveStaleEntries _ ->
           throw new IllegalArgumentException("work=%s does not run in a block".formatted(work));
     };
   }
 
-  private Promise<Unit> validateRows(RowAccess rows, TableSchema table, Work.ValidateRows work) {
+  private Promise<Unit> validateRows(
+      RowAccess rows, TableSchema table, Work.ValidateRows work, ZoneId timeZone) {
     return forEachRow(
         rows.scanRows(ScanRange.forTable(table)),
-        RowValidator.createRowCheck(table, work, evaluator));
+        RowValidator.createRowCheck(table, work, evaluator.withTimeZone(timeZone)));
   }
 
   /** Equal keys are adjacent in the order of the index. */
@@ -84,61 +100,79 @@ public record BlockWorker(
         });
   }
 
-  private Promise<Unit> validateReferences(RowAccess rows, Edge edge) {
+  /** An older key may still act on deletes, so a row without a parent may merely be doomed. */
+  private Promise<Unit> validateReferences(RowAccess rows, Edge edge, Cancellation cancellation) {
     return forEachPage(
         rows.scanRows(ScanRange.forTable(edge.getChild())),
-        page -> {
-          var childrenByParentKey = new TreeMap<byte[], Row>(Bytes.ORDER);
-          for (Row child : page) {
-            byte[] parentKey = Edges.computeParentKey(edge, child);
-            if (parentKey != null) {
-              childrenByParentKey.putIfAbsent(parentKey, child);
-            }
-          }
-          return checkParents(rows, edge, List.copyOf(childrenByParentKey.values()));
-        });
+        page ->
+            selectWithoutParent(rows, edge, page)
+                .then(
+                    children ->
+                        transaction.getSchemaStaging().confirmOrphans(edge, children, cancellation))
+                .then(
+                    orphans ->
+                        orphans.isEmpty()
+                            ? Promise.done()
+                            : Promise.failed(
+                                new Violations(edge.getChild().getTable(), evaluator)
+                                    .createMissingParentError(
+                                        edge.getForeignKey().name(), edge, orphans.getFirst()))));
   }
 
-  private Promise<Unit> checkParents(RowAccess rows, Edge edge, List<Row> children) {
+  private static Promise<List<Row>> selectWithoutParent(
+      RowAccess rows, Edge edge, List<Row> children) {
+    var childrenByParentKey = new TreeMap<byte[], List<Row>>(Bytes.ORDER);
+    for (Row child : children) {
+      byte[] parentKey = Edges.computeParentKey(edge, child);
+      if (parentKey != null) {
+        childrenByParentKey.computeIfAbsent(parentKey, _ -> new ArrayList<>()).add(child);
+      }
+    }
+    List<List<Row>> groups = List.copyOf(childrenByParentKey.values());
     KeyCodec codec = edge.getReverseIndex().getKeyCodec();
-    IndexSchema parentIndex = Edges.findParentIndex(edge);
-    if (parentIndex != null) {
-      return Tasks.runForEach(
-          children,
-          LOOKUP_CONCURRENCY,
-          child -> {
-            var range =
-                new ScanRange(
-                    edge.getParent(),
-                    parentIndex,
-                    codec.extractValues(child.values()),
-                    null,
-                    null,
-                    ScanRange.Order.UNORDERED,
-                    1);
-            return rows.scanRows(range)
-                .fetchRows()
-                .map(parents -> checkParentFound(!parents.isEmpty(), edge, child));
-          });
-    }
-    return rows.getRows(
-            edge.getParent(),
-            children.stream().map(child -> codec.extractValues(child.values())).toList())
+    return findParents(
+            rows,
+            edge,
+            groups.stream().map(group -> codec.extractValues(group.getFirst().values())).toList())
         .map(
-            parents -> {
-              for (int index = 0; index < children.size(); index++) {
-                checkParentFound(parents.get(index) != null, edge, children.get(index));
-              }
-              return Unit.VALUE;
-            });
+            parents ->
+                IntStream.range(0, groups.size())
+                    .filter(index -> parents.get(index) == null)
+                    .mapToObj(groups::get)
+                    .flatMap(List::stream)
+                    .toList());
   }
 
-  private Unit checkParentFound(boolean found, Edge edge, Row child) {
-    if (!found) {
-      throw new Violations(edge.getChild().getTable(), evaluator)
-          .createMissingParentError(edge.getForeignKey().name(), edge, child);
+  /** The result has the order of {@code keyValues}, and null for an absent parent. */
+  private static Promise<List<@Nullable Row>> findParents(
+      RowAccess rows, Edge edge, List<@Nullable Object[]> keyValues) {
+    IndexSchema parentIndex = Edges.findParentIndex(edge);
+    if (parentIndex == null) {
+      return rows.getRows(edge.getParent(), keyValues);
     }
-    return Unit.VALUE;
+    @Nullable Row[] parents = new Row[keyValues.size()];
+    return Tasks.runForEach(
+            IntStream.range(0, parents.length).boxed().toList(),
+            LOOKUP_CONCURRENCY,
+            index -> {
+              var range =
+                  new ScanRange(
+                      edge.getParent(),
+                      parentIndex,
+                      keyValues.get(index),
+                      null,
+                      null,
+                      ScanRange.Order.UNORDERED,
+                      1);
+              return rows.scanRows(range)
+                  .fetchRows()
+                  .map(
+                      found -> {
+                        parents[index] = found.isEmpty() ? null : found.getFirst();
+                        return Unit.VALUE;
+                      });
+            })
+        .map(_ -> Arrays.asList(parents));
   }
 
   private Promise<Unit> copyRows(RowAccess rows, Work.CopyRows work) {

@@ -1,5 +1,6 @@
 package io.kindb.control.scan;
 
+import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
@@ -64,6 +65,9 @@ record EntryConfirmer(PartitionAccess access, TableSchema table) {
     @Nullable Object[] values = new Object[row.values().length];
     index.getIndex().columnIds().forEach(id -> values[id] = row.values()[id]);
     table.getTable().primaryKeyColumnIds().forEach(id -> values[id] = row.values()[id]);
+    for (Edge edge : table.getParentEdges()) {
+      edge.getForeignKey().childColumnIds().forEach(id -> values[id] = row.values()[id]);
+    }
     return new Row(
         row.key(), row.version(), row.keyStamp(), row.creationStamp(), row.columnStamps(), values);
   }

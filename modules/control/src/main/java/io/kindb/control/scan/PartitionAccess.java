@@ -345,6 +345,10 @@ final class PartitionAccess {
                     }));
   }
 
+  Promise<Unit> delayRetry() {
+    return gateway.loop().sleep(RETRY_DELAY_MILLIS);
+  }
+
   private <T> Promise<T> retry(int attemptNumber, Supplier<Promise<Optional<T>>> attempt) {
     return attempt
         .get()
@@ -357,10 +361,7 @@ final class PartitionAccess {
                   ? Promise.failed(
                       new UnreachableException(
                           "a partition refused %d attempts".formatted(attemptNumber)))
-                  : gateway
-                      .loop()
-                      .sleep(RETRY_DELAY_MILLIS)
-                      .then(_ -> retry(attemptNumber + 1, attempt));
+                  : delayRetry().then(_ -> retry(attemptNumber + 1, attempt));
             });
   }
 

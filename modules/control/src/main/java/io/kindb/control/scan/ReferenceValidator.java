@@ -6,18 +6,22 @@ import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.Row;
 import io.kindb.control.async.Tasks;
 import io.kindb.control.scan.ScanTask.Cursor;
+import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.RowEvaluator;
+import io.kindb.transaction.constraint.DoomCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,27 +29,44 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An entry is read, then its parent is found missing, and then the entry is confirmed at its
  * row; so the reference existed while the parent did not. Under a guarded edge a parent with a
- * tombstone counts as missing, since its cascade ignores the edge; otherwise the cascade will act.
+ * tombstone counts as missing, since its cascade ignores the edge; otherwise the scan waits for
+ * that cascade, which follows the edge only if it began after the key was added.
  *
  * <p>An entry may be stale because its row has taken a new primary key and kept the reference. So a
  * key without a parent is scanned again, until it has a parent or no entries.
  */
 final class ReferenceValidator implements PageProcessor {
+  private enum ParentState {
+    LIVE,
+    TOMBSTONE,
+    ABSENT;
+
+    static ParentState of(boolean hasRow, boolean hasTombstone) {
+      return hasRow ? LIVE : hasTombstone ? TOMBSTONE : ABSENT;
+    }
+  }
+
   private final PartitionAccess access;
+  private final DoomCheck doomCheck;
   private final Edge edge;
   private final String constraintName;
   private final Violations violations;
   private final EntryConfirmer childConfirmer;
-  private final boolean tombstonesAct;
+  private final boolean tombstonesMayAct;
 
   ReferenceValidator(
-      PartitionAccess access, Edge edge, String constraintName, RowEvaluator evaluator) {
+      PartitionAccess access,
+      DoomCheck doomCheck,
+      Edge edge,
+      String constraintName,
+      RowEvaluator evaluator) {
+    this.doomCheck = doomCheck;
     this.access = access;
     this.edge = edge;
     this.constraintName = constraintName;
     violations = new Violations(edge.getChild().getTable(), evaluator);
     childConfirmer = new EntryConfirmer(access, edge.getChild());
-    tombstonesAct = edge.getDeleteBehavior() != DeleteBehavior.GUARD;
+    tombstonesMayAct = edge.getDeleteBehavior() != DeleteBehavior.GUARD;
   }
 
   /** Once a parent is found, the scan skips the rest of its entries. */
@@ -62,15 +83,19 @@ final class ReferenceValidator implements PageProcessor {
               byte[] lastPrefix = entriesByPrefix.lastKey();
               return removeSatisfiedPrefixes(entriesByPrefix)
                   .then(
-                      _ -> {
+                      anyTombstone -> {
                         if (!entriesByPrefix.isEmpty()) {
-                          return removeEntriesUnlessValid(
-                                  entriesByPrefix.values().stream().flatMap(List::stream).toList())
-                              .map(
-                                  _ ->
-                                      Optional.of(
-                                          PartitionAccess.createCursor(
-                                              entriesByPrefix.firstKey())));
+                          Promise<Unit> progress =
+                              anyTombstone && tombstonesMayAct
+                                  ? access.delayRetry()
+                                  : removeEntriesUnlessValid(
+                                      entriesByPrefix.values().stream()
+                                          .flatMap(List::stream)
+                                          .toList());
+                          return progress.map(
+                              _ ->
+                                  Optional.of(
+                                      PartitionAccess.createCursor(entriesByPrefix.firstKey())));
                         }
                         return Promise.of(
                             page.hasMore()
@@ -92,44 +117,54 @@ final class ReferenceValidator implements PageProcessor {
     return entriesByPrefix;
   }
 
-  /** Removes from the map the prefixes whose parent exists. */
-  private Promise<Unit> removeSatisfiedPrefixes(
+  /**
+   * Removes from the map the prefixes whose parent exists. Yields whether another has a tombstone.
+   */
+  private Promise<Boolean> removeSatisfiedPrefixes(
       NavigableMap<byte[], List<byte[]>> entriesByPrefix) {
     List<byte[]> prefixes = List.copyOf(entriesByPrefix.keySet());
+    boolean[] anyTombstone = {false};
+    BiConsumer<byte[], ParentState> recorder =
+        (prefix, state) -> {
+          anyTombstone[0] |= state == ParentState.TOMBSTONE;
+          if (state == ParentState.LIVE) {
+            entriesByPrefix.remove(prefix);
+          }
+        };
     if (!edge.getForeignKey().referencesPrimaryKey()) {
       return Tasks.runForEach(
-          prefixes,
-          PartitionAccess.REQUEST_CONCURRENCY,
-          prefix ->
-              hasUniqueParent(requireNonNull(entriesByPrefix.get(prefix)))
-                  .map(
-                      found -> {
-                        if (found) {
-                          entriesByPrefix.remove(prefix);
-                        }
-                        return Unit.VALUE;
-                      }));
+              prefixes,
+              PartitionAccess.REQUEST_CONCURRENCY,
+              prefix ->
+                  findUniqueParent(requireNonNull(entriesByPrefix.get(prefix)))
+                      .map(
+                          state -> {
+                            recorder.accept(prefix, state);
+                            return Unit.VALUE;
+                          }))
+          .map(_ -> anyTombstone[0]);
     }
     int parentId = edge.getParent().getId();
     List<byte[]> parentKeys =
         prefixes.stream().map(prefix -> Keys.replaceRelation(prefix, parentId)).toList();
-    return access.visitRows(
-        parentKeys,
-        (parent, index) -> {
-          if (parent.value() != null || (tombstonesAct && parent.tombstone())) {
-            entriesByPrefix.remove(prefixes.get(index));
-          }
-        });
+    return access
+        .visitRows(
+            parentKeys,
+            (parent, index) ->
+                recorder.accept(
+                    prefixes.get(index),
+                    ParentState.of(parent.value() != null, parent.tombstone())))
+        .map(_ -> anyTombstone[0]);
   }
 
   /** A UNIQUE index encodes its key differently, so the key's values are taken from a child row. */
-  private Promise<Boolean> hasUniqueParent(List<byte[]> entryKeys) {
+  private Promise<ParentState> findUniqueParent(List<byte[]> entryKeys) {
     return childConfirmer
         .confirmEntries(entryKeys)
         .then(
             children -> {
               if (children.rows().isEmpty()) {
-                return Promise.of(false);
+                return Promise.of(ParentState.ABSENT);
               }
               @Nullable Object[] keyValues =
                   edge.getReverseIndex()
@@ -138,7 +173,7 @@ final class ReferenceValidator implements PageProcessor {
               KeyCodec parentCodec =
                   edge.getParent().getIndex(edge.getForeignKey().parentIndexId()).getKeyCodec();
               byte[] prefix = requireNonNull(parentCodec.encodePrefix(keyValues));
-              return hasKeyHolder(prefix, List.of());
+              return findKeyHolder(prefix, List.of());
             });
   }
 
@@ -146,7 +181,7 @@ final class ReferenceValidator implements PageProcessor {
    * A commit between the reads of an entry and of its row may give the key to another row. So the
    * scan is repeated until it finds only {@code staleEntryKeys}, which were stale before it began.
    */
-  private Promise<Boolean> hasKeyHolder(byte[] prefix, List<byte[]> staleEntryKeys) {
+  private Promise<ParentState> findKeyHolder(byte[] prefix, List<byte[]> staleEntryKeys) {
     var knownKeys = new TreeSet<>(Bytes.ORDER);
     knownKeys.addAll(staleEntryKeys);
     return access
@@ -154,11 +189,10 @@ final class ReferenceValidator implements PageProcessor {
         .then(page -> new EntryConfirmer(access, edge.getParent()).confirmEntries(page.keys()))
         .then(
             parents -> {
-              boolean found =
-                  !parents.rows().isEmpty() || (tombstonesAct && parents.anyTombstone());
-              return found || knownKeys.containsAll(parents.staleEntryKeys())
-                  ? Promise.of(found)
-                  : hasKeyHolder(prefix, parents.staleEntryKeys());
+              ParentState state = ParentState.of(!parents.rows().isEmpty(), parents.anyTombstone());
+              return state == ParentState.LIVE || knownKeys.containsAll(parents.staleEntryKeys())
+                  ? Promise.of(state)
+                  : findKeyHolder(prefix, parents.staleEntryKeys());
             });
   }
 
@@ -168,10 +202,25 @@ final class ReferenceValidator implements PageProcessor {
         .then(
             confirmation -> {
               if (!confirmation.rows().isEmpty()) {
-                throw violations.createMissingParentError(
-                    constraintName, edge, confirmation.rows().getFirst());
+                return failUnlessDoomed(confirmation.rows().getFirst());
               }
               return access.removeEntries(confirmation.staleEntryKeys());
             });
+  }
+
+  /** A cascade may remove a parent before it reaches the child through another foreign key. */
+  private Promise<Unit> failUnlessDoomed(Row child) {
+    return doomCheck
+        .failUnlessStoredRowIsDoomed(
+            edge.getChild(),
+            child,
+            violations.createMissingParentError(constraintName, edge, child))
+        .recover(
+            failure ->
+                failure instanceof RetryException retry
+                        && (retry.getReason() == RetryException.Reason.CASCADE_RUNNING
+                            || retry.getReason() == RetryException.Reason.CHECK_CONFLICT)
+                    ? access.delayRetry()
+                    : PartitionAccess.convertRefusal(failure));
   }
 }

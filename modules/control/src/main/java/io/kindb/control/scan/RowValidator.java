@@ -11,6 +11,7 @@ import io.kindb.control.plan.Work;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.RowEvaluator;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -27,7 +28,12 @@ final class RowValidator implements PageProcessor {
       PartitionAccess access, TableSchema table, Work.ValidateRows work, RowEvaluator evaluator) {
     this.access = access;
     this.table = table;
-    rowCheck = createRowCheck(table, work, evaluator);
+    String timeZoneId = work.timeZoneId();
+    rowCheck =
+        createRowCheck(
+            table,
+            work,
+            timeZoneId == null ? evaluator : evaluator.withTimeZone(ZoneId.of(timeZoneId)));
   }
 
   /** Returns a function that throws if a row of {@code schema} violates {@code work}. */

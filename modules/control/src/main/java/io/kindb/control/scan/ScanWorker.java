@@ -12,7 +12,11 @@ import io.kindb.kvclient.Gateway;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
+import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.RowEvaluator;
+import io.kindb.transaction.constraint.ConstraintErrors;
+import io.kindb.transaction.constraint.DoomCheck;
+import io.kindb.transaction.constraint.WriteScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -123,7 +127,13 @@ public final class ScanWorker {
       }
       case Work.ValidateReferences work ->
           new ReferenceValidator(
-              access, schema.getEdge(work.foreignKeyId()), work.constraintName(), evaluator);
+              access,
+              new DoomCheck(
+                  WriteScope.createReadOnly(
+                      gateway, schema, null, new ConstraintErrors(evaluator), new Cancellation())),
+              schema.getEdge(work.foreignKeyId()),
+              work.constraintName(),
+              evaluator);
       case Work.CopyRows work -> new RowCopier(gateway, access, schema, work, evaluator);
       case Work.RemoveStaleEntries work ->
           new StaleEntryRemover(

@@ -171,7 +171,12 @@ final class TestNode {
   Promise<Unit> changeSchema(UnaryOperator<CatalogEditor> edit, Promise<Unit> cancellation) {
     return control
         .getSchemaChanger(gateway, EVALUATOR, 0)
-        .changeSchema("DDL", base -> edit.apply(new CatalogEditor(base)).toChange(), cancellation);
+        .changeSchema(
+            "DDL",
+            base -> edit.apply(new CatalogEditor(base)).toChange(),
+            (text, _, _) -> text,
+            new StatementSettings(0, 0, new Cancellation(), _ -> {}),
+            cancellation);
   }
 
   /** Each row lists the first columns; the others are NULL. */

@@ -1,5 +1,8 @@
 package io.kindb.kvclient.lock;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+
 /**
  * A session's settings for lock waits.
  *
@@ -9,4 +12,8 @@ package io.kindb.kvclient.lock;
  */
 public record LockSettings(int processId, long lockTimeoutMillis, long deadlockTimeoutMillis) {
   public static final LockSettings DEFAULT = new LockSettings(0, 0, 1_000);
+
+  public static SqlException createTimeoutError() {
+    return new SqlException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+  }
 }

@@ -3,8 +3,6 @@ package io.kindb.kvclient.lock;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.LockRequest;
@@ -107,8 +105,7 @@ final class LockWaiter {
     target.checkResult(response.results().getFirst());
     long nowMillis = gateway.loop().getMonotonicMillis();
     if (nowMillis >= deadlineMillis) {
-      throw new SqlException(
-          SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+      throw LockSettings.createTimeoutError();
     }
     if (nowMillis < deadlockCheckMillis) {
       return Promise.of(true);

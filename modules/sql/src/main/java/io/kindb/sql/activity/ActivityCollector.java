@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -27,20 +28,28 @@ public final class ActivityCollector {
   record Report(
       int loopCount, List<SessionStatus> sessions, List<LatencyHistory.Interval> intervals) {}
 
-  /** The sessions by process id, apart from those of {@code unreachableNodeIds}. */
-  public record SessionList(List<SessionStatus> sessions, SortedSet<Integer> unreachableNodeIds) {}
+  /**
+   * The sessions by process id, apart from those of {@code unreachableNodeIds}.
+   *
+   * @param isComplete whether every unreachable node is dead or removed
+   */
+  public record SessionList(
+      List<SessionStatus> sessions, SortedSet<Integer> unreachableNodeIds, boolean isComplete) {}
 
   private final EventLoop loop;
   private final Supplier<Collection<Integer>> nodeIdLister;
+  private final IntPredicate isNodeDeadOrRemoved;
 
   /** Registers a handler on {@code loop}, which is one of the node's {@code loopCount}. */
   public ActivityCollector(
       EventLoop loop,
       int loopCount,
       Supplier<Collection<Integer>> nodeIdLister,
+      IntPredicate isNodeDeadOrRemoved,
       ActivityMonitor monitor,
       Supplier<Promise<List<SessionStatus>>> sessionLister) {
     this.loop = loop;
+    this.isNodeDeadOrRemoved = isNodeDeadOrRemoved;
     this.nodeIdLister = nodeIdLister;
     loop.getMessenger()
         .serve(
@@ -58,7 +67,10 @@ public final class ActivityCollector {
         .map(
             unreachableNodeIds -> {
               sessions.sort(Comparator.comparingInt(SessionStatus::processId));
-              return new SessionList(sessions, unreachableNodeIds);
+              return new SessionList(
+                  sessions,
+                  unreachableNodeIds,
+                  unreachableNodeIds.stream().allMatch(isNodeDeadOrRemoved::test));
             });
   }
 

@@ -9,16 +9,15 @@ import java.util.random.RandomGenerator;
 /** The context of a table rewrite's expression: the values of the session that requested it. */
 final class ConversionContext extends DetachedContext {
   private final RowConversion.SessionValues session;
-  private final ZoneId timeZone;
+
   private final RandomGenerator random;
   private List<Long> sequenceValues = List.of();
 
   ConversionContext(
       LongSupplier wallClockMicros, RowConversion.SessionValues session, RandomGenerator random) {
-    super(wallClockMicros);
+    super(wallClockMicros, ZoneId.of(session.timeZoneId()));
     this.session = session;
     this.random = random;
-    timeZone = ZoneId.of(session.timeZoneId());
   }
 
   /** Sets the results of the calls of {@code nextval} for the next row. */
@@ -29,11 +28,6 @@ final class ConversionContext extends DetachedContext {
   @Override
   public Object getSlot(int index) {
     return sequenceValues.get(index);
-  }
-
-  @Override
-  public ZoneId getTimeZone() {
-    return timeZone;
   }
 
   @Override

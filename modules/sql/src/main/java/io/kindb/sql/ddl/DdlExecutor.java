@@ -65,18 +65,20 @@ public final class DdlExecutor {
    *
    * @param context supplies the user, and the time and time zone for a new column's default
    * @param cancellation completed by the caller to cancel the statement
-   * @param noticeConsumer receives the statement's notices once, before the result
+   * @param settings its listener receives the statement's notices once, before the result
    */
   public Promise<String> execute(
       DdlStatement statement,
       EvaluationContext context,
       Promise<Unit> cancellation,
-      Consumer<SqlException> noticeConsumer) {
+      StatementSettings settings) {
     return runStatement(
         statement,
         context,
-        noticeConsumer,
-        binder -> schemaChanger.changeSchema(statement.sql(), binder, cancellation));
+        settings.noticeListener(),
+        binder ->
+            schemaChanger.changeSchema(
+                statement.sql(), binder, RenameCommands::renameColumns, settings, cancellation));
   }
 
   /** As {@link #execute}, but adds the statement to the {@code changes} of a transaction block. */

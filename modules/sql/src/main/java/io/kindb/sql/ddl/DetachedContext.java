@@ -10,17 +10,26 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The context outside any session: the current time in UTC. Reading anything else gives 0A000. */
+/**
+ * The context outside any session: the current time and a time zone. Reading anything else gives
+ * 0A000.
+ */
 class DetachedContext implements EvaluationContext {
   private final LongSupplier wallClockMicros;
+  private final ZoneId timeZone;
 
   DetachedContext(LongSupplier wallClockMicros) {
+    this(wallClockMicros, ZoneOffset.UTC);
+  }
+
+  DetachedContext(LongSupplier wallClockMicros, ZoneId timeZone) {
+    this.timeZone = timeZone;
     this.wallClockMicros = wallClockMicros;
   }
 
   @Override
   public ZoneId getTimeZone() {
-    return ZoneOffset.UTC;
+    return timeZone;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.Sequence;
@@ -16,7 +17,12 @@ import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.ColumnReference;
 import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.ModifiedType;
+import io.kindb.sql.type.SqlType;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** Renames relations, columns and constraints, and rewrites the stored text that names them. */
 final class RenameCommands {
@@ -118,12 +124,28 @@ final class RenameCommands {
 
   /** Returns {@code text} with each column that is a key of {@code newNames} renamed. */
   static String renameColumns(String text, Map<String, String> newNames) {
+    return renameColumns(text, newNames, Map.of());
+  }
+
+  /** Also casts each column whose present name is a key of {@code castTypes}. */
+  static String renameColumns(
+      String text, Map<String, String> newNames, Map<String, ColumnType> castTypes) {
+    // The formatter also maps the operand of a cast that the mapping has returned.
+    Set<Expression> castOperands = Collections.newSetFromMap(new IdentityHashMap<>());
     return SqlFormatter.formatExpression(
         SqlParser.parseExpression(text),
-        node ->
-            node instanceof ColumnReference column
-                ? new ColumnReference(null, newNames.getOrDefault(column.name(), column.name()))
-                : node);
+        node -> {
+          if (!(node instanceof ColumnReference column) || castOperands.contains(node)) {
+            return node;
+          }
+          var renamed =
+              new ColumnReference(null, newNames.getOrDefault(column.name(), column.name()));
+          castOperands.add(renamed);
+          ColumnType type = castTypes.get(column.name());
+          return type == null
+              ? renamed
+              : new Expression.Cast(renamed, ModifiedType.createTypeName(SqlType.of(type)));
+        });
   }
 
   private static String replaceNode(String text, Expression original, Expression replacement) {

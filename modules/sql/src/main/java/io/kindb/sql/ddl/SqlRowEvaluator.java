@@ -11,6 +11,7 @@ import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.transaction.RowEvaluator;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -21,10 +22,22 @@ import org.jspecify.annotations.Nullable;
 public final class SqlRowEvaluator implements RowEvaluator {
   private final FunctionRegistry functions;
   private final LongSupplier wallClockMicros;
+  private final ZoneId timeZone;
 
   public SqlRowEvaluator(FunctionRegistry functions, LongSupplier wallClockMicros) {
+    this(functions, wallClockMicros, ZoneOffset.UTC);
+  }
+
+  private SqlRowEvaluator(
+      FunctionRegistry functions, LongSupplier wallClockMicros, ZoneId timeZone) {
     this.functions = functions;
     this.wallClockMicros = wallClockMicros;
+    this.timeZone = timeZone;
+  }
+
+  @Override
+  public RowEvaluator withTimeZone(ZoneId newTimeZone) {
+    return new SqlRowEvaluator(functions, wallClockMicros, newTimeZone);
   }
 
   @Override
@@ -32,7 +45,7 @@ public final class SqlRowEvaluator implements RowEvaluator {
     BoundExpression condition =
         StoredExpressions.bindCheck(
             functions, table, SqlParser.parseExpression(check.expression()));
-    var context = new DetachedContext(wallClockMicros);
+    var context = new DetachedContext(wallClockMicros, timeZone);
     return values -> !Boolean.FALSE.equals(condition.evaluate(values, context));
   }
 
@@ -61,6 +74,6 @@ public final class SqlRowEvaluator implements RowEvaluator {
 
   @Override
   public String formatValue(ColumnType type, Object value) {
-    return TypeCodec.of(SqlType.of(type)).formatText(value, ZoneOffset.UTC);
+    return TypeCodec.of(SqlType.of(type)).formatText(value, timeZone);
   }
 }

@@ -49,8 +49,7 @@ final class AdvisoryLockWait {
     long nowMillis = loop.getMonotonicMillis();
     if (settings.lockTimeoutMillis() > 0
         && nowMillis - startMillis >= settings.lockTimeoutMillis()) {
-      throw new SqlException(
-          SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+      throw LockSettings.createTimeoutError();
     }
     session.getAdvisoryLocks().setAwaitedConflict(conflict);
     if (nowMillis < nextSearchMillis) {

@@ -1,6 +1,8 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.SqlType;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record RowConstraints(TableSchema table, List<Check> checks) {
 
   /** A CHECK constraint, bound to the table's columns. */
-  public record Check(String name, BoundExpression condition) {}
+  public record Check(CheckConstraint constraint, BoundExpression condition) {}
 
   /**
    * Returns the rows of {@code source}, each validated. A CHECK may make a long call, which waits.
@@ -34,11 +36,19 @@ public record RowConstraints(TableSchema table, List<Check> checks) {
       }
     }
     for (Check check : checks) {
-      if (Boolean.FALSE.equals(check.condition.evaluate(values, frame))) {
-        throw createRowErrors(frame, values).createCheckViolation(check.name);
+      if (Boolean.FALSE.equals(evaluateCheck(check, values, frame))) {
+        throw createRowErrors(frame, values).createCheckViolation(check.constraint.name());
       }
     }
     return values;
+  }
+
+  private @Nullable Object evaluateCheck(Check check, @Nullable Object[] values, Frame frame) {
+    try {
+      return check.condition.evaluate(values, frame);
+    } catch (SqlException error) {
+      throw table.attributeError(error, check.constraint.name(), check.constraint.state());
+    }
   }
 
   private RowErrors createRowErrors(Frame frame, @Nullable Object[] values) {

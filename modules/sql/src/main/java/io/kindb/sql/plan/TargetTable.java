@@ -183,7 +183,7 @@ final class TargetTable {
         table.checks().stream()
             .filter(check -> check.state().isWritable())
             .sorted(Comparator.comparing(CheckConstraint::name))
-            .map(check -> new RowConstraints.Check(check.name(), bindCheck(check)))
+            .map(check -> new RowConstraints.Check(check, bindCheck(check)))
             .toList();
     return new RowConstraints(schema, checks);
   }

@@ -16,11 +16,11 @@ import java.util.List;
  */
 record DatabaseSessions(SqlEngine engine, SessionState state) {
   private static final long POLL_INTERVAL_MILLIS = 100;
-  private static final int MAX_POLL_COUNT = 50;
+  private static final long TIMEOUT_MILLIS = 5_000;
 
   /**
-   * Completes when the database that {@code command} drops, if any, has no session on a reachable
-   * node.
+   * Completes when the database that {@code command} drops, if any, has no session. With FORCE,
+   * those of unreachable nodes do not count.
    */
   Promise<Unit> awaitDisconnection(DdlCommand command, Promise<Unit> cancellation) {
     if (!(command instanceof DdlCommand.DatabaseCommand.Remove drop)
@@ -31,26 +31,33 @@ record DatabaseSessions(SqlEngine engine, SessionState state) {
     if (drop.name().equals(state.getDatabaseName())) {
       throw new SqlException(SqlState.OBJECT_IN_USE, "cannot drop the currently open database");
     }
-    return pollSessions(drop, cancellation, MAX_POLL_COUNT);
+    return pollSessions(
+        drop, cancellation, engine.getServices().loop().getMonotonicMillis() + TIMEOUT_MILLIS);
   }
 
   private Promise<Unit> pollSessions(
-      DdlCommand.DatabaseCommand.Remove drop, Promise<Unit> cancellation, int remainingPollCount) {
+      DdlCommand.DatabaseCommand.Remove drop, Promise<Unit> cancellation, long deadlineMillis) {
     return engine
         .listSessions()
         .then(
-            sessions -> {
+            list -> {
               List<SessionStatus> connected =
-                  sessions.stream()
+                  list.sessions().stream()
                       .filter(session -> session.database().name().equals(drop.name()))
                       .toList();
-              if (connected.isEmpty()) {
+              if (connected.isEmpty() && (list.isComplete() || drop.force())) {
                 return Promise.done();
               }
-              if (remainingPollCount == 0 || cancellation.isDone()) {
-                throw new SqlException(
-                    SqlState.OBJECT_IN_USE,
-                    "database \"%s\" is being accessed by other users".formatted(drop.name()));
+              if (engine.getServices().loop().getMonotonicMillis() >= deadlineMillis
+                  || cancellation.isDone()) {
+                throw connected.isEmpty()
+                    ? new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "database \"%s\" may have sessions on the unreachable nodes %s"
+                            .formatted(drop.name(), list.unreachableNodeIds()))
+                    : new SqlException(
+                        SqlState.OBJECT_IN_USE,
+                        "database \"%s\" is being accessed by other users".formatted(drop.name()));
               }
               return Promise.all(
                       connected.stream()
@@ -58,7 +65,7 @@ record DatabaseSessions(SqlEngine engine, SessionState state) {
                           .map(session -> state.signalSession(session.processId(), true))
                           .toList())
                   .then(_ -> engine.getServices().loop().sleep(POLL_INTERVAL_MILLIS))
-                  .then(_ -> pollSessions(drop, cancellation, remainingPollCount - 1));
+                  .then(_ -> pollSessions(drop, cancellation, deadlineMillis));
             });
   }
 }

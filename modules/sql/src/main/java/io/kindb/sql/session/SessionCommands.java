@@ -54,7 +54,10 @@ final class SessionCommands {
           complete("RELEASE", () -> block.releaseSavepoint(name));
       case SessionStatement.RollbackToSavepoint(String name) ->
           block
-              .rollbackToSavepoint(name, this::closeStartedAfter)
+              .rollbackToSavepoint(
+                  name,
+                  state.createStatementSettings(interruption.getCancellation()),
+                  this::closeStartedAfter)
               .map(_ -> StatementResult.ofTag("ROLLBACK"));
       case SessionStatement.SetTransaction set -> complete("SET", () -> setTransaction(set));
       case SessionStatement.SetParameter set -> complete("SET", () -> setParameter(set));

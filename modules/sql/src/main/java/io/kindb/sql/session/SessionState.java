@@ -175,6 +175,7 @@ final class SessionState implements SessionContext {
         current.getMinCatalogVersion(),
         getLockSettings(),
         advisoryLocks,
+        getTimeZone(),
         cancellation,
         notice -> sendNotice(SessionClient.Severity.NOTICE, notice));
   }

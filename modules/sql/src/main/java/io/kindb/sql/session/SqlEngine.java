@@ -15,7 +15,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.activity.ActivityCollector;
 import io.kindb.sql.activity.ActivityMonitor;
-import io.kindb.sql.activity.SessionStatus;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.execution.ExecutionServices;
@@ -139,8 +138,8 @@ public final class SqlEngine implements SessionFactory {
                 new SessionState(this, processId, roleId, database, startupParameters, client)));
   }
 
-  Promise<List<SessionStatus>> listSessions() {
-    return sessionLister.get().map(ActivityCollector.SessionList::sessions);
+  Promise<ActivityCollector.SessionList> listSessions() {
+    return sessionLister.get();
   }
 
   Catalog getCatalog() {

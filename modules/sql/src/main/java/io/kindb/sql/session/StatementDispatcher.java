@@ -101,10 +101,7 @@ final class StatementDispatcher {
         block.isAutocommit()
             ? new DatabaseSessions(engine, state)
                 .awaitDisconnection(statement.command(), cancellation)
-                .then(
-                    _ ->
-                        executor.execute(
-                            statement, context, cancellation, settings.noticeListener()))
+                .then(_ -> executor.execute(statement, context, cancellation, settings))
             : executor.stage(
                 statement, context, cancellation, settings, block.getStagedChanges(executor));
     return tag.map(StatementResult::ofTag);

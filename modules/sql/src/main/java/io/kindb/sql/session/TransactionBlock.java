@@ -280,7 +280,8 @@ final class TransactionBlock {
   }
 
   /** {@code portalCloser} receives the number of the savepoint before any row or table changes. */
-  Promise<Unit> rollbackToSavepoint(String name, LongConsumer portalCloser) {
+  Promise<Unit> rollbackToSavepoint(
+      String name, StatementSettings statementSettings, LongConsumer portalCloser) {
     checkExplicit("ROLLBACK TO SAVEPOINT");
     int index = findSavepoint(name);
     Savepoint savepoint = savepoints.get(index);
@@ -292,7 +293,7 @@ final class TransactionBlock {
     mode = Mode.EXPLICIT;
     return stagedChanges == null
         ? Promise.done()
-        : stagedChanges.rollbackToSavepoint(savepoint.schemaMarker);
+        : stagedChanges.rollbackToSavepoint(savepoint.schemaMarker, statementSettings);
   }
 
   private int findSavepoint(String name) {

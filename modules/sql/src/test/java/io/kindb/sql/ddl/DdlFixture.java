@@ -22,7 +22,9 @@ import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.system.CatalogFunctions;
+import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.Database;
+import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +48,11 @@ public final class DdlFixture implements SchemaChanger {
               this,
               FUNCTIONS,
               sequence -> Promise.of(new SequenceCounter(sequence.start(), false, 0)))
-          .execute((DdlStatement) statement, getContext(), new Promise<>(), notices::add)
+          .execute(
+              (DdlStatement) statement,
+              getContext(),
+              new Promise<>(),
+              new StatementSettings(0, 0, new Cancellation(), notices::add))
           .getValue();
     }
     return this;
@@ -106,7 +112,11 @@ public final class DdlFixture implements SchemaChanger {
   /** Binds twice, as happens when another statement is ordered first. */
   @Override
   public Promise<Unit> changeSchema(
-      String statement, Function<Catalog, SchemaChange> binder, Promise<Unit> cancellation) {
+      String statement,
+      Function<Catalog, SchemaChange> binder,
+      ColumnRenamer renamer,
+      StatementSettings settings,
+      Promise<Unit> cancellation) {
     return Promise.start(
         () -> {
           var _ = binder.apply(getCatalog());

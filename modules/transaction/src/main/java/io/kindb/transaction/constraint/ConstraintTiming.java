@@ -55,6 +55,13 @@ public final class ConstraintTiming {
     return new ConstraintTiming(allDeferred, settings);
   }
 
+  /** Returns the state after a table rewrite has given the foreign key {@code oldId} a new id. */
+  public ConstraintTiming withReplacedKey(int oldId, int newId) {
+    var settings = new HashMap<>(deferredByForeignKeyId);
+    settings.compute(newId, (_, _) -> deferredByForeignKeyId.get(oldId));
+    return new ConstraintTiming(allDeferred, settings);
+  }
+
   boolean isDeferred(ForeignKey foreignKey) {
     if (!foreignKey.isDeferrable()) {
       return false;

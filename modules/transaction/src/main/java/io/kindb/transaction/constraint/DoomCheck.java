@@ -97,6 +97,12 @@ public final class DoomCheck {
         .then(_ -> failUnlessDoomed(table, row, violation, List.of(row)));
   }
 
+  /** The same without waiting for the row's writer, in a scope that takes no locks. */
+  public Promise<Unit> failUnlessStoredRowIsDoomed(
+      TableSchema table, Row row, SqlException violation) {
+    return failUnlessDoomed(table, row, violation, List.of(row));
+  }
+
   /** The same for a row with a buffered new primary key, whose old row the caller reads again. */
   Promise<Unit> failUnlessMovedRowIsDoomed(TableSchema table, Row row, SqlException violation) {
     return failUnlessDoomed(table, row, violation, List.of());

@@ -35,10 +35,15 @@ public final class Edges {
    * child}. Returns null if a referencing column is NULL.
    */
   public static byte @Nullable [] computeParentKey(Edge edge, Row child) {
+    return encodeParentKey(
+        edge, edge.getReverseIndex().getKeyCodec().extractValues(child.values()));
+  }
+
+  /** As {@link #computeParentKey}, for the values of the referencing columns. */
+  static byte @Nullable [] encodeParentKey(Edge edge, @Nullable Object[] keyValues) {
     IndexSchema index = findParentIndex(edge);
     KeyCodec codec = index == null ? edge.getParent().getPrimaryKeyCodec() : index.getKeyCodec();
-    return encodeWithoutNulls(
-        codec, edge.getReverseIndex().getKeyCodec().extractValues(child.values()));
+    return encodeWithoutNulls(codec, keyValues);
   }
 
   /** Returns the key that the children of {@code parent} have as their parent key, or null. */

@@ -3,11 +3,13 @@ package io.kindb.transaction.constraint;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
+import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.constraint.AncestorGraph.Node;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,6 @@ public final class OrphanSearch {
   private final WriteScope snapshotScope;
   private final WriteScope latestScope;
 
-  /** Both scopes have an empty buffer. */
   public OrphanSearch(WriteScope snapshotScope, WriteScope latestScope) {
     this.snapshotScope = snapshotScope;
     this.latestScope = latestScope;
@@ -35,8 +36,44 @@ public final class OrphanSearch {
         .then(rows -> selectUnchanged(edge, rows));
   }
 
+  /**
+   * As {@link #findOrphans}, for rows that had no parent at the snapshot. It trusts no tombstone to
+   * remove a reference, and fails with a {@link RetryException} while one may. A cascade cannot
+   * pass a row that the transaction has changed.
+   */
+  public Promise<List<Row>> confirmOrphans(Edge edge, List<Row> children) {
+    return findOrphans(edge, children)
+        .then(
+            orphans ->
+                !orphans.isEmpty()
+                    ? Promise.of(orphans)
+                    : selectByParent(latestScope, edge, children, parent -> parent.getRow() == null)
+                        .then(rows -> selectUnchanged(edge, rows))
+                        .then(
+                            rows ->
+                                rows.isEmpty()
+                                    ? Promise.of(rows)
+                                    : Promise.failed(createRetry(rows))));
+  }
+
+  private RetryException createRetry(List<Row> doomedRows) {
+    return new RetryException(
+        doomedRows.stream().allMatch(row -> latestScope.buffer().findChange(row.key()) == null)
+            ? RetryException.Reason.CASCADE_RUNNING
+            : RetryException.Reason.WRITE_CONFLICT);
+  }
+
   private static Promise<List<Row>> selectWithoutParent(
       WriteScope scope, Edge edge, List<Row> children) {
+    return selectByParent(
+        scope,
+        edge,
+        children,
+        parent -> parent.getRow() == null && parent.matches.getTombstoneKey() == null);
+  }
+
+  private static Promise<List<Row>> selectByParent(
+      WriteScope scope, Edge edge, List<Row> children, Predicate<Node> condition) {
     var graph = new AncestorGraph(scope, _ -> false);
     var parents = new ArrayList<@Nullable Node>(children.size());
     for (Row child : children) {
@@ -50,9 +87,7 @@ public final class OrphanSearch {
               var selected = new ArrayList<Row>();
               for (int index = 0; index < children.size(); index++) {
                 Node parent = parents.get(index);
-                if (parent != null
-                    && parent.getRow() == null
-                    && parent.matches.getTombstoneKey() == null) {
+                if (parent != null && condition.test(parent)) {
                   selected.add(children.get(index));
                 }
               }

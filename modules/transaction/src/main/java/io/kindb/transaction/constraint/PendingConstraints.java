@@ -6,6 +6,7 @@ import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes the violation of a constraint that writers enforce although it is not public. Such a
@@ -36,12 +37,8 @@ public final class PendingConstraints {
               .anyMatch(
                   column ->
                       column.name().equals(columnName) && column.notNull() && column.mayHoldNull());
-      case CHECK_VIOLATION ->
-          table.getTable().checks().stream()
-              .anyMatch(check -> check.name().equals(name) && check.state() != ElementState.PUBLIC);
-      case UNIQUE_VIOLATION ->
-          table.getTable().indexes().stream()
-              .anyMatch(index -> index.name().equals(name) && index.state() != ElementState.PUBLIC);
+      case CHECK_VIOLATION -> isPendingCheck(table, name);
+      case UNIQUE_VIOLATION -> isPendingIndex(table, name);
       case FOREIGN_KEY_VIOLATION ->
           table.getParentEdges().stream()
               .map(Edge::getForeignKey)
@@ -49,7 +46,17 @@ public final class PendingConstraints {
                   key ->
                       key.name().equals(name)
                           && key.state().compareTo(ForeignKey.State.PUBLIC_STRICT) < 0);
-      default -> false;
+      default -> isPendingCheck(table, name) || isPendingIndex(table, name);
     };
+  }
+
+  private static boolean isPendingCheck(TableSchema table, @Nullable String name) {
+    return table.getTable().checks().stream()
+        .anyMatch(check -> check.name().equals(name) && check.state() != ElementState.PUBLIC);
+  }
+
+  private static boolean isPendingIndex(TableSchema table, @Nullable String name) {
+    return table.getTable().indexes().stream()
+        .anyMatch(index -> index.name().equals(name) && index.state() != ElementState.PUBLIC);
   }
 }

@@ -390,11 +390,7 @@ final class BodyAttempt implements RowAccess {
     }
     WriteScope scope =
         WriteScope.createReadOnly(
-            state.getGateway(),
-            newSchema,
-            null,
-            state.getResources().node().getErrors(),
-            cancellation);
+            state.getGateway(), newSchema, null, state.getErrors(), cancellation);
     List<RowWrite> moved =
         SchemaAdoption.moveStatementWrites(writeSchema, writes.getWrites(), scope);
     writes = new StatementWrites(state.getBuffer(), _ -> null);

@@ -3,6 +3,7 @@ package io.kindb.transaction.execution;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.StatementQueue;
 import io.kindb.transaction.constraint.ChainMonitor;
+import java.time.ZoneOffset;
 
 /** What the transactions of one event loop share. */
 record LoopResources(
@@ -12,7 +13,7 @@ record LoopResources(
     this(
         gateway,
         node,
-        new ChainMonitor(gateway, node.getErrors()),
+        new ChainMonitor(gateway, node.createErrors(ZoneOffset.UTC)),
         new StatementQueue(gateway.loop()));
   }
 }

@@ -8,10 +8,12 @@ import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
 import io.kindb.kvclient.RetrySchedule;
+import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.StatementBody;
@@ -42,6 +44,7 @@ final class StatementRun<T> {
   private AttemptMode mode;
   private @Nullable RetrySchedule retries;
   private int conflictCount;
+  private long schemaWaitMillis;
 
   /** How often a new catalog version has ended the body after its first read. */
   private int supersededCount;
@@ -83,7 +86,7 @@ final class StatementRun<T> {
     settings.cancellation().throwIfCancelled();
     Schema schema = state.getTransactionSchema().selectSchema(kind);
     writeAttempt = null;
-    state.beginAttempt(settings.lockSettings(), mode.isLocking(), kind == StatementKind.AUTOCOMMIT);
+    state.beginAttempt(settings, mode.isLocking(), kind == StatementKind.AUTOCOMMIT);
     return Promise.start(() -> runBody(schema))
         .handle(value -> continueAttempt(schema, value), failure -> failAttempt(schema, failure));
   }
@@ -257,10 +260,20 @@ final class StatementRun<T> {
   }
 
   private Promise<Unit> awaitRetry(RetrySchedule schedule, RetryException retry, Schema schema) {
-    Promise<Unit> wait = schedule.awaitRetry(retry, schema.getVersion());
-    return retry.getReason() == Reason.SCHEMA_CHANGING && state.holdsLocks()
-        ? state.getLocks().awaitSchemaChange(wait)
-        : wait;
+    if (retry.getReason() != Reason.SCHEMA_CHANGING) {
+      return schedule.awaitRetry(retry, schema.getVersion());
+    }
+    long timeoutMillis = settings.lockSettings().lockTimeoutMillis();
+    if (timeoutMillis > 0 && schemaWaitMillis >= timeoutMillis) {
+      throw LockSettings.createTimeoutError();
+    }
+    EventLoop loop = state.getGateway().loop();
+    long startMillis = loop.getMonotonicMillis();
+    Promise<Unit> wait =
+        schedule
+            .awaitRetry(retry, schema.getVersion())
+            .andFinally(() -> schemaWaitMillis += loop.getMonotonicMillis() - startMillis);
+    return state.holdsLocks() ? state.getLocks().awaitSchemaChange(wait) : wait;
   }
 
   private AttemptMode.Failure describeFailure(Reason reason) {

@@ -74,6 +74,7 @@ final class StoredColumnFill implements ColumnFill {
             statement.getSchema().getVersion(),
             LOCK_SETTINGS,
             CommitGuard.NONE,
+            state.getTimeZone(),
             cancellation,
             _ -> {});
   }
@@ -230,7 +231,7 @@ final class StoredColumnFill implements ColumnFill {
     var rowsByKey = new TreeMap<byte[], Row>(Bytes.ORDER);
     newest.forEach(row -> rowsByKey.put(row.key(), row));
     Consumer<@Nullable Object[]> validator =
-        state.getResources().node().getErrors().createRowValidator(published.getTable());
+        state.getErrors().createRowValidator(published.getTable());
     var declined = new ArrayList<Assignment>();
     for (Assignment assignment : batch) {
       Row row = rowsByKey.get(assignment.row.key());

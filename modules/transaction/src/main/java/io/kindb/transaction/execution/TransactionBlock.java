@@ -54,6 +54,9 @@ final class TransactionBlock implements Transaction {
   @Override
   public Promise<Unit> setConstraints(
       StatementSettings settings, int databaseId, List<String> constraintNames, boolean deferred) {
+    // Unlike IN_BLOCK, a RECHECK takes no REPEATABLE READ snapshot. Without writes, it checks
+    // nothing.
+    StatementKind kind = deferred && hasWrites() ? StatementKind.IN_BLOCK : StatementKind.RECHECK;
     StatementBody<Unit> body =
         rows -> {
           state.setTiming(
@@ -61,11 +64,8 @@ final class TransactionBlock implements Transaction {
                   .getTiming()
                   .withDeferred(
                       rows.getSchema().getCatalog(databaseId), constraintNames, deferred));
-          return Promise.done();
+          return state.getTransactionSchema().checkEarlierReferences(kind, settings.cancellation());
         };
-    // Unlike IN_BLOCK, a RECHECK takes no REPEATABLE READ snapshot. Without writes, it checks
-    // nothing.
-    StatementKind kind = deferred && hasWrites() ? StatementKind.IN_BLOCK : StatementKind.RECHECK;
     return state
         .getTransactionSchema()
         .expandDeletes(settings.cancellation())
@@ -96,7 +96,14 @@ final class TransactionBlock implements Transaction {
   public Promise<Unit> commit(StatementSettings settings) {
     Promise<Unit> committed =
         hasWrites() || state.getTransactionSchema().isStaging()
-            ? new StatementRun<>(state, StatementKind.COMMIT, settings, _ -> Promise.done())
+            ? new StatementRun<>(
+                    state,
+                    StatementKind.COMMIT,
+                    settings,
+                    _ ->
+                        state
+                            .getTransactionSchema()
+                            .checkEarlierReferences(StatementKind.COMMIT, settings.cancellation()))
                 .execute()
             : verifyLocks(settings);
     return committed.handle(

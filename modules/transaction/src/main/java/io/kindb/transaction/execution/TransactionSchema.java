@@ -3,6 +3,7 @@ package io.kindb.transaction.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
@@ -17,14 +18,20 @@ import io.kindb.kvclient.read.Snapshot;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
+import io.kindb.transaction.ReplacedKey;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.SchemaStaging;
 import io.kindb.transaction.SourceChange;
+import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.buffer.BufferConverter;
 import io.kindb.transaction.buffer.RowChange;
+import io.kindb.transaction.buffer.RowDelta;
 import io.kindb.transaction.buffer.WriteBuffer;
+import io.kindb.transaction.constraint.EarlierReferences;
+import io.kindb.transaction.constraint.OrphanSearch;
 import io.kindb.transaction.constraint.PendingConstraints;
 import io.kindb.transaction.constraint.WriteScope;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,11 +71,13 @@ final class TransactionSchema implements SchemaStaging {
   private Set<Integer> changedTableIds = Set.of();
   private @Nullable Schema commitSchema;
   private @Nullable Consumer<CommitRequest> decision;
+  private List<byte[]> cascadeRootKeys = List.of();
 
   /** How many columns each changed table had at a savepoint. A rollback may keep those. */
   private final Map<Integer, Integer> savedColumnCountsByTableId = new HashMap<>(0);
 
   private @Nullable CopySources copySources;
+  private @Nullable EarlierReferences earlierReferences;
   private boolean validating;
 
   /** For a batch of a block's {@link ColumnFill}, that block's version; otherwise 0. */
@@ -215,11 +224,21 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   /** Adds the record of the decision to the commit of a transaction that has changed the schema. */
-  CommitRequest completeRequest(CommitRequest request) {
+  CommitRequest completeRequest(CommitRequest request, List<RowDelta> deltas) {
     if (decision != null) {
+      cascadeRootKeys =
+          deltas.stream().filter(CascadeWait::isRoot).map(delta -> delta.change().key()).toList();
       decision.accept(request);
     }
     return request;
+  }
+
+  /** Runs the deferred checks that preceded a table rewrite, in a statement of {@code kind}. */
+  Promise<Unit> checkEarlierReferences(StatementKind kind, Cancellation cancellation) {
+    return earlierReferences == null
+        ? Promise.done()
+        : earlierReferences.runChecks(
+            state.createWriteScope(selectSchema(kind), cancellation), kind.commits());
   }
 
   /** Completes when the deletes that reach a changed table need no tombstone. */
@@ -237,6 +256,7 @@ final class TransactionSchema implements SchemaStaging {
     Schema schema = compileCatalog(catalog, Set.of());
     adoptSchema(schema);
     base = schema;
+    earlierReferences = new EarlierReferences();
     copySources = new CopySources(Row.generateStamp(state.getGateway().loop().getRandom()));
   }
 
@@ -291,8 +311,35 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   @Override
-  public void exemptEarlierWrites(int foreignKeyId) {
+  public Promise<Unit> awaitCascades(StatementSettings settings) {
+    return new CascadeWait(state.getGateway(), settings).awaitCascades(cascadeRootKeys);
+  }
+
+  @Override
+  public Promise<Unit> exemptEarlierWrites(int foreignKeyId, StatementSettings settings) {
     state.getBuffer().exemptStatements(foreignKeyId);
+    return checkBuffer(
+        settings,
+        scope -> EarlierReferences.lockParents(scope, scope.schema().getEdge(foreignKeyId)));
+  }
+
+  @Override
+  public Promise<Unit> replaceKey(ReplacedKey key, StatementSettings settings) {
+    state.setTiming(state.getTiming().withReplacedKey(key.oldId(), key.newId()));
+    return checkBuffer(
+        settings, scope -> requireNonNull(earlierReferences).transferChecks(scope, key));
+  }
+
+  @Override
+  public Promise<List<Row>> confirmOrphans(
+      Edge edge, List<Row> children, Cancellation cancellation) {
+    WriteScope scope = state.createWriteScope(getCurrent(), cancellation);
+    var orphans = new ArrayList<Row>();
+    return retryReads(
+            () ->
+                new OrphanSearch(scope, scope).confirmOrphans(edge, children).map(orphans::addAll),
+            cancellation)
+        .map(_ -> orphans);
   }
 
   @Override
@@ -354,6 +401,19 @@ final class TransactionSchema implements SchemaStaging {
     return snapshot != null && snapshot.isCertain();
   }
 
+  /** Runs {@code check} as a statement, unless the buffer is empty. */
+  private Promise<Unit> checkBuffer(
+      StatementSettings settings, Function<WriteScope, Promise<Unit>> check) {
+    return state.getBuffer().getSize() == 0
+        ? Promise.done()
+        : new StatementRun<>(
+                state,
+                StatementKind.IN_BLOCK,
+                settings,
+                _ -> check.apply(state.createWriteScope(getCurrent(), settings.cancellation())))
+            .execute();
+  }
+
   private boolean retainsCatalog() {
     Snapshot snapshot = state.getRepeatableSnapshot();
     return snapshot != null && snapshot.retainsCatalog();
@@ -372,7 +432,7 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   /** Repeats {@code operation}, which is not a statement, while a partition asks for that. */
-  private Promise<Unit> retryReads(Supplier<Promise<Unit>> operation, Cancellation cancellation) {
+  private <T> Promise<Unit> retryReads(Supplier<Promise<T>> operation, Cancellation cancellation) {
     var retries = new RetrySchedule(state.getGateway());
     return Promise.repeatWhile(
         () -> {

@@ -19,13 +19,17 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.IsolationLevel;
+import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.buffer.RowDelta;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.AttemptLocks;
+import io.kindb.transaction.constraint.ConstraintErrors;
 import io.kindb.transaction.constraint.ConstraintTiming;
 import io.kindb.transaction.constraint.RepeatableView;
 import io.kindb.transaction.constraint.WriteScope;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +48,7 @@ final class TransactionState {
   private @Nullable TransactionId age;
   private @Nullable TransactionLocks locks;
   private LockSettings lockSettings = LockSettings.DEFAULT;
+  private ZoneId timeZone = ZoneOffset.UTC;
   private @Nullable Set<byte[]> awaitedRowKeys;
   private boolean locking;
   private boolean restartable;
@@ -115,10 +120,20 @@ final class TransactionState {
   }
 
   /** Sets how the next attempt locks. See {@link AttemptLocks} and {@link LockContext}. */
-  void beginAttempt(LockSettings settings, boolean isLocking, boolean isRestartable) {
-    lockSettings = settings;
+  void beginAttempt(StatementSettings settings, boolean isLocking, boolean isRestartable) {
+    lockSettings = settings.lockSettings();
+    timeZone = settings.timeZone();
     locking = isLocking;
     restartable = isRestartable;
+  }
+
+  /** Returns the time zone of the latest attempt's session. */
+  ZoneId getTimeZone() {
+    return timeZone;
+  }
+
+  ConstraintErrors getErrors() {
+    return resources.node().createErrors(timeZone);
   }
 
   TransactionLocks getLocks() {
@@ -237,7 +252,7 @@ final class TransactionState {
         createAttemptLocks(schema, cancellationCheck),
         view,
         timing,
-        resources.node().getErrors(),
+        getErrors(),
         gateway.loop().getRandom());
   }
 

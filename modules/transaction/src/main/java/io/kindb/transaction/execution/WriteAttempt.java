@@ -82,7 +82,9 @@ final class WriteAttempt {
         .createCommitRequest()
         .then(
             request ->
-                commit(state.getTransactionSchema().completeRequest(request), check.getDeltas()));
+                commit(
+                    state.getTransactionSchema().completeRequest(request, check.getDeltas()),
+                    check.getDeltas()));
   }
 
   /** Commits a statement that consists of {@code patch}, which needs no buffer and no checks. */
