@@ -94,7 +94,7 @@ record RestartSearch(ReferenceSystem reference, Trace trace) {
     Step step = trace.entries().get(index).step();
     return step.sql().equals("COMMIT")
         && trace.listTransaction(step.session(), index).stream()
-            .anyMatch(earlier -> earlier.step().freesKey());
+            .anyMatch(earlier -> earlier.step().changesKey());
   }
 
   /** Returns the sessions that wait before the step at {@code index}. */

@@ -39,6 +39,8 @@ final class RowStatementGenerator {
           List.of(Operation.DELETE_PARENT, Operation.INSERT_CHILD),
           List.of(Operation.DELETE_PARENT, Operation.MOVE_CHILD),
           List.of(Operation.DELETE_PARENT, Operation.UPSERT_PARENT),
+          List.of(Operation.DELETE_PARENT, Operation.UPDATE_CHILD),
+          List.of(Operation.CHANGE_PARENT_KEY, Operation.UPDATE_CHILD),
           List.of(Operation.INSERT_PARENT, Operation.CHANGE_PARENT_KEY));
 
   private record RowStatement(Kind kind, String sql) {}

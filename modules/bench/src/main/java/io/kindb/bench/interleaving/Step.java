@@ -24,7 +24,11 @@ record Step(int session, Kind kind, String sql) {
 
   /** Returns whether the statement can delete a row, or change a key or a reference. */
   boolean freesKey() {
-    return sql.matches("DELETE.*|UPDATE \\w+ SET (id|code|parent_id) =.*");
+    return sql.startsWith("DELETE") || changesKey();
+  }
+
+  boolean changesKey() {
+    return sql.matches("UPDATE \\w+ SET (id|code|parent_id) =.*");
   }
 
   /** Returns false only if both statements name one id, and the ids differ. */

@@ -233,9 +233,7 @@ record StepFilter(Trace trace, Set<Integer> openSessions) {
   }
 
   private boolean writesContendedKey(Step step) {
-    return step.sql().startsWith("INSERT")
-        ? !insertsUncontendedChild(step)
-        : (step.freesKey() && step.sql().startsWith("UPDATE"));
+    return step.sql().startsWith("INSERT") ? !insertsUncontendedChild(step) : step.changesKey();
   }
 
   /** Returns the open transaction of {@code session}, or nothing. */

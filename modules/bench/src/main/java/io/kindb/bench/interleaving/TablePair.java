@@ -18,7 +18,9 @@ record TablePair(Layout layout, Action action) {
     /** The child's key starts with its parent's. */
     COLOCATED,
     /** The child references the parent's UNIQUE column. */
-    UNIQUE_REFERENCE
+    UNIQUE_REFERENCE,
+    /** The initial children have a second reference to their parent. */
+    TWO_REFERENCES
   }
 
   enum Action {
@@ -62,12 +64,15 @@ record TablePair(Layout layout, Action action) {
     return List.of(
         "CREATE TABLE %s (id bigint PRIMARY KEY, code bigint UNIQUE, amount integer)"
             .formatted(getParents()),
-        "CREATE TABLE %s (id bigint, parent_id bigint REFERENCES %s (%s) %s, amount integer, PRIMARY KEY (%s))"
+        "CREATE TABLE %s (id bigint, parent_id bigint REFERENCES %s (%s) %s, amount integer, %sPRIMARY KEY (%s))"
             .formatted(
                 getChildren(),
                 getParents(),
                 layout == Layout.UNIQUE_REFERENCE ? "code" : "id",
                 action.clause,
+                hasSecondReference()
+                    ? "owner_id bigint REFERENCES %s %s, ".formatted(getParents(), action.clause)
+                    : "",
                 getChildKey()),
         "CREATE INDEX ON %s (parent_id)".formatted(getChildren()));
   }
@@ -79,9 +84,14 @@ record TablePair(Layout layout, Action action) {
   /** Returns the inserts of all but the last contended key of each table. */
   List<String> formatInitialRows(KeyRange keys) {
     return List.of(
-        formatInitialRows(getParents(), index -> keys.getKey(index) + ", " + keys.getKey(index)),
         formatInitialRows(
-            getChildren(), index -> keys.getKey(index) + ", " + keys.getInitialParent(index)));
+            getParents(), index -> keys.getKey(index) + ", " + keys.getKey(index) + ", 0"),
+        formatInitialRows(
+            getChildren(),
+            index ->
+                keys.getKey(index)
+                    + (hasSecondReference() ? ", %1$d, 0, %1$d" : ", %d, 0")
+                        .formatted(keys.getInitialParent(index))));
   }
 
   List<String> formatDeletes(KeyRange keys) {
@@ -92,20 +102,21 @@ record TablePair(Layout layout, Action action) {
 
   /** Returns the query for the rows of both tables. */
   String formatScan(KeyRange keys) {
-    return Stream.of(getParents(), getChildren())
-        .map(
-            table ->
-                "SELECT '%s', * FROM %s WHERE %s"
-                    .formatted(
-                        table.equals(getParents()) ? "parent" : "child",
-                        table,
-                        keys.formatCondition()))
-        .collect(Collectors.joining(" UNION ALL "));
+    return "SELECT 'parent', *%s FROM %s WHERE %s UNION ALL SELECT 'child', * FROM %s WHERE %3$s"
+        .formatted(
+            hasSecondReference() ? ", id" : "",
+            getParents(),
+            keys.formatCondition(),
+            getChildren());
   }
 
-  private static String formatInitialRows(String table, IntFunction<String> formatKeys) {
+  private boolean hasSecondReference() {
+    return layout == Layout.TWO_REFERENCES;
+  }
+
+  private static String formatInitialRows(String table, IntFunction<String> formatValues) {
     return IntStream.range(0, KeyRange.CONTENDED_KEY_COUNT - 1)
-        .mapToObj(index -> "(" + formatKeys.apply(index) + ", 0)")
+        .mapToObj(index -> "(" + formatValues.apply(index) + ")")
         .collect(Collectors.joining(", ", "INSERT INTO " + table + " VALUES ", ""));
   }
 

@@ -63,8 +63,7 @@ public enum WaitExplanation {
 
   /**
    * The subject identifies a row by its key, and PostgreSQL by its chain of versions. PostgreSQL
-   * gives exactly the subject's trace when the waiters restart after the commit of a DELETE or of a
-   * key change.
+   * gives exactly the subject's trace when the waiters restart after the commit of a key change.
    */
   ROW_IDENTITY,
 

@@ -2,6 +2,7 @@ package io.kindb.bench.stress;
 
 import static java.util.stream.Collectors.joining;
 
+import io.kindb.bench.jdbc.FailureKind;
 import io.kindb.bench.jdbc.SqlFunction;
 import java.io.IOException;
 import java.io.StringReader;
@@ -10,9 +11,15 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import org.postgresql.PGConnection;
 
@@ -29,6 +36,11 @@ final class StressClient {
   private static final int MAX_SCANNED_BYTES = 32 << 20;
   private static final int MAX_TOTAL_BYTES = 40 << 20;
 
+  private static final Duration CASCADE_DEADLINE = Duration.ofSeconds(60);
+  private static final Duration CASCADE_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  private final List<String> lateCascades = new ArrayList<>();
   private final Connection connection;
   private final SplittableRandom random;
   private final int maxRowBytes;
@@ -79,12 +91,12 @@ final class StressClient {
         documents.subMap(start, end).clear();
       }
       case SET_NULL -> {
-        execute(false, "DELETE FROM stress_owners WHERE id = " + ownerId);
+        deleteParent("stress_owners", "owner_id", ownerId);
         documents.replaceAll((_, old) -> new Document(old.sizeBytes, old.viewCount, false));
         ownerId = 0;
       }
       case CASCADE -> {
-        execute(false, "DELETE FROM stress_projects WHERE id = " + projectId);
+        deleteParent("stress_projects", "project_id", projectId);
         documents.clear();
         projectId = 0;
       }
@@ -118,10 +130,57 @@ final class StressClient {
             rows.getLong(1), new Document(rows.getInt(2), rows.getInt(3), rows.getBoolean(4)));
       }
     }
-    if (!actual.equals(documents)) {
+    var ids = new TreeSet<>(actual.keySet());
+    ids.addAll(documents.keySet());
+    ids.removeIf(id -> Objects.equals(actual.get(id), documents.get(id)));
+    if (!ids.isEmpty()) {
       throw new SQLException(
-          "the %d documents from id=%d differ from the %d expected ones"
-              .formatted(actual.size(), firstId, documents.size()));
+          "wrong data: %d documents differ, and id=%d has actual=%s, expected=%s"
+              .formatted(
+                  ids.size(), ids.first(), actual.get(ids.first()), documents.get(ids.first())));
+    }
+  }
+
+  /** Describes the deletes whose cascades took longer than {@link #CASCADE_DEADLINE}. */
+  List<String> getLateCascades() {
+    return lateCascades;
+  }
+
+  /** Returns when no document references the row, even if the delete was acknowledged earlier. */
+  private void deleteParent(String table, String referenceColumn, long id) throws SQLException {
+    long startNanos = System.nanoTime();
+    String delete = "DELETE FROM %s WHERE id = %d".formatted(table, id);
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(delete);
+      while (statement.getWarnings() != null && mayHaveReference(referenceColumn, id)) {
+        if (System.nanoTime() - startNanos > CASCADE_TIMEOUT.toNanos()) {
+          throw new SQLException(
+              "unfinished cascade: %s exceeded timeout=%s".formatted(delete, CASCADE_TIMEOUT));
+        }
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+    }
+
+    Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
+    if (duration.compareTo(CASCADE_DEADLINE) > 0) {
+      lateCascades.add(
+          "late cascade: %s took %d s, including its admission"
+              .formatted(delete, duration.toSeconds()));
+    }
+  }
+
+  private boolean mayHaveReference(String referenceColumn, long id) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT FROM stress_documents WHERE %s = %d LIMIT 1"
+                    .formatted(referenceColumn, id))) {
+      return rows.next();
+    } catch (SQLException exception) {
+      if (FailureKind.classifyException(exception) != FailureKind.RETRYABLE) {
+        throw exception;
+      }
+      return true;
     }
   }
 

@@ -76,6 +76,7 @@ public final class StressRun {
           return;
         }
       }
+      client.getLateCascades().forEach(this::recordFailure);
       Outcome check;
       do {
         check = runStatements("the final check", client::checkDocuments);

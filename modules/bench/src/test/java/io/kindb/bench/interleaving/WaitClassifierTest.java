@@ -158,15 +158,19 @@ class WaitClassifierTest {
   }
 
   @Test
-  void waiterMaySeeAReinsertedRowButNotADeletedOne() throws Exception {
+  void waiterMaySeeTheReplacementOfAMovedRowButNotOfADeletedOne() throws Exception {
+    Step move = createWrite(0, "UPDATE %s SET id = 8, code = 8 WHERE id = 2");
     Step delete = createWrite(0, "DELETE FROM %s WHERE id = 2");
     Step insert = createWrite(0, "INSERT INTO %s VALUES (2, 2, 0)");
     Map<Integer, Outcome> responses = Map.of(0, DONE, 1, WRITTEN);
 
     assertThat(
+            classifyLastStep(List.of(move, insert, createUpdate(1, 2), createCommit(0)), responses))
+        .contains(WaitExplanation.ROW_IDENTITY);
+    assertThat(
             classifyLastStep(
                 List.of(delete, insert, createUpdate(1, 2), createCommit(0)), responses))
-        .contains(WaitExplanation.ROW_IDENTITY);
+        .isEmpty();
     assertThat(classifyLastStep(List.of(delete, createUpdate(1, 2), createCommit(0)), responses))
         .isEmpty();
   }

@@ -46,6 +46,9 @@ final class WorkloadMix {
       if (choices.drawChance(30)) {
         workloads.add(new MigrationWorkload(cluster, choices, statistics));
       }
+      if (choices.drawChance(20)) {
+        workloads.add(new ReassignmentWorkload(cluster, choices, statistics));
+      }
     }
     workloads.forEach(
         workload -> statistics.countEvent("workload: " + workload.getClass().getSimpleName()));
