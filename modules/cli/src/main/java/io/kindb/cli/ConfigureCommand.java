@@ -31,7 +31,8 @@ final class ConfigureCommand extends HostCommand {
   @Option(
       names = "--cascade-wait",
       paramLabel = "MILLISECONDS",
-      description = "How long a DELETE waits for its cascade, on new connections; at most 60000.")
+      description =
+          "How long a DELETE waits for its cascade, on new connections; at most 60000, or -1 for no limit.")
   @Nullable Integer cascadeWaitMillis;
 
   @Option(
@@ -45,7 +46,11 @@ final class ConfigureCommand extends HostCommand {
     checkRange("--replicas", replicaCount, 1, ClusterSettings.MAX_REPLICA_COUNT);
     checkRange("--moves-per-minute", movesPerMinute, 0, Integer.MAX_VALUE);
     checkRange("--dead-node-timeout", deadNodeTimeoutSeconds, 1, Integer.MAX_VALUE);
-    checkRange("--cascade-wait", cascadeWaitMillis, 0, ClusterSettings.MAX_CASCADE_WAIT_MILLIS);
+    checkRange(
+        "--cascade-wait",
+        cascadeWaitMillis,
+        ClusterSettings.UNLIMITED_CASCADE_WAIT,
+        ClusterSettings.MAX_CASCADE_WAIT_MILLIS);
     checkRange("--slow-statement", slowStatementMillis, -1, Integer.MAX_VALUE);
     if (Stream.of(
             replicaCount,

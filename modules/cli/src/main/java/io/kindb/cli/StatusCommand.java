@@ -23,7 +23,11 @@ final class StatusCommand extends HostCommand {
       printLine(
           "At most %d moves a minute; a node is replaced after %d s of silence",
           settings.movesPerMinute(), settings.deadNodeTimeoutSeconds());
-      printLine("A DELETE waits up to %d ms for its cascade", settings.getCascadeWaitMillis());
+      if (settings.getCascadeWaitMillis() == ClusterSettings.UNLIMITED_CASCADE_WAIT) {
+        printLine("A DELETE waits until its cascade is complete");
+      } else {
+        printLine("A DELETE waits up to %d ms for its cascade", settings.getCascadeWaitMillis());
+      }
       printLine("Cluster version %d", status.clusterVersion());
       printLine(
           ROW_FORMAT,

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicaCount the replicas of each partition, once the cluster has that many nodes
  * @param movesPerMinute the limit on replica moves that are started; 0 suspends them
  * @param deadNodeTimeoutSeconds the silence after which a node's replicas are re-created elsewhere
- * @param cascadeWaitMillis the {@code cascade_wait} of new sessions, or null for the longest
+ * @param cascadeWaitMillis the {@code cascade_wait} of new sessions, or null for no limit
  * @param slowStatementMillis the {@code log_min_duration_statement} of new sessions, or null for 1
  *     s
  */
@@ -25,8 +25,15 @@ public record ClusterSettings(
 
   public static final int MAX_REPLICA_COUNT = 7;
   public static final int MAX_CASCADE_WAIT_MILLIS = 60_000;
+  public static final int UNLIMITED_CASCADE_WAIT = -1;
   private static final int DEFAULT_SLOW_STATEMENT_MILLIS = 1_000;
   private static final int MIN_DEAD_NODE_TIMEOUT_SECONDS = 5;
+
+  /** Stores no limit as null, which a node of format version 3 accepts too. */
+  public ClusterSettings {
+    cascadeWaitMillis =
+        Objects.equals(cascadeWaitMillis, UNLIMITED_CASCADE_WAIT) ? null : cascadeWaitMillis;
+  }
 
   /** Returns a message if a setting is out of range. */
   public Optional<String> findProblem() {
@@ -43,9 +50,10 @@ public record ClusterSettings(
           "the dead-node timeout is %d s, but must be at least %d s"
               .formatted(deadNodeTimeoutSeconds, MIN_DEAD_NODE_TIMEOUT_SECONDS));
     }
-    if (getCascadeWaitMillis() < 0 || getCascadeWaitMillis() > MAX_CASCADE_WAIT_MILLIS) {
+    if (getCascadeWaitMillis() < UNLIMITED_CASCADE_WAIT
+        || getCascadeWaitMillis() > MAX_CASCADE_WAIT_MILLIS) {
       return Optional.of(
-          "the cascade wait is %d ms, but must be from 0 to %d ms"
+          "the cascade wait is %d ms, but must be -1 or from 0 to %d ms"
               .formatted(getCascadeWaitMillis(), MAX_CASCADE_WAIT_MILLIS));
     }
     if (getSlowStatementMillis() < -1) {
@@ -57,7 +65,7 @@ public record ClusterSettings(
   }
 
   public int getCascadeWaitMillis() {
-    return Objects.requireNonNullElse(cascadeWaitMillis, MAX_CASCADE_WAIT_MILLIS);
+    return Objects.requireNonNullElse(cascadeWaitMillis, UNLIMITED_CASCADE_WAIT);
   }
 
   public int getSlowStatementMillis() {

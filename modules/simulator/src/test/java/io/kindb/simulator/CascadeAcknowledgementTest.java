@@ -192,17 +192,43 @@ class CascadeAcknowledgementTest extends TwoClientTestBase {
 
   @Test
   void clusterSettingIsTheDefaultOfNewSessions() {
-    assertThat(showCascadeWait(client)).isEqualTo("1min");
+    assertThat(showCascadeWait(client)).isEqualTo("-1");
     simulation.await(cluster.callAdmin(new AdminRequest.Configure(null, null, null, 20, null)));
     simulation.runFor(5_000);
     SimulatedConnection newClient = cluster.connect(2);
 
-    assertThat(showCascadeWait(client)).isEqualTo("1min");
+    assertThat(showCascadeWait(client)).isEqualTo("-1");
     assertThat(newClient.awaitResult("DELETE FROM projects WHERE id = 1").notices()).hasSize(1);
     newClient.query("SET cascade_wait = '5s'");
     assertThat(showCascadeWait(newClient)).isEqualTo("5s");
     newClient.query("RESET cascade_wait");
     assertThat(showCascadeWait(newClient)).isEqualTo("20ms");
+
+    simulation.await(cluster.callAdmin(new AdminRequest.Configure(null, null, null, -1, null)));
+    simulation.runFor(5_000);
+    assertThat(showCascadeWait(cluster.connect(2))).isEqualTo("-1");
+  }
+
+  @Test
+  void defaultWaitHasNoLimit() {
+    simulation.getNetwork().setConditions(new NetworkConditions(50_000, 50_000, 0, 0, 0, 0));
+    Promise<SqlResult> delete = client.execute("DELETE FROM projects WHERE id = 1");
+
+    assertThat(simulation.tryRunUntil(delete::isDone, 65_000)).isFalse();
+    simulation.runUntil(delete::isDone, 300_000);
+    awaitWholeCascade(delete);
+  }
+
+  @Test
+  void statementTimeoutEndsTheWaitDuringAnOutage() {
+    client.query("SET statement_timeout = '2s'");
+    Promise<SqlResult> delete = client.execute("DELETE FROM projects WHERE id = 1");
+    simulation.runFor(100);
+    cluster.crashNode(1);
+    cluster.crashNode(2);
+
+    assertThat(simulation.tryRunUntil(delete::isDone, 4_000)).isTrue();
+    assertThat(delete.getValue().requireSuccess().notices()).hasSize(1);
   }
 
   private long countReplicas(int nodeIndex) {

@@ -9,7 +9,8 @@ import java.util.function.Consumer;
 /**
  * The session's settings for one statement or commit.
  *
- * @param cascadeWaitMillis how long a commit waits for its cascades before it sends a notice
+ * @param cascadeWaitMillis how long a commit waits for its cascades before it sends a notice; -1
+ *     for no limit
  * @param minCatalogVersion the least catalog version that may plan the statement, or 0
  */
 public record StatementSettings(

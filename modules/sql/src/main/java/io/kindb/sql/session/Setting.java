@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 enum Setting {
   APPLICATION_NAME("application_name", "", true, UnaryOperator.identity()),
   BYTEA_OUTPUT("bytea_output", "hex", false, SettingParsers.acceptOnly("hex")),
-  CASCADE_WAIT("cascade_wait", "1min", false, SettingParsers.acceptDuration(60_000)),
+  CASCADE_WAIT("cascade_wait", "-1", false, SettingParsers.acceptOptionalDuration(60_000)),
   CATALOG_VERSION("catalog_version", "", false, null),
   CHECK_FUNCTION_BODIES("check_function_bodies", "on", false, SettingParsers::normalizeBoolean),
   CLIENT_ENCODING("client_encoding", "UTF8", true, SettingParsers::normalizeEncoding),
@@ -63,7 +63,10 @@ enum Setting {
 
   LOCK_TIMEOUT("lock_timeout", "0", false, SettingParsers.acceptDuration(Integer.MAX_VALUE)),
   LOG_MIN_DURATION_STATEMENT(
-      "log_min_duration_statement", "1s", false, SettingParsers::normalizeOptionalDuration),
+      "log_min_duration_statement",
+      "1s",
+      false,
+      SettingParsers.acceptOptionalDuration(Integer.MAX_VALUE)),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", false, null),
   MAX_INDEX_KEYS("max_index_keys", "32", false, null),
   MIN_CATALOG_VERSION("min_catalog_version", "0", false, SettingParsers::normalizeVersion),

@@ -72,9 +72,9 @@ final class SettingParsers {
     };
   }
 
-  /** Accepts -1, which turns a threshold off. */
-  static String normalizeOptionalDuration(String text) {
-    return text.strip().equals("-1") ? "-1" : acceptDuration(Integer.MAX_VALUE).apply(text);
+  /** Also accepts -1, which turns a threshold or a timeout off. */
+  static UnaryOperator<String> acceptOptionalDuration(long maxMillis) {
+    return text -> text.strip().equals("-1") ? "-1" : acceptDuration(maxMillis).apply(text);
   }
 
   static long parseOptionalDurationMillis(String normalizedText) {

@@ -33,7 +33,7 @@ final class Settings {
     this.changedValues = changedValues;
     this.customValues = customValues;
     connectionSettings = ConnectionSettings.extractFrom(this);
-    cascadeWaitMillis = SettingParsers.parseDurationMillis(getValue(Setting.CASCADE_WAIT));
+    cascadeWaitMillis = SettingParsers.parseOptionalDurationMillis(getValue(Setting.CASCADE_WAIT));
     minCatalogVersion = Long.parseLong(getValue(Setting.MIN_CATALOG_VERSION));
     statementTimeoutMillis =
         SettingParsers.parseDurationMillis(getValue(Setting.STATEMENT_TIMEOUT));

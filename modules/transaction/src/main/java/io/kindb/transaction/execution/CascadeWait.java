@@ -17,6 +17,10 @@ import java.util.List;
 final class CascadeWait {
   private static final int MAX_KEYS_PER_REQUEST = 4_096;
   private static final long MAX_REQUEST_WAIT_MILLIS = 500;
+
+  /** Bounds the delay of a cancellation while a partition is unavailable. */
+  private static final long REQUEST_TIMEOUT_MILLIS = 2_000;
+
   private static final long VERSION_1_POLL_MILLIS = 100;
 
   private final Gateway gateway;
@@ -27,14 +31,19 @@ final class CascadeWait {
   CascadeWait(Gateway gateway, StatementSettings settings) {
     this.gateway = gateway;
     this.settings = settings;
-    deadlineMillis = gateway.loop().getMonotonicMillis() + settings.cascadeWaitMillis();
+    deadlineMillis =
+        settings.cascadeWaitMillis() < 0
+            ? Long.MAX_VALUE
+            : gateway.loop().getMonotonicMillis() + settings.cascadeWaitMillis();
   }
 
   /** The wait of a commit's response is not counted, so it must be small beside the setting. */
   static boolean canBeginWithCommit(StatementSettings settings, List<RowDelta> deltas) {
     return !deltas.isEmpty()
         && deltas.stream().anyMatch(CascadeWait::isRoot)
-        && settings.cascadeWaitMillis() >= 10 * PartitionRequest.Prepare.MAX_CASCADE_WAIT_MILLIS;
+        && (settings.cascadeWaitMillis() < 0
+            || settings.cascadeWaitMillis()
+                >= 10 * PartitionRequest.Prepare.MAX_CASCADE_WAIT_MILLIS);
   }
 
   static boolean isRoot(RowDelta delta) {
@@ -64,7 +73,9 @@ final class CascadeWait {
 
   /** Yields whether to ask again. */
   private Promise<Boolean> awaitBatch(KeyBatch batch) {
-    long remainingMillis = deadlineMillis - gateway.loop().getMonotonicMillis();
+    long nowMillis = gateway.loop().getMonotonicMillis();
+    long requestDeadlineMillis = Math.min(deadlineMillis, nowMillis + REQUEST_TIMEOUT_MILLIS);
+    long remainingMillis = requestDeadlineMillis - nowMillis;
     if (remainingMillis <= 0 || settings.cancellation().isCancelled()) {
       finished = false;
       return Promise.of(false);
@@ -77,7 +88,7 @@ final class CascadeWait {
             batch.keys(), true, Math.min(remainingMillis, MAX_REQUEST_WAIT_MILLIS));
     return gateway
         .router()
-        .send(batch.partitionId(), request, deadlineMillis)
+        .send(batch.partitionId(), request, requestDeadlineMillis)
         .handle(
             response -> Promise.of(!(response instanceof PartitionResponse.Done)),
             _ -> Promise.of(true));
