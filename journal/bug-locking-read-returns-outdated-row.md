@@ -10,7 +10,8 @@ returned the version from before that write. An update based on it lost the writ
 with no value, which every caller read as "unchanged".
 
 **Fix.** A held lock keeps the 16-byte header of its row, and a request names the version that its caller has read. If the header
-is newer, the row is read under the lock. The code that kept and discarded whole values is gone.
+is newer, the row is read under the lock. The code that kept and discarded whole values is gone. A first version
+compared the header when it stored the lock, not at each request; `LockRoundCountTest` showed its needless reads.
 
 **Cost.** 16 bytes and an array header for each held lock. A statement that locks one changed row twice reads it once more.
 

@@ -4,6 +4,7 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
+import io.kindb.kvclient.AttemptFence;
 import io.kindb.kvclient.CommitOutcome;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Gateway;
@@ -94,7 +95,9 @@ final class SetNullTransaction {
       indexesByRowKey.putIfAbsent(
           Keys.createRowKey(target.partitionId, tableId, target.step.primaryKey()), index);
     }
-    var context = new LockContext(tag, LockSettings.DEFAULT, true, false, () -> {});
+    var context =
+        new LockContext(
+            new AttemptFence(gateway, tag), LockSettings.DEFAULT, true, false, () -> {});
     List<LockTarget> lockTargets =
         indexesByRowKey.keySet().stream()
             .map(rowKey -> new LockTarget(rowKey, RowLockMode.UPDATE))

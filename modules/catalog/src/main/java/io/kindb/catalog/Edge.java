@@ -55,6 +55,16 @@ public final class Edge {
     return deleteBehavior;
   }
 
+  /**
+   * Returns whether SET NULL may meet a child that violates a NOT VALID check, and so refuses the
+   * delete. No write can add such a child.
+   */
+  public boolean mayViolateCheck() {
+    return deleteBehavior == DeleteBehavior.SET_NULL
+        && child.getTable().checks().stream()
+            .anyMatch(check -> !check.validated() && check.state() == ElementState.PUBLIC);
+  }
+
   /** Returns whether each child lies in the partition of its reverse-index entry. */
   public boolean isColocated() {
     return foreignKey

@@ -1,6 +1,7 @@
 package io.kindb.catalog;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,17 @@ public record Row(
   /** Returns whether {@code other} is a version of this row, with the same primary key. */
   public boolean isSameRow(@Nullable Row other) {
     return other != null && other.creationStamp == creationStamp;
+  }
+
+  /**
+   * Returns a non-zero stamp that changes if the row is replaced, or changes in {@code columnIds}.
+   */
+  public long computeStamp(List<Integer> columnIds) {
+    long stamp = creationStamp;
+    for (int columnId : columnIds) {
+      stamp = stamp * 31 + getColumnStamp(columnId);
+    }
+    return stamp | 1;
   }
 
   long getColumnStamp(int columnId) {

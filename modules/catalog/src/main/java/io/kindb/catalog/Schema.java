@@ -57,7 +57,9 @@ public final class Schema {
       edgesById.put(
           key.id(), new Edge(key, getTable(key.childTableId()), getTable(key.parentTableId())));
     }
-    for (TableSchema table : findTablesThatReach(edge -> edge.getDeleteBehavior().isBlocking())) {
+    for (TableSchema table :
+        findTablesThatReach(
+            edge -> edge.getDeleteBehavior().isBlocking() || edge.mayViolateCheck())) {
       table.reachesBlockingEdge = true;
     }
     for (TableSchema table :

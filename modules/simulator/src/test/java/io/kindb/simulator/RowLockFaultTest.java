@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -251,5 +252,98 @@ class RowLockFaultTest extends RowLockTestBase {
   private void assertLocksAreHeldUntilCommit() {
     assertThat(otherClient.query(LOCK_ALL + " SKIP LOCKED")).isEmpty();
     client.query("UPDATE tasks SET state = 5 WHERE id = 100; COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30})
+  void holdersOnAllLevelsOfACascadeShareOneDeadline(int holderCount) {
+    createChain();
+    for (int index = 0; index < holderCount; index++) {
+      cluster
+          .connect(0)
+          .query(
+              "BEGIN; SELECT FROM chain WHERE id > 0 AND id %% %d = %d FOR UPDATE"
+                  .formatted(holderCount, index));
+    }
+
+    var delete = otherClient.execute("DELETE FROM chain WHERE id = 0");
+
+    assertThat(simulation.tryRunUntil(delete::isDone, 4_900)).isFalse();
+    assertThat(simulation.tryRunUntil(delete::isDone, 1_000)).isTrue();
+    assertThat(countRows("chain")).isZero();
+  }
+
+  @Test
+  void cascadeThatHasBrokenALockStillWaitsForALaterTransaction() {
+    createChain();
+    client.query("BEGIN; SELECT FROM chain WHERE id = 1 FOR UPDATE");
+    var delete = otherClient.execute("DELETE FROM chain WHERE id = 0");
+    simulation.runFor(4_500);
+    thirdClient.query("BEGIN; SELECT FROM chain WHERE id = 2 FOR UPDATE");
+    simulation.runFor(2_000);
+
+    assertThat(format(thirdClient.awaitResult("COMMIT"))).isEqualTo("COMMIT");
+    assertThat(format(awaitUnblocked(delete))).isEqualTo("DELETE 1");
+  }
+
+  @Test
+  void successiveHoldersDoNotExtendTheDeadlineOfACascade() {
+    createChain();
+    client.query("BEGIN; SELECT FROM chain WHERE id = 1 FOR UPDATE");
+    var delete = otherClient.execute("DELETE FROM chain WHERE id = 0");
+    for (int id = 2; id <= 7; id++) {
+      simulation.runFor(4_000);
+      cluster.connect(0).query("BEGIN; SELECT FROM chain WHERE id = %d FOR UPDATE".formatted(id));
+    }
+
+    assertThat(format(awaitUnblocked(delete))).isEqualTo("DELETE 1");
+  }
+
+  private void createChain() {
+    client.query(
+        "CREATE TABLE chain (id int PRIMARY KEY, parent_id int REFERENCES chain ON DELETE CASCADE)");
+    client.query("INSERT INTO chain SELECT id, nullif(id - 1, -1) FROM generate_series(0, 30) id");
+  }
+
+  @Test
+  void waitersKeepTheirOrderAndTimeoutDuringUnrelatedSchemaChanges() {
+    client.query("BEGIN; " + LOCK_PROJECT + "UPDATE");
+    var waiters = new ArrayList<Promise<SqlResult>>();
+    for (int digit = 1; digit <= 6; digit++) {
+      waiters.add(
+          startBlocked(
+              cluster.connect(digit % 3),
+              "BEGIN; UPDATE projects SET counter = 10 * counter + %d WHERE id = 1; COMMIT"
+                  .formatted(digit)));
+    }
+    var timedWait =
+        startBlocked(otherClient, "SET lock_timeout = '2s'; " + LOCK_PROJECT + "UPDATE");
+    for (int index = 0; index < 4; index++) {
+      thirdClient.query("CREATE TABLE unrelated_%d (id serial PRIMARY KEY)".formatted(index));
+      simulation.runFor(500);
+    }
+
+    assertThat(format(awaitUnblocked(timedWait))).isEqualTo("55P03");
+    client.query("COMMIT");
+    simulation.await(Promise.all(waiters));
+    assertThat(client.query("SELECT counter FROM projects WHERE id = 1")).hasToString("[[123456]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CASCADE", "NO ACTION"})
+  void keyUpdateWaitsForTheCascadeOfADeletedChild(String action) {
+    client.query(
+        "CREATE TABLE workspaces (id int PRIMARY KEY, code int UNIQUE); INSERT INTO workspaces SELECT id, code FROM projects");
+    client.query(
+        "ALTER TABLE projects ADD FOREIGN KEY (code) REFERENCES workspaces (code) ON DELETE CASCADE ON UPDATE "
+            + action);
+    client.query("BEGIN; " + LOCK_ALL);
+    thirdClient.query("SET cascade_wait = 0; DELETE FROM projects WHERE id = 1");
+
+    var update = startBlocked(otherClient, "UPDATE workspaces SET code = 11 WHERE id = 1");
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(update))).isEqualTo("UPDATE 1");
+    assertThat(countRows("tasks WHERE project_id = 1")).isZero();
   }
 }

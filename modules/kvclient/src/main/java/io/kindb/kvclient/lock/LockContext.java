@@ -1,6 +1,6 @@
 package io.kindb.kvclient.lock;
 
-import io.kindb.partition.protocol.FenceTag;
+import io.kindb.kvclient.AttemptFence;
 
 /**
  * How one attempt at a statement acquires locks.
@@ -11,7 +11,7 @@ import io.kindb.partition.protocol.FenceTag;
  * @param cancellationCheck runs before each request, and throws to prevent it
  */
 public record LockContext(
-    FenceTag tag,
+    AttemptFence fence,
     LockSettings settings,
     boolean restartable,
     boolean stagesSchema,

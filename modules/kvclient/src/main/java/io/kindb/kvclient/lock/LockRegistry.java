@@ -1,11 +1,11 @@
 package io.kindb.kvclient.lock;
 
 import io.kindb.catalog.Keys;
+import io.kindb.kvclient.AttemptFence;
 import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.PartitionRouter;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.FollowedTerms;
-import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.HolderQuery;
 import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -55,23 +55,32 @@ public final class LockRegistry {
    * RetryException} if the partition's fence refuses it.
    */
   Promise<PartitionResponse.Locks> requestLocks(
-      FenceTag tag,
+      AttemptFence fence,
       Runnable cancellationCheck,
       TransactionId owner,
       List<LockRequest> locks,
       long waitMillis,
       boolean probes) {
     int partitionId = Keys.getPartitionId(locks.getFirst().key());
-    var request =
-        new PartitionRequest.AcquireLocks(
-            tag, owner, locks, waitMillis, probes, followedTerms.getTerm(partitionId));
-    return router
-        .interruptOnCancel(router.sendOrRefuse(partitionId, request), cancellationCheck)
-        .map(
-            response -> {
-              RetryException.throwIfFenced(response);
-              return (PartitionResponse.Locks) response;
-            });
+    return fence.runRequests(
+        () -> {
+          var request =
+              new PartitionRequest.AcquireLocks(
+                  fence.getTag(),
+                  owner,
+                  locks,
+                  waitMillis,
+                  probes,
+                  followedTerms.getTerm(partitionId));
+          return router
+              .interruptOnCancel(router.sendOrRefuse(partitionId, request), cancellationCheck)
+              .map(
+                  response -> {
+                    RetryException.throwIfFenced(response);
+                    fence.recordConfirmation();
+                    return (PartitionResponse.Locks) response;
+                  });
+        });
   }
 
   /** Yields the sessions that the session {@code processId} of this loop waits for. */

@@ -88,7 +88,7 @@ final class LockWaiter {
     return gateway
         .lockRegistry()
         .requestLocks(
-            context.tag(),
+            context.fence(),
             context.cancellationCheck(),
             wait.owner(),
             List.of(lock),

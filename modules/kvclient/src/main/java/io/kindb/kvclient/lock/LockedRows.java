@@ -30,7 +30,7 @@ final class LockedRows {
     if (firstIndex == results.size()) {
       return Promise.of(results);
     }
-    Schema schema = gateway.cluster().getSchemas().findSchema(context.tag().version());
+    Schema schema = gateway.cluster().getSchemas().findSchema(context.fence().getTag().version());
     if (schema == null) {
       throw new RetryException(RetryException.Reason.STALE_CATALOG);
     }

@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.AttemptFence;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.KeyBatch;
 import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.Slices;
-import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.LockResult.Status;
@@ -141,7 +141,7 @@ public final class TransactionLocks {
     }
     var answers = new Answer[targets.size()];
     return sendRequests(
-            context.tag(),
+            context.fence(),
             context.cancellationCheck(),
             requests,
             /* probes= */ true,
@@ -157,7 +157,7 @@ public final class TransactionLocks {
     return runInTurn(
         () ->
             sendRequests(
-                context.tag(),
+                context.fence(),
                 /* cancellationCheck= */ () -> {},
                 held.downgradeLocks(mark, isWritten),
                 /* probes= */ false,
@@ -245,7 +245,7 @@ public final class TransactionLocks {
 
   /** Sends {@code requests} without waiting for a busy lock, in one batch or more per partition. */
   private Promise<Unit> sendRequests(
-      FenceTag tag,
+      AttemptFence fence,
       Runnable cancellationCheck,
       List<LockRequest> requests,
       boolean probes,
@@ -260,7 +260,7 @@ public final class TransactionLocks {
           List<LockRequest> locks = batch.positions().stream().map(requests::get).toList();
           return gateway
               .lockRegistry()
-              .requestLocks(tag, cancellationCheck, owner, locks, 0, probes)
+              .requestLocks(fence, cancellationCheck, owner, locks, 0, probes)
               .map(
                   response -> {
                     responseHandler.accept(locks, response);
@@ -373,7 +373,7 @@ public final class TransactionLocks {
               ? awaitLock(
                   requireNonNull(single), requests.getFirst().number(), startNumber, answers)
               : sendRequests(
-                  context.tag(),
+                  context.fence(),
                   context.cancellationCheck(),
                   requests,
                   /* probes= */ false,
@@ -427,7 +427,9 @@ public final class TransactionLocks {
         Answer answer = answers[index];
         LockResult result =
             answer == null
-                ? requireNonNull(findCoveringLock(window.get(index))).result
+                ? window
+                    .get(index)
+                    .trimResult(requireNonNull(findCoveringLock(window.get(index))).result)
                 : answer.result;
         window.get(index).checkResult(result);
         if (result.status() == Status.BUSY && onConflict != OnConflict.SKIP) {
@@ -445,7 +447,7 @@ public final class TransactionLocks {
             && answer.request.mode() != RowLockMode.DUPLICATE_CHECK) {
           int partitionId = Keys.getPartitionId(answer.request.key());
           held.checkToken(partitionId, answer.token);
-          held.addLock(answer.request, window.get(index).trimResult(result), answer.token);
+          held.addLock(answer.request, result, answer.token);
         }
         results.add(result);
       }

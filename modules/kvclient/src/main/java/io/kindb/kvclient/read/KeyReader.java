@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
+import io.kindb.kvclient.AttemptFence;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.KeyBatch;
 import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
-import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
@@ -22,6 +22,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ public final class KeyReader {
   private static final int MAX_KEYS_PER_REQUEST = 512;
 
   private final Gateway gateway;
-  private final FenceTag tag;
+  private final AttemptFence fence;
   private final int partitionCount;
   private final @Nullable Snapshot snapshot;
   private final ReadSender sender;
@@ -48,12 +49,26 @@ public final class KeyReader {
   /** {@code cancellationCheck} runs before each request, and throws to prevent it. */
   public KeyReader(
       Gateway gateway, Schema schema, @Nullable Snapshot snapshot, Runnable cancellationCheck) {
+    this(gateway, schema, snapshot, new AttemptFence(gateway, schema), cancellationCheck);
+  }
+
+  /** A {@code fence} that can advance requires {@code snapshot} to be null. */
+  public KeyReader(
+      Gateway gateway,
+      Schema schema,
+      @Nullable Snapshot snapshot,
+      AttemptFence fence,
+      Runnable cancellationCheck) {
     this.gateway = gateway;
-    this.tag = FenceTag.forTransaction(schema.getVersion());
+    this.fence = fence;
     this.partitionCount = schema.getPartitionCount();
     this.snapshot = snapshot;
-    sender = new ReadSender(gateway, tag, partitionCount, cancellationCheck);
+    sender = new ReadSender(gateway, fence.getTag(), partitionCount, cancellationCheck);
     snapshotReader = new SnapshotReader(sender, snapshot);
+  }
+
+  public int getClusterVersion() {
+    return gateway.clusterVersion().getActive();
   }
 
   /** Returns whether a partition has accepted the catalog version (I13). */
@@ -135,6 +150,10 @@ public final class KeyReader {
             _ -> rowList.contains(null) ? largeRead.apply(getWindow(), keys) : Promise.of(rowList));
   }
 
+  public AttemptFence getFence() {
+    return fence;
+  }
+
   ReadWindow getWindow() {
     if (window == null) {
       window = new ReadWindow(this, gateway.loop());
@@ -156,7 +175,8 @@ public final class KeyReader {
     sender.throwIfCancelled();
     return gateway
         .router()
-        .readUnchangedRows(tag.version(), snapshot.getTimestamp(), keys, maxBytes / keys.size())
+        .readUnchangedRows(
+            fence.getTag().version(), snapshot.getTimestamp(), keys, maxBytes / keys.size())
         .then(
             unchangedRows -> {
               System.arraycopy(unchangedRows, 0, rows, 0, rows.length);
@@ -214,11 +234,10 @@ public final class KeyReader {
   private Promise<Unit> fillBatchRows(
       KeyBatch batch, boolean alone, int rowBytes, @Nullable StoredRow[] rows) {
     int maxBytes = rowBytes * batch.keys().size();
-    return snapshotReader
-        .read(
+    return sendRead(
             batch.partitionId(),
             alone,
-            time -> new PartitionRequest.GetRows(tag, time, batch.keys(), maxBytes))
+            time -> new PartitionRequest.GetRows(fence.getTag(), time, batch.keys(), maxBytes))
         .map(response -> storeRows(batch, response, rows));
   }
 
@@ -232,8 +251,10 @@ public final class KeyReader {
 
   /** Yields a {@code Page} or, if {@code range} has a projection, possibly {@code TooLarge}. */
   Promise<PartitionResponse> readPage(KeyRange range, int limit, int maxBytes) {
-    return snapshotReader.read(
-        range.getPartitionId(), true, time -> range.createRequest(tag, time, limit, maxBytes));
+    return sendRead(
+        range.getPartitionId(),
+        true,
+        time -> range.createRequest(fence.getTag(), time, limit, maxBytes));
   }
 
   /**
@@ -277,6 +298,19 @@ public final class KeyReader {
     return scannedPartitionIds != null
         ? scannedPartitionIds
         : IntStream.rangeClosed(1, partitionCount).boxed().toList();
+  }
+
+  private Promise<PartitionResponse> sendRead(
+      int partitionId, boolean alone, Function<ReadTime, PartitionRequest.Read> requestFactory) {
+    return snapshot != null
+        ? snapshotReader.read(partitionId, alone, requestFactory)
+        : fence
+            .runRequests(() -> snapshotReader.read(partitionId, alone, requestFactory))
+            .map(
+                response -> {
+                  fence.recordConfirmation();
+                  return response;
+                });
   }
 
   private Unit storeRows(KeyBatch batch, PartitionResponse answer, @Nullable StoredRow[] rows) {

@@ -41,6 +41,10 @@ public final class Snapshot {
     this.repeatable = repeatable;
   }
 
+  boolean isRepeatable() {
+    return repeatable;
+  }
+
   public boolean isCertain() {
     return pin != null;
   }

@@ -52,8 +52,8 @@ final class SnapshotReader {
         observePartitions(ReadTime.LATEST)
             .then(
                 timestamp ->
-                    snapshot.retainsCatalog()
-                        ? excludeLaterVersions(timestamp)
+                    snapshot.isRepeatable() || snapshot.retainsCatalog()
+                        ? excludeLaterWrites(timestamp)
                         : Promise.of(timestamp))
             .map(
                 timestamp -> {
@@ -90,10 +90,11 @@ final class SnapshotReader {
   }
 
   /**
-   * A partition that still accepts this version has accepted no later one, and the request raises
-   * its clock. So every write of a later version follows {@code timestamp}, which is the result.
+   * Raises the clock of every partition, so that each write that begins afterwards follows {@code
+   * timestamp}, which is the result. A partition that still accepts this catalog version has
+   * accepted no later one, so every write of a later version follows it too.
    */
-  private Promise<Long> excludeLaterVersions(long timestamp) {
+  private Promise<Long> excludeLaterWrites(long timestamp) {
     return observePartitions(new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.CERTAIN))
         .map(_ -> timestamp);
   }

@@ -12,6 +12,7 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.read.VersionHistory;
 import io.kindb.partition.state.Effect;
+import io.kindb.partition.state.LastExclusiveWrites;
 import io.kindb.partition.state.PartitionFormat;
 import io.kindb.partition.state.PartitionState;
 import io.kindb.replication.Replica;
@@ -87,10 +88,19 @@ final class Leadership {
     term = replica.getTerm();
     storage = replica.getStorage();
     storage.cacheGroup(getPartitionId());
-    movedKeys = new RecentWrites(nextTimestamp());
-    exclusiveWrites = new RecentWrites(nextTimestamp());
+    long unknownTimestamp = replicatesExclusiveWrites() ? 0 : nextTimestamp();
+    movedKeys = new RecentWrites(unknownTimestamp);
+    exclusiveWrites = new RecentWrites(unknownTimestamp);
+    for (LastExclusiveWrites writes : state.getLastExclusiveWrites()) {
+      movedKeys.forgetWrites(writes.bucket(), writes.moveTimestamp());
+      exclusiveWrites.forgetWrites(writes.bucket(), writes.timestamp());
+    }
     rowLocks = new RowLockTable(() -> context.loop().getRandom().nextLong() | 1);
     history = new VersionHistory(context.historyBudget(), nextTimestamp());
+  }
+
+  boolean replicatesExclusiveWrites() {
+    return context.runtime().getClusterVersion().getActive() >= 4;
   }
 
   int getPartitionId() {

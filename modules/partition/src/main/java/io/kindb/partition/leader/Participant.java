@@ -284,7 +284,7 @@ final class Participant {
     }
 
     long timestamp = leadership.nextTimestamp();
-    Mutation mutation = attempt.pending.getMutation();
+    Mutation mutation = attempt.pending.getReplicatedMutation();
     if (request.participantIds().length == 1) {
       attempt.pending.publish(timestamp);
       attempt.pending.recordExclusiveWrites(timestamp);
@@ -325,7 +325,7 @@ final class Participant {
   }
 
   private static PreparedContent createContent(PendingMutation pending, List<RowLock> locks) {
-    var content = PreparedContent.of(pending.getMutation(), locks);
+    var content = PreparedContent.of(pending.getReplicatedMutation(), locks);
     if (pending.getMutation().writes().size() < MIN_ENCODED_WRITE_COUNT) {
       return content;
     }

@@ -17,7 +17,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.NonBlockingReader;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +36,7 @@ final class PendingMutation {
   private final LockOwner owner;
   private final NonBlockingReader reader;
   private final Map<byte[], byte @Nullable []> rowsByKey = KeyMap.createLookupMap();
-  private final List<byte[]> exclusivelyWrittenKeys = new ArrayList<>(0);
+
   private final MemoryClass memoryClass;
   private @Nullable MemoryReservation reservation;
   private long rowBytes;
@@ -110,15 +109,21 @@ final class PendingMutation {
     }
   }
 
-  /** Notes that the mutation updates the row {@code key} under a lock that excludes key sharing. */
-  void addExclusiveWrite(byte[] key) {
-    exclusivelyWrittenKeys.add(key);
+  /** Returns the mutation in the form that the active cluster version allows in the log. */
+  Mutation getReplicatedMutation() {
+    return leadership.replicatesExclusiveWrites()
+        ? mutation
+        : new Mutation(mutation.writes(), mutation.tombstones());
   }
 
-  /** Tells later key-share locks of the exclusive writes, once the mutation is known to commit. */
+  /** Tells later locks of the exclusive writes, once the mutation is known to commit. */
   void recordExclusiveWrites(long commitTimestamp) {
-    for (byte[] key : exclusivelyWrittenKeys) {
-      leadership.exclusiveWrites.addKey(key, commitTimestamp, leadership.getMonotonicMillis());
+    for (Mutation.ExclusiveWrite write : mutation.exclusiveWrites()) {
+      leadership.exclusiveWrites.addKey(
+          write.key(), commitTimestamp, leadership.getMonotonicMillis());
+      if (write.movesRow()) {
+        leadership.movedKeys.addKey(write.key(), commitTimestamp, leadership.getMonotonicMillis());
+      }
     }
   }
 
@@ -189,7 +194,7 @@ final class PendingMutation {
     for (Write write : mutation.writes()) {
       writes.add(write instanceof Write.PutRow ? new Write.PutRow(write.key(), NO_PAYLOAD) : write);
     }
-    mutation = new Mutation(writes, mutation.tombstones());
+    mutation = new Mutation(writes, mutation.tombstones(), mutation.exclusiveWrites());
   }
 
   /** Makes reads at or after {@code timestamp} wait for this mutation. */

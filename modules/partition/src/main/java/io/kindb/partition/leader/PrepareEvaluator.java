@@ -16,6 +16,7 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.Write;
+import io.kindb.partition.state.Mutation;
 import io.kindb.runtime.Bytes;
 import io.kindb.storage.NonBlockingReader;
 import java.util.ArrayList;
@@ -68,7 +69,7 @@ final class PrepareEvaluator {
     for (int index = 0; index < conditions.size(); ) {
       for (byte[] storedValue :
           readConditionRows(conditions.subList(index, conditions.size()), pending.getReader())) {
-        AbortReason reason = findViolation(conditions.get(index), storedValue, pending);
+        AbortReason reason = findViolation(conditions.get(index), schema, storedValue, pending);
         // After a miss, the remaining conditions are read only to collect theirs.
         if (reason != null && !pending.hasMisses()) {
           return new PartitionResponse.Aborted(reason, index);
@@ -145,7 +146,7 @@ final class PrepareEvaluator {
   }
 
   private @Nullable AbortReason findViolation(
-      Condition condition, byte @Nullable [] storedValue, PendingMutation pending) {
+      Condition condition, Schema schema, byte @Nullable [] storedValue, PendingMutation pending) {
     if (condition instanceof Condition.NoEntries noEntries) {
       return findEntryViolation(noEntries, pending.getReader());
     }
@@ -159,19 +160,10 @@ final class PrepareEvaluator {
     if (storedValue == null) {
       return AbortReason.ROW_ABSENT;
     }
-    if (live.rowLockMode() == RowLockMode.KEY_UPDATE) {
-      leadership.movedKeys.addKey(
-          live.key(), leadership.nextTimestamp(), leadership.getMonotonicMillis());
-    }
-    if (live.rowLockMode() == RowLockMode.KEY_UPDATE
-        || (live.rowLockMode() == RowLockMode.UPDATE
-            && leadership.rowLocks.isBlocked(live.key(), RowLockMode.KEY_SHARE, null))) {
-      pending.addExclusiveWrite(live.key());
-    }
     boolean unchanged =
         (live.version() == Condition.ANY || live.version() == RowCodec.getVersion(storedValue))
             && (live.keyStamp() == Condition.ANY
-                || live.keyStamp() == RowCodec.getKeyStamp(storedValue));
+                || live.keyStamp() == live.computeStamp(schema, storedValue));
     return unchanged ? null : AbortReason.ROW_CHANGED;
   }
 
@@ -191,6 +183,7 @@ final class PrepareEvaluator {
 
   private PartitionResponse.@Nullable Aborted addWrites(
       PartitionRequest.Prepare request, Schema schema, PendingMutation pending) {
+    addExclusiveWrites(request, pending);
     var deletedKeys = new ArrayList<byte[]>(0);
     var patchedRows = new ArrayList<Write.PutRow>(0);
     for (Write write : request.writes()) {
@@ -224,6 +217,33 @@ final class PrepareEvaluator {
       patchedRows.forEach(put -> patcher.recordProposal(put, pending));
     }
     return null;
+  }
+
+  private void addExclusiveWrites(PartitionRequest.Prepare request, PendingMutation pending) {
+    var keys = new TreeSet<byte[]>(Bytes.ORDER);
+    for (Condition condition : request.conditions()) {
+      if (condition.rowLockMode() == RowLockMode.KEY_UPDATE
+          || (condition.rowLockMode() == RowLockMode.UPDATE
+              && leadership.rowLocks.isBlocked(condition.key(), RowLockMode.KEY_SHARE, null))) {
+        keys.add(condition.key());
+      }
+    }
+    if (keys.isEmpty()) {
+      return;
+    }
+
+    for (Write write : request.writes()) {
+      if (keys.contains(write.key())) {
+        boolean keepsRow =
+            write instanceof Write.PutRow put
+                && RowCodec.getCreationStamp(RowCodec.createStoredValue(0, put.payload()))
+                    == RowCodec.getCreationStamp(requireNonNull(pending.readRow(put.key())));
+        pending
+            .getMutation()
+            .exclusiveWrites()
+            .add(new Mutation.ExclusiveWrite(write.key(), !keepsRow));
+      }
+    }
   }
 
   private static int findConditionIndex(PartitionRequest.Prepare request, byte[] key) {

@@ -1,35 +1,48 @@
 package io.kindb.partition.leader;
 
 import io.kindb.partition.state.KeyMap;
-import io.kindb.runtime.HybridClock;
+import io.kindb.partition.state.LastExclusiveWrites;
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.Iterator;
 import java.util.Map;
 
 /**
- * The rows that commits have recently written, or tried to, in one way, such as with a new primary
- * key. A statement that locks such a row after it has read it must know of that write.
+ * The rows that commits have recently written in one way, such as with a new primary key. A
+ * statement that locks such a row after it has read it must know of that write.
  */
 final class RecentWrites {
   private static final long RETENTION_MILLIS = 5_000;
 
-  /** Covers the time from a vote to its commit. */
-  private static final long COMMIT_DELAY_TICKS = 2_000_000L << HybridClock.LOGICAL_BITS;
+  /** This many writes outlast their retention. */
+  private static final int MIN_WRITE_COUNT = 32;
 
-  private record Write(long timestamp, long expiryMillis) {}
+  private record Write(int bucket, long timestamp, long expiryMillis) {}
 
   /** In the order of expiry. */
   private final Map<byte[], Write> writesByKey = KeyMap.createMap();
 
-  private long forgottenTimestamp;
+  private final Int2LongMap forgottenTimestampsByBucket = new Int2LongArrayMap();
 
-  /** Nothing is known about the writes before {@code startTimestamp}. */
-  RecentWrites(long startTimestamp) {
-    forgottenTimestamp = startTimestamp;
+  /** Nothing is known about the writes before {@code unknownTimestamp}. */
+  RecentWrites(long unknownTimestamp) {
+    forgottenTimestampsByBucket.defaultReturnValue(unknownTimestamp);
+  }
+
+  /**
+   * Records that any row in the tables of {@code bucket} may have been written until {@code
+   * timestamp}.
+   */
+  void forgetWrites(int bucket, long timestamp) {
+    forgottenTimestampsByBucket.put(
+        bucket, Math.max(timestamp, forgottenTimestampsByBucket.get(bucket)));
   }
 
   void addKey(byte[] key, long timestamp, long nowMillis) {
     writesByKey.remove(key);
-    writesByKey.put(key, new Write(timestamp, nowMillis + RETENTION_MILLIS));
+    writesByKey.put(
+        key,
+        new Write(LastExclusiveWrites.computeBucket(key), timestamp, nowMillis + RETENTION_MILLIS));
   }
 
   /** Returns the timestamp of the last remembered write of {@code key}, or 0. */
@@ -38,26 +51,24 @@ final class RecentWrites {
     return write == null ? 0 : write.timestamp;
   }
 
-  /** Returns a timestamp that follows the commits of all forgotten writes. */
-  long getForgottenTimestamp() {
-    return forgottenTimestamp;
-  }
-
   /** Returns a timestamp after which no write of {@code key} has committed. */
   long getLastPossibleCommit(byte[] key) {
-    return writesByKey.containsKey(key) ? Long.MAX_VALUE : forgottenTimestamp;
+    Write write = writesByKey.get(key);
+    return write != null
+        ? write.timestamp
+        : forgottenTimestampsByBucket.get(LastExclusiveWrites.computeBucket(key));
   }
 
   void removeExpiredKeys(long nowMillis) {
-    if (writesByKey.isEmpty()) {
+    if (writesByKey.size() <= MIN_WRITE_COUNT) {
       return;
     }
     for (Iterator<Write> writes = writesByKey.values().iterator(); writes.hasNext(); ) {
       Write write = writes.next();
-      if (write.expiryMillis >= nowMillis) {
+      if (write.expiryMillis >= nowMillis || writesByKey.size() == MIN_WRITE_COUNT) {
         break;
       }
-      forgottenTimestamp = write.timestamp + COMMIT_DELAY_TICKS;
+      forgetWrites(write.bucket, write.timestamp);
       writes.remove();
     }
   }

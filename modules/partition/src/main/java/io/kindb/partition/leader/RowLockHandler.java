@@ -39,9 +39,17 @@ import org.jspecify.annotations.Nullable;
  * include every commit acknowledged before the request (I6), and a commit verifies the lock itself.
  */
 final class RowLockHandler {
-  /** How long a committed cascade waits for a row before it breaks the holders' locks (I11). */
+  /** How long a committed cascade and a holder of its rows overlap before the locks break (I11). */
   static final long CASCADE_WAIT_MILLIS = 5_000;
 
+  /**
+   * From this age on, a cascade waits only for holders younger than {@link #MIN_HOLDER_AGE_MILLIS}.
+   */
+  private static final long CASCADE_DEADLINE_MILLIS = 20_000;
+
+  private static final long MIN_HOLDER_AGE_MILLIS = 200;
+
+  private static final long BLOCKER_POLL_MILLIS = 100;
   private static final long CLOSED_RANGE_POLL_MILLIS = 10;
 
   /**
@@ -173,10 +181,10 @@ final class RowLockHandler {
    * Runs {@code action} when a cascade step may change the row {@code key}. The action must take
    * the row's commit lock before it returns.
    */
-  void runUnderLock(byte[] key, RowLockMode mode, Runnable action) {
+  void runUnderLock(TransactionId cascadeId, byte[] key, RowLockMode mode, Runnable action) {
     RowLockHolder holder =
         table.getOrAddHolder(TransactionId.createLocal(leadership.nextTimestamp()));
-    RowLockClaim claim = claimLock(holder, new LockRequest(0, key, mode), true, true);
+    RowLockClaim claim = claimLock(holder, new LockRequest(0, key, mode), true, cascadeId);
     claim
         .awaitEndOfWait()
         .onValue(
@@ -194,28 +202,43 @@ final class RowLockHandler {
   private List<RowLockClaim> claimLocks(RowLockHolder holder, AcquireLocks request) {
     var claims = new ArrayList<RowLockClaim>(request.locks().size());
     for (LockRequest lock : request.locks()) {
-      claims.add(claimLock(holder, lock, request.waitMillis() > 0, request.tag().cascadeStep()));
+      claims.add(
+          claimLock(
+              holder,
+              lock,
+              request.waitMillis() > 0,
+              request.tag().cascadeStep() ? request.owner() : null));
     }
     return claims;
   }
 
   private RowLockClaim claimLock(
-      RowLockHolder holder, LockRequest lock, boolean waits, boolean urgent) {
-    RowLockClaim claim = table.acquire(holder, lock, waits, urgent);
-    if (urgent && claim.isWaiting()) {
-      getLoop().schedule(CASCADE_WAIT_MILLIS, () -> breakBlockers(claim));
+      RowLockHolder holder, LockRequest lock, boolean waits, @Nullable TransactionId cascadeId) {
+    RowLockClaim claim = table.acquire(holder, lock, waits, cascadeId != null);
+    if (cascadeId != null && claim.isWaiting()) {
+      getLoop().execute(() -> breakBlockers(claim, cascadeId));
     }
     return claim;
   }
 
   /** Other steps that wait for the row may be granted first, and release it at once. */
-  private void breakBlockers(RowLockClaim claim) {
+  private void breakBlockers(RowLockClaim claim, TransactionId cascadeId) {
     if (leadership.isActive() && claim.isWaiting()) {
       table.listBlockers(claim).stream()
-          .filter(holder -> holder.getOwner().hasGateway())
+          .filter(holder -> holder.getOwner().hasGateway() && isOverdue(holder, cascadeId))
           .forEach(table::removeHolder);
-      getLoop().schedule(CASCADE_WAIT_MILLIS, () -> breakBlockers(claim));
+      getLoop().schedule(BLOCKER_POLL_MILLIS, () -> breakBlockers(claim, cascadeId));
     }
+  }
+
+  /** Both ages are the same at every level of the cascade, so its waits do not add up. */
+  private boolean isOverdue(RowLockHolder holder, TransactionId cascadeId) {
+    ClockHistory clock = leadership.context.clockHistory();
+    long cascadeAgeMillis = clock.computeAgeMillis(cascadeId);
+    return Math.min(cascadeAgeMillis, clock.computeAgeMillis(holder.getOwner()))
+        >= (cascadeAgeMillis < CASCADE_DEADLINE_MILLIS
+            ? CASCADE_WAIT_MILLIS
+            : MIN_HOLDER_AGE_MILLIS);
   }
 
   /** Completes in a task of its own, so that the table is not changed within one of its calls. */
@@ -283,17 +306,18 @@ final class RowLockHandler {
     if (mode == RowLockMode.DUPLICATE_CHECK) {
       table.releaseClaim(claim);
     }
-    long lastPossibleMove = leadership.movedKeys.getLastPossibleCommit(key);
+
     if (mode == RowLockMode.KEY_SHARE) {
       RecentWrites writes = leadership.exclusiveWrites;
       return new LockResult(
-          Status.LOCKED,
-          value,
-          Math.max(lastPossibleMove, writes.getForgottenTimestamp()),
-          writes.getLastWrite(key));
+          Status.LOCKED, value, writes.getLastPossibleCommit(key), writes.getLastWrite(key));
     }
     boolean free = mode == RowLockMode.INSERT && value == null && isFree(leadership.storage, key);
-    return new LockResult(free ? Status.LOCKED_FREE : Status.LOCKED, value, lastPossibleMove, 0);
+    return new LockResult(
+        free ? Status.LOCKED_FREE : Status.LOCKED,
+        value,
+        leadership.movedKeys.getLastPossibleCommit(key),
+        0);
   }
 
   private LockResult createAbsentResult(byte[] key) {

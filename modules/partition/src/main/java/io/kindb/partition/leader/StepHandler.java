@@ -184,7 +184,10 @@ final class StepHandler {
     }
     step.markWaiting();
     rowLocks.runUnderLock(
-        step.rowKey, step.getLockMode(), () -> runBatch(new ArrayList<>(List.of(step))));
+        step.run.request.cascade().id(),
+        step.rowKey,
+        step.getLockMode(),
+        () -> runBatch(new ArrayList<>(List.of(step))));
     return true;
   }
 

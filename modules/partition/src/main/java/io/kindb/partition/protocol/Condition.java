@@ -1,5 +1,10 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.RowCodec;
+import io.kindb.catalog.Schema;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +31,37 @@ public sealed interface Condition {
     }
   }
 
-  /** The row exists, and has this version and key stamp. */
+  /**
+   * The row exists, and has this version and key stamp.
+   *
+   * @param stampColumnIds if not null, {@code keyStamp} is {@link Row#computeStamp} of these
+   *     columns
+   */
   @Tag(2)
-  record RowLive(byte[] key, LockMode mode, long version, long keyStamp, RowLockMode rowLockMode)
-      implements Condition {}
+  record RowLive(
+      byte[] key,
+      LockMode mode,
+      long version,
+      long keyStamp,
+      RowLockMode rowLockMode,
+      @Since(4) @Nullable List<Integer> stampColumnIds)
+      implements Condition {
+    public RowLive(
+        byte[] key, LockMode mode, long version, long keyStamp, RowLockMode rowLockMode) {
+      this(key, mode, version, keyStamp, rowLockMode, null);
+    }
+
+    /** Returns the stamp of {@code storedValue} that must equal {@code keyStamp}. */
+    public long computeStamp(Schema schema, byte[] storedValue) {
+      return stampColumnIds == null
+          ? RowCodec.getKeyStamp(storedValue)
+          : schema
+              .getTable(Keys.getRelationId(key))
+              .getRowCodec()
+              .decodeRow(key, storedValue)
+              .computeStamp(stampColumnIds);
+    }
+  }
 
   /** No entry starts with {@code key}, apart from {@code ignoredEntryKeys}. */
   @Tag(3)

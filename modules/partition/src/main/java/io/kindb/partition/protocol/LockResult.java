@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.catalog.Row;
 import io.kindb.runtime.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param value the newest stored value of the row, or null if there is none
  * @param lastPossibleMove a timestamp after which no row has left this key for a new primary key. A
  *     row that was read before then may still exist under another key. For a key-share lock that is
- *     granted, {@code lastExclusiveWrite} is also complete from then on.
+ *     granted, no other exclusive write of the row has followed it either.
  * @param lastExclusiveWrite for a key-share lock that is granted, when a commit that excluded such
  *     locks last wrote the row, or 0
  */
@@ -55,6 +56,13 @@ public record LockResult(
    */
   public boolean hasExclusiveWriteAfter(long version) {
     return version < lastExclusiveWrite;
+  }
+
+  /**
+   * Returns whether a granted key-share lock shows that no such writer has followed {@code row}.
+   */
+  public boolean rulesOutExclusiveWrite(Row row, long snapshotTimestamp) {
+    return !hasExclusiveWriteAfter(row.version()) && snapshotTimestamp >= lastPossibleMove;
   }
 
   public boolean isLocked() {

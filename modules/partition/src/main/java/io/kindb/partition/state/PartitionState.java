@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,8 @@ public final class PartitionState {
       List<Tombstone> tombstones,
       List<byte[]> staleEntryKeys,
       @Since(2) List<HeldLocks> handedOverLocks,
-      @Since(4) List<SpilledCascade> spilledCascades) {}
+      @Since(4) List<SpilledCascade> spilledCascades,
+      @Since(4) List<LastExclusiveWrites> exclusiveWrites) {}
 
   private static final Codec<Image> IMAGE_CODEC = RecordCodec.create(Image.class);
   private static final Image INITIAL_IMAGE =
@@ -47,6 +49,7 @@ public final class PartitionState {
           Fence.INITIAL,
           List.of(),
           OutcomeTable.Image.EMPTY,
+          List.of(),
           List.of(),
           List.of(),
           List.of(),
@@ -60,6 +63,7 @@ public final class PartitionState {
   private final Map<byte[], Tombstone> tombstonesByRowKey = KeyMap.createMap();
   private final SpillStore spillStore;
   private final OutcomeTable outcomes;
+  private final Map<Integer, LastExclusiveWrites> exclusiveWritesByBucket = new TreeMap<>();
 
   /** Entries in other partitions that this partition's rows no longer hold, oldest first. */
   private final ArrayList<byte[]> staleEntryKeys;
@@ -81,6 +85,7 @@ public final class PartitionState {
             : version.decode(IMAGE_CODEC, serializedState, "a checkpoint of a partition");
     fence = image.fence;
     handedOverLocks = image.handedOverLocks;
+    image.exclusiveWrites.forEach(this::addExclusiveWrites);
     staleEntryKeys = new ArrayList<>(image.staleEntryKeys);
     spillStore = new SpillStore(partitionId, storage, image.spilledCascades);
     outcomes = new OutcomeTable(image.outcomes);
@@ -98,7 +103,8 @@ public final class PartitionState {
             List.copyOf(getTombstones()),
             staleEntryKeys,
             handedOverLocks,
-            List.copyOf(spillStore.getCascades())));
+            List.copyOf(spillStore.getCascades()),
+            List.copyOf(getLastExclusiveWrites())));
   }
 
   public Fence getFence() {
@@ -124,6 +130,10 @@ public final class PartitionState {
 
   public List<byte[]> getStaleEntryKeys() {
     return staleEntryKeys;
+  }
+
+  public Collection<LastExclusiveWrites> getLastExclusiveWrites() {
+    return exclusiveWritesByBucket.values();
   }
 
   public List<HeldLocks> getHandedOverLocks() {
@@ -200,6 +210,17 @@ public final class PartitionState {
       storage.writeBatch(partitionId, () -> applyWrites(mutation.writes(), timestamp));
     }
     mutation.tombstones().forEach(this::putTombstone);
+    for (Mutation.ExclusiveWrite write : mutation.exclusiveWrites()) {
+      addExclusiveWrites(
+          new LastExclusiveWrites(
+              LastExclusiveWrites.computeBucket(write.key()),
+              timestamp,
+              write.movesRow() ? timestamp : 0));
+    }
+  }
+
+  private void addExclusiveWrites(LastExclusiveWrites writes) {
+    exclusiveWritesByBucket.merge(writes.bucket(), writes, LastExclusiveWrites::mergeWith);
   }
 
   private void applyWrites(List<Write> writes, long timestamp) {

@@ -7,9 +7,9 @@ import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.AncestorGraph.Node;
 import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,7 @@ final class AncestorCheck {
    * Fails with {@link RetryException} if a node has a tombstone, or changes before it is locked.
    */
   static Promise<Unit> lockNodes(AncestorGraph graph, WriteScope scope, CommitPlan plan) {
-    addConditions(graph, scope.buffer(), plan);
+    addConditions(graph, scope, plan);
     return scope.locks().isLocking() ? acquireRowLocks(graph, scope) : Promise.done();
   }
 
@@ -53,7 +53,9 @@ final class AncestorCheck {
             results -> {
               for (int index = 0; index < results.size(); index++) {
                 Row row = rows.get(index);
-                if (row != null && !AttemptLocks.hasSameKeys(results.get(index), row)) {
+                if (row != null
+                    && !AttemptLocks.hasSamePath(
+                        scope.schema(), results.get(index), row, List.of())) {
                   throw new RetryException(RetryException.Reason.CHECK_CONFLICT);
                 }
               }
@@ -61,19 +63,20 @@ final class AncestorCheck {
             });
   }
 
-  private static void addConditions(AncestorGraph graph, WriteBuffer buffer, CommitPlan plan) {
+  private static void addConditions(AncestorGraph graph, WriteScope scope, CommitPlan plan) {
     for (Node node : graph.getNodes()) {
       Row row = node.getRow();
       boolean byPrimaryKey = node.edge.getForeignKey().referencesPrimaryKey();
       byte[] tombstoneKey = node.matches.getTombstoneKey();
       if (node.assumedLive) {
-        plan.requireLive(node.key, Condition.ANY, node.getLockMode());
+        plan.requireLive(node.key, node.getLockMode());
       } else if (row != null) {
-        if (buffer.findChange(row.key()) == null) {
+        if (scope.buffer().findChange(row.key()) == null) {
           plan.requireLive(
-              row.key(),
-              byPrimaryKey && !node.walked ? Condition.ANY : row.keyStamp(),
-              node.getLockMode());
+              byPrimaryKey && !node.walked
+                  ? RowConditions.createParentCondition(
+                      row.key(), Condition.ANY, node.getLockMode())
+                  : RowConditions.createPathCondition(scope, row, node.getLockMode()));
         }
       } else if (tombstoneKey != null) {
         throw new RetryException(RetryException.Reason.CASCADE_RUNNING, tombstoneKey);

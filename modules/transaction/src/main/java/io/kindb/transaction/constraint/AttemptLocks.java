@@ -2,6 +2,7 @@ package io.kindb.transaction.constraint;
 
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowCodec;
+import io.kindb.catalog.Schema;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.lock.LockContext;
 import io.kindb.kvclient.lock.LockTarget;
@@ -19,6 +20,7 @@ import java.util.function.Supplier;
 public final class AttemptLocks {
   private final Supplier<TransactionLocks> locks;
   private final LockContext context;
+
   private final boolean locking;
   private final Predicate<byte[]> hasAwaitedRow;
 
@@ -115,14 +117,13 @@ public final class AttemptLocks {
         && (result.value() == null || RowCodec.getVersion(result.value()) == row.version());
   }
 
-  /**
-   * Returns whether {@code result}, for a target that names {@code row}, has the keys of that row.
-   */
-  static boolean hasSameKeys(LockResult result, Row row) {
+  /** As {@link Edges#hasSamePath}, for the {@code result} of a target that names {@code row}. */
+  static boolean hasSamePath(
+      Schema schema, LockResult result, Row row, List<Integer> otherColumnIds) {
     byte[] value = result.value();
     return result.isLocked()
         && (value == null
             || RowCodec.getVersion(value) <= row.version()
-            || RowCodec.getKeyStamp(value) == row.keyStamp());
+            || Edges.hasSamePath(schema, row, value, otherColumnIds));
   }
 }

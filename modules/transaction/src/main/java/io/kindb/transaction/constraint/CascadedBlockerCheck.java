@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -38,6 +39,8 @@ final class CascadedBlockerCheck {
   private final List<EqualKeyUpdate> equalKeyUpdates = new ArrayList<>(0);
   private final Map<Integer, Set<byte[]>> updatedKeysByForeignKeyId = new HashMap<>();
 
+  private final Map<byte[], Integer> depthsByDeletedKey = new TreeMap<>(Bytes.ORDER);
+
   CascadedBlockerCheck(WriteScope scope) {
     this.scope = scope;
   }
@@ -50,6 +53,40 @@ final class CascadedBlockerCheck {
               : null;
       if (parentKey != null) {
         references.add(new Reference(edge, row, parentKey));
+      }
+    }
+  }
+
+  /**
+   * Records that the cascade deletes {@code row} at {@code depth}, for {@link #checkSetNullOrder}.
+   */
+  void addDeletedParent(TableSchema table, Row row, int depth) {
+    for (Edge edge : table.getChildEdges()) {
+      byte[] key =
+          edge.getDeleteBehavior() == DeleteBehavior.NOT_NULL_VIOLATION
+              ? Edges.computeReferencedKey(edge, row)
+              : null;
+      if (key != null) {
+        depthsByDeletedKey.put(key, depth);
+      }
+    }
+  }
+
+  /**
+   * Throws if SET NULL reaches a NOT NULL column of {@code row} before {@code cascadeEdge} deletes
+   * it.
+   */
+  void checkSetNullOrder(Row row, Edge cascadeEdge, int parentDepth) {
+    for (Edge edge : cascadeEdge.getChild().getParentEdges()) {
+      byte[] key =
+          edge.getDeleteBehavior() == DeleteBehavior.NOT_NULL_VIOLATION
+              ? Edges.computeParentKey(edge, row)
+              : null;
+      Integer depth = key == null ? null : depthsByDeletedKey.get(key);
+      if (depth != null && SetNullOrder.precedesAction(edge, depth, cascadeEdge, parentDepth)) {
+        scope
+            .errors()
+            .checkActionResult(edge.getChild().getTable(), edge.clearReference(row.values()));
       }
     }
   }

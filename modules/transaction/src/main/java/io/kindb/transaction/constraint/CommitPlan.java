@@ -3,7 +3,6 @@ package io.kindb.transaction.constraint;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.Condition;
-import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Write;
@@ -27,28 +26,39 @@ final class CommitPlan {
   private final List<byte[]> staleEntryKeys = new ArrayList<>(0);
 
   /**
-   * Requires a live row, with {@code keyStamp} unless that is {@link Condition#ANY}.
+   * Requires a live row.
    *
-   * @param mode the row lock of a parent, of an ancestor, or of a row whose subtree is closed
+   * @param mode the row lock of a parent or of an ancestor
    */
-  void requireLive(byte[] key, long keyStamp, RowLockMode mode) {
-    Condition existing = keyShareConditions.get(key);
+  void requireLive(byte[] key, RowLockMode mode) {
+    requireLive(RowConditions.createParentCondition(key, Condition.ANY, mode));
+  }
+
+  /** Merges {@code condition} with an earlier one on its key. */
+  void requireLive(Condition.RowLive condition) {
+    Condition existing = keyShareConditions.putIfAbsent(condition.key(), condition);
     if (existing == null) {
-      keyShareConditions.put(key, RowConditions.createParentCondition(key, keyStamp, mode));
       return;
     }
     if (!(existing instanceof Condition.RowLive live)
-        || (keyStamp != Condition.ANY
+        || (condition.keyStamp() != Condition.ANY
             && live.keyStamp() != Condition.ANY
-            && keyStamp != live.keyStamp())) {
+            && condition.keyStamp() != live.keyStamp())) {
       throw new RetryException(RetryException.Reason.CHECK_CONFLICT);
     }
+
+    Condition.RowLive stamped = condition.keyStamp() == Condition.ANY ? live : condition;
+    Condition.RowLive stronger =
+        live.rowLockMode().covers(condition.rowLockMode()) ? live : condition;
     keyShareConditions.put(
-        key,
-        RowConditions.createParentCondition(
-            key,
-            keyStamp == Condition.ANY ? live.keyStamp() : keyStamp,
-            live.rowLockMode().covers(mode) ? live.rowLockMode() : mode));
+        live.key(),
+        new Condition.RowLive(
+            live.key(),
+            stronger.mode(),
+            Condition.ANY,
+            stamped.keyStamp(),
+            stronger.rowLockMode(),
+            stamped.stampColumnIds()));
   }
 
   void requireAbsent(byte[] key) {
@@ -80,7 +90,7 @@ final class CommitPlan {
   }
 
   Promise<CommitRequest> createRequest(WriteScope scope, List<RowDelta> deltas) {
-    var request = new CommitRequest(FenceTag.forTransaction(scope.schema().getVersion()));
+    var request = new CommitRequest(scope.keys().getFence().getTag());
     // The conditions go first, so that an entry's removal finds all participants that they make.
     var conditions = new ArrayList<>(keyShareConditions.values());
     conditions.addAll(rangeConditions);

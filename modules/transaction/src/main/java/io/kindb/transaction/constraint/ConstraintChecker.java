@@ -151,6 +151,7 @@ public final class ConstraintChecker {
       boolean needsRow =
           kind == Kind.BLIND_DELETE && !(optimistic && edge.getForeignKey().referencesPrimaryKey());
       if (DeleteProbe.leadsToBlockingEdge(edge)
+          || edge.mayViolateCheck()
           || (edge.getDeleteBehavior().isBlocking() && (needsRow || mayBeExcused(edge)))) {
         return true;
       }

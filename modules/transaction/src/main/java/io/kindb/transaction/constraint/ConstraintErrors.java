@@ -5,6 +5,7 @@ import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.DataType;
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
@@ -100,6 +101,16 @@ public final class ConstraintErrors {
   /** Throws if a referential action has given a row values that its table does not allow. */
   void checkActionResult(Table table, @Nullable Object[] values) {
     createRowValidator(table).accept(values);
+  }
+
+  /** Returns those of {@code rows} that violate a public CHECK constraint of {@code table}. */
+  List<Row> selectCheckViolations(Table table, List<Row> rows) {
+    Predicate<@Nullable Object[]> isValid =
+        table.checks().stream()
+            .filter(check -> check.state() == ElementState.PUBLIC)
+            .map(check -> evaluator.compileCheck(table, check))
+            .reduce(_ -> true, Predicate::and);
+    return rows.stream().filter(row -> !isValid.test(row.values())).toList();
   }
 
   /** Returns a function that throws if a row's values violate a NOT NULL or CHECK constraint. */

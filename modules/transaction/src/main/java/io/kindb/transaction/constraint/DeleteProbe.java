@@ -81,6 +81,7 @@ final class DeleteProbe {
 
   private boolean isSearched(Edge edge) {
     return request.isBlocking(edge, scope.timing().getDeleteBehavior(edge))
+        || edge.mayViolateCheck()
         || leadsToBlockingEdge(edge);
   }
 
@@ -171,6 +172,15 @@ final class DeleteProbe {
       history.checkCascadedParent(task.edge, parent.getRow(), task.statementNumber);
       return new DoomCheck(scope)
           .checkBlockers(task.edge, behavior, parent, page.getRows(), task.statementNumber);
+    }
+    if (task.edge.mayViolateCheck()) {
+      return new DoomCheck(scope)
+          .checkBlockers(
+              task.edge,
+              DeleteBehavior.NOT_NULL_VIOLATION,
+              parent,
+              scope.errors().selectCheckViolations(task.edge.getChild().getTable(), page.getRows()),
+              task.statementNumber);
     }
     for (Row child : page.getRows()) {
       if (markVisited(task.edge.getChild(), child, task.statementNumber)) {

@@ -1,10 +1,13 @@
 package io.kindb.transaction.constraint;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Row;
-import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.RetryException;
@@ -18,6 +21,8 @@ import io.kindb.transaction.constraint.AncestorGraph.Node;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +42,13 @@ public final class DoomCheck {
   private record Doom(int deletingStatement, @Nullable RetryException retry) {
     boolean hasTombstone() {
       return retry != null && retry.getReason() == Reason.CASCADE_RUNNING;
+    }
+  }
+
+  /** A stored row on whose path columns, and on whose {@code columnIds}, a decision depends. */
+  private record Evidence(Row row, List<Integer> columnIds) {
+    Evidence(Row row) {
+      this(row, List.of());
     }
   }
 
@@ -76,8 +88,11 @@ public final class DoomCheck {
     AncestorGraph graph = createGraph();
     List<Node> parents =
         rows.stream().flatMap(row -> graph.addAncestors(table, row).stream()).toList();
-    List<Row> storedRows =
-        rows.stream().filter(row -> scope.buffer().findChange(row.key()) == null).toList();
+    List<Evidence> storedRows =
+        rows.stream()
+            .filter(row -> scope.buffer().findChange(row.key()) == null)
+            .map(row -> describeDuplicate(table, row))
+            .toList();
     return graph
         .load()
         .then(_ -> requireSameKeys(storedRows, Reason.WRITE_CONFLICT))
@@ -93,14 +108,35 @@ public final class DoomCheck {
    * cascade that ends during the walk leaves no tombstone, so the row is read again afterwards.
    */
   Promise<Unit> failUnlessDoomed(TableSchema table, Row row, SqlException violation) {
-    return awaitWriter(row, RowLockMode.DUPLICATE_CHECK)
-        .then(_ -> failUnlessDoomed(table, row, violation, List.of(row)));
+    Evidence duplicate = describeDuplicate(table, row);
+    return awaitWriter(duplicate, RowLockMode.DUPLICATE_CHECK)
+        .then(_ -> failUnlessDoomed(table, row, violation, List.of(duplicate)));
+  }
+
+  private static Evidence describeDuplicate(TableSchema table, Row row) {
+    return new Evidence(
+        row,
+        table.getIndexes().stream()
+            .filter(IndexSchema::isUnique)
+            .flatMap(index -> index.getIndex().columnIds().stream())
+            .toList());
   }
 
   /** The same without waiting for the row's writer, in a scope that takes no locks. */
   public Promise<Unit> failUnlessStoredRowIsDoomed(
       TableSchema table, Row row, SqlException violation) {
-    return failUnlessDoomed(table, row, violation, List.of(row));
+    return failUnlessDoomed(
+        table,
+        row,
+        violation,
+        List.of(
+            new Evidence(
+                row,
+                table.getIndexes().stream()
+                    .filter(
+                        index -> index.isUnique() || index.getIndex().kind() == Index.Kind.REVERSE)
+                    .flatMap(index -> index.getIndex().columnIds().stream())
+                    .toList())));
   }
 
   /** The same for a row with a buffered new primary key, whose old row the caller reads again. */
@@ -109,7 +145,7 @@ public final class DoomCheck {
   }
 
   private Promise<Unit> failUnlessDoomed(
-      TableSchema table, Row row, SqlException violation, List<Row> storedRows) {
+      TableSchema table, Row row, SqlException violation, List<Evidence> storedRows) {
     AncestorGraph graph = createGraph();
     List<Node> parents = graph.addAncestors(table, row);
     if (parents.isEmpty()) {
@@ -142,6 +178,10 @@ public final class DoomCheck {
     AncestorGraph graph = createGraph();
     List<List<Node>> parentsByChild =
         children.stream().map(child -> graph.addAncestors(edge.getChild(), child)).toList();
+    SetNullOrder order =
+        behavior == DeleteBehavior.NOT_NULL_VIOLATION
+            ? new SetNullOrder(graph, edge, children.getFirst(), statementNumber)
+            : null;
     int excusedBelow =
         Edges.mayDeferRemoval(edge, behavior)
             ? NOT_DELETED
@@ -152,8 +192,9 @@ public final class DoomCheck {
             _ -> {
               for (int index = 0; index < children.size(); index++) {
                 Doom doom = findDoom(parentsByChild.get(index));
-                if (doom.deletingStatement >= excusedBelow) {
-                  Row blocker = children.get(index);
+                Row blocker = children.get(index);
+                if (doom.deletingStatement >= excusedBelow
+                    && !(order != null && order.isDeletedFirst(blocker))) {
                   return doom.retry != null
                       ? Promise.failed(doom.retry)
                       : refuseUnlessChanged(
@@ -187,10 +228,38 @@ public final class DoomCheck {
   }
 
   /**
+   * Omits those of {@code items} that satisfy {@code mayOmit}, and whose row this transaction's
+   * cascades delete.
+   */
+  <T> Promise<List<T>> selectNotCascaded(
+      List<T> items, Function<T, RowChange> changeFunction, Predicate<T> mayOmit) {
+    AncestorGraph graph = createGraph();
+    List<List<Node>> parentsByItem =
+        items.stream()
+            .map(changeFunction)
+            .map(
+                change ->
+                    graph.addAncestors(
+                        scope.schema().getTable(change.tableId()), requireNonNull(change.row())))
+            .toList();
+    return graph
+        .load()
+        .map(
+            _ ->
+                IntStream.range(0, items.size())
+                    .filter(
+                        index ->
+                            !mayOmit.test(items.get(index))
+                                || findDeletingStatement(parentsByItem.get(index)) == NOT_DELETED)
+                    .mapToObj(items::get)
+                    .toList());
+  }
+
+  /**
    * Reads the stored {@code rows} again. If none has changed its keys, they all held those keys at
    * one instant, between the last first read and the first second read.
    */
-  private Promise<Unit> failUnlessChanged(List<Row> rows, RuntimeException refusal) {
+  private Promise<Unit> failUnlessChanged(List<Evidence> rows, RuntimeException refusal) {
     return requireSameKeys(rows, Reason.CHECK_CONFLICT).then(_ -> Promise.failed(refusal));
   }
 
@@ -199,11 +268,12 @@ public final class DoomCheck {
     // PostgreSQL locks a blocker FOR KEY SHARE, and updates a row whose reference it clears.
     RowLockMode mode =
         behavior == DeleteBehavior.NOT_NULL_VIOLATION ? RowLockMode.UPDATE : RowLockMode.KEY_SHARE;
-    return awaitWriter(blocker, mode)
+    var evidence = new Evidence(blocker, edge.getForeignKey().childColumnIds());
+    return awaitWriter(evidence, mode)
         .then(
             _ ->
                 failUnlessChanged(
-                    listEvidence(path.listRows(), blocker, blockerParents),
+                    listEvidence(path.listRows(), evidence, blockerParents),
                     createRefusal(edge, behavior, path.getRow(), blocker)));
   }
 
@@ -212,7 +282,8 @@ public final class DoomCheck {
    * blocks {@code mode}, or has changed the row's keys. The statement then waits without the locks
    * of its checks. It waits once, since a hot row always has a writer.
    */
-  private Promise<Unit> awaitWriter(Row row, RowLockMode mode) {
+  private Promise<Unit> awaitWriter(Evidence evidence, RowLockMode mode) {
+    Row row = evidence.row;
     if (scope.buffer().findChange(row.key()) != null || scope.locks().hasAwaitedRow(row.key())) {
       return Promise.done();
     }
@@ -221,20 +292,23 @@ public final class DoomCheck {
         .lockOrRetry(List.of(new LockTarget(row, mode)))
         .then(
             results ->
-                AttemptLocks.hasSameKeys(results.getFirst(), row)
+                AttemptLocks.hasSamePath(
+                        scope.schema(), results.getFirst(), row, evidence.columnIds)
                     ? Promise.done()
                     : Promise.failed(new RetryException(Reason.CHECK_CONFLICT)));
   }
 
-  private Promise<Unit> requireSameKeys(List<Row> rows, Reason retryReason) {
+  private Promise<Unit> requireSameKeys(List<Evidence> rows, Reason retryReason) {
     return scope
         .keys()
-        .getRows(rows.stream().map(Row::key).toList())
+        .getRows(rows.stream().map(evidence -> evidence.row.key()).toList())
         .then(
             storedRows -> {
               for (int index = 0; index < rows.size(); index++) {
                 byte[] value = storedRows.get(index).value();
-                if (value == null || RowCodec.getKeyStamp(value) != rows.get(index).keyStamp()) {
+                if (value == null
+                    || !Edges.hasSamePath(
+                        scope.schema(), rows.get(index).row, value, rows.get(index).columnIds)) {
                   return Promise.failed(new RetryException(retryReason));
                 }
               }
@@ -243,16 +317,18 @@ public final class DoomCheck {
   }
 
   /** Returns the stored rows whose keys make {@code blocker} refuse the write. */
-  private List<Row> listEvidence(List<Row> pathRows, Row blocker, List<Node> blockerParents) {
-    var rows = new ArrayList<>(pathRows);
+  private List<Evidence> listEvidence(
+      List<Row> pathRows, Evidence blocker, List<Node> blockerParents) {
+    var rows = new ArrayList<Evidence>();
+    pathRows.forEach(row -> rows.add(new Evidence(row)));
     rows.add(blocker);
     for (Node node : AncestorGraph.listReachableNodes(blockerParents)) {
-      rows.addAll(node.matches.getRows());
+      node.matches.getRows().forEach(row -> rows.add(new Evidence(row)));
     }
     // The base of a buffered change is confirmed by its version, but a blind delete has no base.
     rows.removeIf(
-        row -> {
-          RowChange change = scope.buffer().findChange(row.key());
+        evidence -> {
+          RowChange change = scope.buffer().findChange(evidence.row.key());
           return change != null && change.kind() != RowChange.Kind.BLIND_DELETE;
         });
     return rows;
@@ -314,7 +390,7 @@ public final class DoomCheck {
   }
 
   /** No cascade passes a key that the transaction removes without a tombstone. */
-  private static boolean passesCascade(Node node) {
+  static boolean passesCascade(Node node) {
     RowChange removal = node.getOwnRemoval();
     return removal == null || removal.kind().createsTombstone();
   }

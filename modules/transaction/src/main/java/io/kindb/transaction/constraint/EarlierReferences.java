@@ -160,7 +160,9 @@ public final class EarlierReferences {
             results ->
                 IntStream.range(0, rows.size())
                         .allMatch(
-                            index -> AttemptLocks.hasSameKeys(results.get(index), rows.get(index)))
+                            index ->
+                                AttemptLocks.hasSamePath(
+                                    scope.schema(), results.get(index), rows.get(index), List.of()))
                     ? Promise.done()
                     : Promise.failed(new RetryException(RetryException.Reason.CHECK_CONFLICT)));
   }

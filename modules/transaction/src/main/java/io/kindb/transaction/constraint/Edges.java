@@ -6,7 +6,10 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.KeyCodec;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.RowCodec;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.runtime.ByteWriter;
@@ -112,6 +115,42 @@ public final class Edges {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns the columns through which a walk along CASCADE edges enters or leaves a row of {@code
+   * table}.
+   */
+  static List<Integer> listPathColumnIds(TableSchema table) {
+    var columnIds = new ArrayList<Integer>();
+    for (Edge edge : table.getParentEdges()) {
+      if (edge.isCascadeForWriters()
+          || edge.getForeignKey().previousBehavior() == DeleteBehavior.CASCADE) {
+        columnIds.addAll(edge.getForeignKey().childColumnIds());
+      }
+    }
+    for (Edge edge : table.getChildEdges()) {
+      if (!edge.getForeignKey().referencesPrimaryKey()) {
+        columnIds.addAll(edge.getForeignKey().parentColumnIds());
+      }
+    }
+    return columnIds;
+  }
+
+  /**
+   * Returns whether {@code storedValue} equals {@code row} in its path columns and in {@code
+   * otherColumnIds}.
+   */
+  static boolean hasSamePath(
+      Schema schema, Row row, byte[] storedValue, List<Integer> otherColumnIds) {
+    if (RowCodec.getKeyStamp(storedValue) == row.keyStamp()) {
+      return true;
+    }
+    TableSchema table = schema.getTable(Keys.getRelationId(row.key()));
+    var columnIds = new ArrayList<>(otherColumnIds);
+    columnIds.addAll(listPathColumnIds(table));
+    return table.getRowCodec().decodeRow(row.key(), storedValue).computeStamp(columnIds)
+        == row.computeStamp(columnIds);
   }
 
   /** Returns whether references may outlast the statement that removes their parent key. */

@@ -9,7 +9,6 @@ import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.RetryException;
-import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -66,16 +65,29 @@ final class ReferenceCheck {
         ? Promise.done()
         : neededGraph
             .load()
+            .then(_ -> findViolations())
             .then(
-                _ -> {
-                  for (Reference reference : references) {
-                    if (!hasParent(reference) && !isKeptDanglingReference(reference)) {
-                      return refuseReference(reference);
-                    }
+                violations -> {
+                  if (!violations.isEmpty()) {
+                    return refuseReference(violations.getFirst());
                   }
                   transientParents.forEach(ReferenceCheck::verifyTransientParent);
                   return AncestorCheck.lockNodes(neededGraph, scope, plan);
                 });
+  }
+
+  /** A deferred reference needs no parent if the cascade of a later statement deletes its row. */
+  private Promise<List<Reference>> findViolations() {
+    List<Reference> violations =
+        references.stream()
+            .filter(reference -> !hasParent(reference) && !isKeptDanglingReference(reference))
+            .toList();
+    if (violations.isEmpty() || scope.buffer().getTombstoneTableIds().isEmpty()) {
+      return Promise.of(violations);
+    }
+    return new DoomCheck(scope)
+        .selectNotCascaded(
+            violations, Reference::child, reference -> reference.edge.allowsTransientViolations());
   }
 
   private void addDelta(RowDelta delta) {
@@ -125,7 +137,7 @@ final class ReferenceCheck {
         && !walk
         && edge.getForeignKey().referencesPrimaryKey()
         && scope.buffer().findChange(parentKey) == null) {
-      plan.requireLive(parentKey, Condition.ANY, RowLockMode.KEY_SHARE);
+      plan.requireLive(parentKey, RowLockMode.KEY_SHARE);
     } else {
       Node parent = getGraph().addKey(edge, parentKey, walk);
       parent.referenced = true;

@@ -161,6 +161,14 @@ final class RemovedKeyCheck {
                         .then(_ -> reader.matchPrefix(childTable, index, key.prefix)))
         .then(
             matches -> {
+              // The entry of a deleted child is the only link from this row to that child's
+              // cascade.
+              if (request.isCommit()
+                  && matches.getTombstoneKey() != null
+                  && key.edge.getDeleteBehavior() == DeleteBehavior.CASCADE) {
+                throw new RetryException(
+                    RetryException.Reason.CASCADE_RUNNING, matches.getTombstoneKey());
+              }
               plan.requireNoOtherEntries(key.prefix, matches);
               return checkChildren(key, matches.getRows());
             });

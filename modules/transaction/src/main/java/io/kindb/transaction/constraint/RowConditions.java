@@ -3,6 +3,7 @@ package io.kindb.transaction.constraint;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
@@ -14,6 +15,7 @@ import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowChange.Kind;
 import io.kindb.transaction.buffer.RowDelta;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,22 @@ final class RowConditions {
    */
   static Condition.RowLive createParentCondition(byte[] key, long keyStamp, RowLockMode mode) {
     return new Condition.RowLive(key, mode.getCommitMode(), Condition.ANY, keyStamp, mode);
+  }
+
+  /** Requires that {@code row} is unchanged in the columns of {@link Edges#listPathColumnIds}. */
+  static Condition.RowLive createPathCondition(WriteScope scope, Row row, RowLockMode mode) {
+    if (scope.keys().getClusterVersion() < 4) {
+      return createParentCondition(row.key(), row.keyStamp(), mode);
+    }
+    List<Integer> columnIds =
+        Edges.listPathColumnIds(scope.schema().getTable(Keys.getRelationId(row.key())));
+    return new Condition.RowLive(
+        row.key(),
+        mode.getCommitMode(),
+        Condition.ANY,
+        row.computeStamp(columnIds),
+        mode,
+        columnIds);
   }
 
   static void addInsert(CommitRequest request, TableSchema table, Row row, byte[] payload) {

@@ -94,7 +94,9 @@ final class SnapshotParentCheck {
           && Arrays.equals(newest.key(), parent.key());
     }
     return RowToLock.hasSameIdentity(reference.edge.getParent(), parent, newest)
-        && (newest.version() == parent.version() || !lock.hasExclusiveWriteAfter(parent.version()));
+        && (newest.version() == parent.version()
+            || lock.rulesOutExclusiveWrite(
+                parent, requireNonNull(scope.repeatableView()).timestamp()));
   }
 
   private static boolean isKeptReference(WriteScope scope, Reference reference) {

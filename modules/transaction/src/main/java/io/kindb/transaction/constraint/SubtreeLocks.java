@@ -89,7 +89,9 @@ final class SubtreeLocks {
               Iterator<LockResult> remaining = results.iterator();
               keys.forEach(key -> resultsByKey.put(key, remaining.next()));
               adoptedRows.forEach(
-                  row -> plan.requireLive(row.key(), row.keyStamp(), RowLockMode.DELETE));
+                  row ->
+                      plan.requireLive(
+                          RowConditions.createPathCondition(scope, row, RowLockMode.DELETE)));
               return Unit.VALUE;
             });
   }

@@ -50,9 +50,17 @@ public final class WriteApplier {
   private record Action(
       Edge edge, byte[] prefix, Row oldParent, @Nullable Row newParent, boolean expanded) {}
 
-  /** A child's values after {@code actionCount} actions of a wave, or null if it is deleted. */
+  /**
+   * A child's values after {@code actionCount} actions of a wave.
+   *
+   * @param deletingEdge the oldest edge whose action deletes the child, or null
+   */
   private record Outcome(
-      TableSchema table, Row row, @Nullable Object @Nullable [] values, int actionCount) {}
+      TableSchema table,
+      Row row,
+      @Nullable Object[] values,
+      @Nullable Edge deletingEdge,
+      int actionCount) {}
 
   private final WriteScope scope;
   private final WriteBuffer buffer;
@@ -61,7 +69,10 @@ public final class WriteApplier {
   private final ReferenceTracker references = new ReferenceTracker();
   private @Nullable UpdateActions updateActions;
   private List<RowWrite> wave;
-  private boolean cascading;
+
+  /** The number of waves before {@code wave}. */
+  private int depth;
+
   private boolean needsFullExpansion;
 
   private WriteApplier(WriteScope scope, List<RowWrite> writes, boolean expandsDeletes) {
@@ -203,8 +214,9 @@ public final class WriteApplier {
       blockerCheck.addUncommittedRow(table, row);
       needsFullExpansion |= !expandsDeletes && linksParentToTombstones(table, row);
     }
+    blockerCheck.addDeletedParent(table, row, depth);
     boolean expanded = expandsDeletes || !hasCommittedKeys;
-    buffer.appendDelete(expanded ? Kind.REMOVE : Kind.DELETE, table.getId(), row, cascading);
+    buffer.appendDelete(expanded ? Kind.REMOVE : Kind.DELETE, table.getId(), row, depth > 0);
     if (expanded || buffer.hasLiveRows()) {
       for (Edge edge : table.getChildEdges()) {
         byte[] prefix = edge.computeChildrenPrefix(row.values());
@@ -295,8 +307,8 @@ public final class WriteApplier {
         .map(
             _ -> {
               scope.keys().throwIfCancelled();
-              cascading = true;
               wave = outcomes.values().stream().map(this::createWrite).toList();
+              depth++;
               return !wave.isEmpty();
             });
   }
@@ -307,7 +319,7 @@ public final class WriteApplier {
             wave,
             write -> {
               if (write instanceof RowWrite.Put put) {
-                references.recordPut(put, cascading);
+                references.recordPut(put, depth > 0);
               }
             })
         .then(
@@ -336,34 +348,38 @@ public final class WriteApplier {
 
   private Unit addOutcomes(Action action, Collection<Row> children, Map<byte[], Outcome> outcomes) {
     scope.keys().throwIfCancelled();
-    if (cascading && action.newParent != null && !children.isEmpty()) {
+    if (depth > 0 && action.newParent != null && !children.isEmpty()) {
       getUpdateActions().recordCascadedChange(action.edge, action.oldParent, action.newParent);
     }
     for (Row child : children) {
       Outcome earlier =
           outcomes.getOrDefault(
-              child.key(), new Outcome(action.edge.getChild(), child, child.values(), 0));
+              child.key(), new Outcome(action.edge.getChild(), child, child.values(), null, 0));
       if (earlier.row.version() != child.version()) {
         throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
       }
-      @Nullable Object[] values =
-          earlier.values == null ? null : computeValues(action, earlier.values);
-      outcomes.put(
-          child.key(), new Outcome(earlier.table, earlier.row, values, earlier.actionCount + 1));
+      outcomes.put(child.key(), applyAction(action, earlier));
     }
     buffer.checkCapacity(outcomes.size(), 0);
     return Unit.VALUE;
   }
 
-  private @Nullable Object @Nullable [] computeValues(
-      Action action, @Nullable Object[] childValues) {
+  private Outcome applyAction(Action action, Outcome earlier) {
     Edge edge = action.edge;
-    if (action.newParent == null) {
-      return scope.timing().getDeleteBehavior(edge) == DeleteBehavior.CASCADE
-          ? null
-          : edge.clearReference(childValues);
+    Edge deletingEdge = earlier.deletingEdge;
+    @Nullable Object[] values = earlier.values;
+    if (action.newParent == null
+        && scope.timing().getDeleteBehavior(edge) == DeleteBehavior.CASCADE) {
+      if (deletingEdge == null || SetNullOrder.precedesAction(edge, depth, deletingEdge, depth)) {
+        deletingEdge = edge;
+      }
+    } else if (deletingEdge == null) {
+      values =
+          action.newParent == null
+              ? edge.clearReference(values)
+              : getUpdateActions().computeValues(edge, action.oldParent, action.newParent, values);
     }
-    return getUpdateActions().computeValues(edge, action.oldParent, action.newParent, childValues);
+    return new Outcome(earlier.table, earlier.row, values, deletingEdge, earlier.actionCount + 1);
   }
 
   private UpdateActions getUpdateActions() {
@@ -380,7 +396,8 @@ public final class WriteApplier {
       throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
     }
 
-    if (outcome.values == null) {
+    if (outcome.deletingEdge != null) {
+      blockerCheck.checkSetNullOrder(outcome.row, outcome.deletingEdge, depth);
       blockerCheck.addRow(outcome.table, outcome.row);
       return new RowWrite.Delete(outcome.table, outcome.row);
     }

@@ -1,12 +1,12 @@
 package io.kindb.transaction.constraint;
 
 import io.kindb.catalog.Schema;
+import io.kindb.kvclient.AttemptFence;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.lock.LockContext;
 import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
-import io.kindb.partition.protocol.FenceTag;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.buffer.RowReader;
 import io.kindb.transaction.buffer.WriteBuffer;
@@ -46,7 +46,7 @@ public record WriteScope(
               throw new IllegalStateException("a read-only scope takes no locks");
             },
             new LockContext(
-                FenceTag.forTransaction(schema.getVersion()),
+                new AttemptFence(gateway, schema),
                 LockSettings.DEFAULT,
                 false,
                 false,

@@ -287,7 +287,7 @@ final class BodyAttempt implements RowAccess {
     Snapshot repeatable = state.getRepeatableSnapshot();
     long maxVersion = repeatable == null ? Long.MAX_VALUE : repeatable.getTimestamp();
     return getLocks()
-        .lockConflicts(rows)
+        .lockConflicts(rows, requireNonNull(conflictFinder))
         .map(versions -> requireNonNull(conflictFinder).replaceHolders(rows, versions, maxVersion));
   }
 
@@ -408,6 +408,11 @@ final class BodyAttempt implements RowAccess {
     return locks == null ? Promise.of(this) : locks.finishBody(writes::isWritten).map(_ -> this);
   }
 
+  /** Returns whether a partition has accepted the catalog version on a request for locks. */
+  boolean hasLockResponse() {
+    return locks != null && locks.hasResponse();
+  }
+
   /** Stops the lock requests of reads that the body has abandoned. */
   void endLockWaits() {
     lockWaitsEnded = true;
@@ -511,13 +516,6 @@ final class BodyAttempt implements RowAccess {
             throw new SqlException(SqlState.QUERY_CANCELED, "the statement has ended");
           }
         };
-    return new BodyLocks(
-        state,
-        state.createAttemptLocks(lockSchema, cancellationCheck),
-        snapshot,
-        earlierStatementCount,
-        pinnedView != null || wasSuspended
-            ? new KeyReader(state.getGateway(), lockSchema, null, cancellationCheck)
-            : null);
+    return new BodyLocks(state, lockSchema, cancellationCheck, snapshot, earlierStatementCount);
   }
 }

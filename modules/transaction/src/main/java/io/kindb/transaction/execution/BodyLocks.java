@@ -1,14 +1,16 @@
 package io.kindb.transaction.execution;
 
 import io.kindb.catalog.ElementState;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowCodec;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.AttemptFence;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
-import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.RowLockMode;
@@ -18,10 +20,12 @@ import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.WaitPolicy;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.constraint.AttemptLocks;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -42,29 +46,33 @@ final class BodyLocks {
   private record TentativeLock(LockTarget target, long mark) {}
 
   private final TransactionState state;
+  private final Set<Integer> tableIds = new IntArraySet(1);
+  private final AttemptFence fence;
   private final AttemptLocks locks;
   private final Snapshot snapshot;
   private final long startMark;
   private final int earlierStatementCount;
-  private final @Nullable KeyReader newestRows;
+  private final long catalogVersion;
   private @Nullable TentativeLock tentativeLock;
   private boolean hasLockedRows;
 
-  /**
-   * {@code newestRows} is not null if the transaction may have taken locks after {@code snapshot}.
-   */
   BodyLocks(
       TransactionState state,
-      AttemptLocks locks,
+      Schema schema,
+      Runnable cancellationCheck,
       Snapshot snapshot,
-      int earlierStatementCount,
-      @Nullable KeyReader newestRows) {
-    this.newestRows = newestRows;
+      int earlierStatementCount) {
     this.earlierStatementCount = earlierStatementCount;
     this.snapshot = snapshot;
     this.state = state;
-    this.locks = locks;
+    catalogVersion = schema.getVersion();
+    fence = state.createFence(schema, tableIds);
+    locks = state.createAttemptLocks(fence, cancellationCheck);
     startMark = state.getLockMark();
+  }
+
+  boolean hasResponse() {
+    return fence.isConfirmed();
   }
 
   /** Returns whether {@link #readAndTryLock} may replace the read of {@code target}. */
@@ -79,6 +87,7 @@ final class BodyLocks {
 
   /** Yields the newest stored value of the row, whether or not its lock was free. */
   Promise<LockResult> readAndTryLock(LockTarget target) {
+    addTable(Keys.getRelationId(target.key()));
     tentativeLock = new TentativeLock(target, state.getLockMark());
     return locks.acquireLocks(List.of(target), OnConflict.SKIP).map(List::getFirst);
   }
@@ -109,8 +118,8 @@ final class BodyLocks {
   /**
    * Locks the conflicts of an upsert. One that loses its keys fails the attempt, and ends its wait.
    */
-  Promise<List<@Nullable Row>> lockConflicts(List<RowToLock> rows) {
-    return lockRows(rows, WaitPolicy.WAIT, false, BodyLocks::checkKeys);
+  Promise<List<@Nullable Row>> lockConflicts(List<RowToLock> rows, ConflictFinder finder) {
+    return lockRows(rows, WaitPolicy.WAIT, false, (row, result) -> checkKeys(finder, row, result));
   }
 
   private Promise<List<@Nullable Row>> lockRows(
@@ -120,6 +129,7 @@ final class BodyLocks {
       @Nullable BiConsumer<RowToLock, LockResult> resultCheck) {
     var targets = new ArrayList<LockTarget>(rows.size());
     for (RowToLock row : rows) {
+      addTable(row.table().getId());
       // New storage gets no lock while a version with the old storage is live.
       if (row.table().getTable().state() != ElementState.PUBLIC) {
         throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
@@ -154,47 +164,25 @@ final class BodyLocks {
           case SKIP_LOCKED -> OnConflict.SKIP;
         };
     return releaseTentativeLock()
-        .then(_ -> acquireLocks(targets, onConflict))
+        .then(_ -> locks.acquireLocks(targets, onConflict))
         .map(results -> selectVersions(rows, results.iterator(), policy, repeatable));
   }
 
-  /**
-   * A lock that is already held yields no value, although its row may be newer than the snapshot.
-   */
-  private Promise<List<LockResult>> acquireLocks(List<LockTarget> targets, OnConflict onConflict) {
-    KeyReader reader = newestRows;
-    if (reader == null) {
-      return locks.acquireLocks(targets, onConflict);
+  /** The fence may have passed a change of a table that it did not know. */
+  private void addTable(int tableId) {
+    if (tableIds.add(tableId) && fence.getTag().version() != catalogVersion) {
+      throw new RetryException(RetryException.Reason.STALE_CATALOG);
     }
-    List<Integer> heldIndexes =
-        IntStream.range(0, targets.size())
-            .filter(index -> state.getLocks().isHeld(targets.get(index)))
-            .boxed()
-            .toList();
-    return reader
-        .getRows(heldIndexes.stream().map(index -> targets.get(index).key()).toList())
-        .then(
-            rows ->
-                locks
-                    .acquireLocks(targets, onConflict)
-                    .map(
-                        results -> {
-                          var completed = new ArrayList<>(results);
-                          for (int position = 0; position < rows.size(); position++) {
-                            int index = heldIndexes.get(position);
-                            completed.set(
-                                index, results.get(index).withValue(rows.get(position).value()));
-                          }
-                          return completed;
-                        }));
   }
 
-  private static void checkKeys(RowToLock target, LockResult result) {
+  private static void checkKeys(ConflictFinder finder, RowToLock target, LockResult result) {
     byte[] value = result.value();
     if (value == null
         ? !result.isLocked()
         : RowCodec.getVersion(value) > target.row().version()
-            && RowCodec.getKeyStamp(value) != target.row().keyStamp()) {
+            && !RowCodec.isHeaderOnly(value)
+            && !finder.keepsSearchedKeys(
+                target, target.table().getRowCodec().decodeRow(target.row().key(), value))) {
       throw new RetryException(RetryException.Reason.KEY_CONFLICT);
     }
   }
@@ -285,25 +273,16 @@ final class BodyLocks {
     if (!repeatable && value == null && mayHaveMoved(result)) {
       throw new RetryException(RetryException.Reason.KEY_CONFLICT);
     }
+    // As in PostgreSQL, a key-share lock keeps the version that was read after a plain update.
     if (target.mode() == RowLockMode.KEY_SHARE
         && RowToLock.hasSameIdentity(target.table(), row, newest)
-        && keepsReadVersion(row, result, repeatable)) {
+        && result.rulesOutExclusiveWrite(row, snapshot.getTimestamp())) {
       return row;
     }
     if (!repeatable) {
       return newest;
     }
     throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
-  }
-
-  /**
-   * As in PostgreSQL, a key-share lock keeps the version that was read, unless a writer that
-   * excluded such locks has replaced it. If the leader has forgotten the writers since the
-   * snapshot, READ COMMITTED takes the newest version, and REPEATABLE READ does not fail.
-   */
-  private boolean keepsReadVersion(Row row, LockResult result, boolean repeatable) {
-    return !result.hasExclusiveWriteAfter(row.version())
-        && (repeatable || snapshot.getTimestamp() >= result.lastPossibleMove());
   }
 
   /** No other transaction sees a row that this one has inserted. */

@@ -106,7 +106,7 @@ final class CascadeExpander {
           }
         };
     Promise.start(
-            () -> WriteApplier.expandCascades(state.createWriteScope(schema, cancellationCheck)))
+            () -> WriteApplier.expandCascades(state.createCheckScope(schema, cancellationCheck)))
         .reportDefect(state.getGateway().loop(), "the expansion of a cascade")
         .onComplete((_, failure) -> finishExpansion(expansion, failure));
     return expansion.completion;

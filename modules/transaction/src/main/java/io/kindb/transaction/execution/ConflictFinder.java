@@ -15,6 +15,7 @@ import io.kindb.transaction.buffer.RowReader;
 import io.kindb.transaction.constraint.DoomCheck;
 import io.kindb.transaction.constraint.Edges;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,7 +62,7 @@ final class ConflictFinder {
     for (int index = 0; index < rows.size(); index++) {
       Row row = rows.get(index).row();
       Row version = versions.get(index);
-      if (version == null || version.keyStamp() != row.keyStamp()) {
+      if (version == null || !keepsSearchedKeys(rows.get(index), version)) {
         throw new RetryException(RetryException.Reason.KEY_CONFLICT);
       }
       if (version.version() > maxVersion) {
@@ -76,6 +77,27 @@ final class ConflictFinder {
           (_, holder) -> holder == null ? null : versionsByKey.getOrDefault(holder.key(), holder));
     }
     return Unit.VALUE;
+  }
+
+  /**
+   * Returns whether {@code version} has the same ones of the searched keys as the row of {@code
+   * holder}.
+   */
+  boolean keepsSearchedKeys(RowToLock holder, Row version) {
+    for (IndexSchema index : holder.table().getIndexes()) {
+      if (index.isUnique()) {
+        byte[] oldKey = Edges.computeUniqueKey(index.getKeyCodec(), holder.row().values());
+        byte[] newKey = Edges.computeUniqueKey(index.getKeyCodec(), version.values());
+        if (!Arrays.equals(oldKey, newKey) && (wasSearched(oldKey) || wasSearched(newKey))) {
+          return false;
+        }
+      }
+    }
+    return holder.row().isSameRow(version);
+  }
+
+  private boolean wasSearched(byte @Nullable [] key) {
+    return key != null && holdersByKey.containsKey(key);
   }
 
   Promise<List<@Nullable Row>> findConflicts(

@@ -2,6 +2,7 @@ package io.kindb.transaction.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -22,6 +23,7 @@ import io.kindb.transaction.constraint.InsertPlan;
 import io.kindb.transaction.execution.AttemptMode.Progress;
 import io.kindb.transaction.execution.AttemptMode.Repetition;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -336,7 +338,9 @@ final class StatementRun<T> {
   private Promise<Unit> awaitLock(Schema schema, LockTarget target) {
     long mark = state.getLockMark();
     return state
-        .createAttemptLocks(schema, state.createCancellationCheck(settings.cancellation()))
+        .createAttemptLocks(
+            state.createFence(schema, Set.of(Keys.getRelationId(target.key()))),
+            state.createCancellationCheck(settings.cancellation()))
         .acquireLocks(List.of(target), OnConflict.WAIT)
         .handle(
             _ -> {

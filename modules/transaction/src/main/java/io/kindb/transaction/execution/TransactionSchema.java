@@ -93,6 +93,10 @@ final class TransactionSchema implements SchemaStaging {
     return base != null;
   }
 
+  boolean followsLatestVersion() {
+    return !isStaging() && blockVersion == 0 && !retainsCatalog();
+  }
+
   /** Returns the schema of the REPEATABLE READ snapshot, or null before the first statement. */
   @Nullable Schema findSnapshotSchema() {
     return snapshotSchema;

@@ -4,6 +4,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.AttemptFence;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
@@ -12,7 +13,6 @@ import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.kvclient.lock.TransactionLocks;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
-import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.Promise;
@@ -30,6 +30,7 @@ import io.kindb.transaction.constraint.RepeatableView;
 import io.kindb.transaction.constraint.WriteScope;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -210,14 +211,28 @@ final class TransactionState {
     }
   }
 
-  AttemptLocks createAttemptLocks(Schema schema, Runnable cancellationCheck) {
+  /**
+   * Returns a fence that advances past the schema changes which concern neither the written and
+   * locked tables nor those that {@code otherTableIds} holds at that time.
+   */
+  AttemptFence createFence(Schema schema, Set<Integer> otherTableIds) {
+    if (!transactionSchema.followsLatestVersion()) {
+      return new AttemptFence(gateway, schema);
+    }
+    return new AttemptFence(
+        gateway,
+        schema,
+        later -> {
+          var lockedIds = new HashSet<>(otherTableIds);
+          lockedIds.addAll(locks == null ? Set.of() : locks.listRelationIds());
+          return CheckedCatalog.isUnchanged(schema, later, buffer.listChangedTableIds(), lockedIds);
+        });
+  }
+
+  AttemptLocks createAttemptLocks(AttemptFence fence, Runnable cancellationCheck) {
     var context =
         new LockContext(
-            FenceTag.forTransaction(schema.getVersion()),
-            lockSettings,
-            restartable,
-            transactionSchema.isStaging(),
-            cancellationCheck);
+            fence, lockSettings, restartable, transactionSchema.isStaging(), cancellationCheck);
     return new AttemptLocks(this::getLocks, context, locking, this::hasAwaitedRow);
   }
 
@@ -232,11 +247,21 @@ final class TransactionState {
   }
 
   WriteScope createWriteScope(Schema schema, Cancellation cancellation) {
-    return createWriteScope(schema, createCancellationCheck(cancellation));
+    return createWriteScope(
+        schema, new AttemptFence(gateway, schema), createCancellationCheck(cancellation));
   }
 
-  WriteScope createWriteScope(Schema schema, Runnable cancellationCheck) {
-    var keys = new KeyReader(gateway, schema, null, cancellationCheck);
+  /**
+   * Returns a scope for the actions and checks of the buffered writes, which outlives unrelated
+   * DDL.
+   */
+  WriteScope createCheckScope(Schema schema, Runnable cancellationCheck) {
+    return createWriteScope(schema, createFence(schema, Set.of()), cancellationCheck);
+  }
+
+  private WriteScope createWriteScope(
+      Schema schema, AttemptFence fence, Runnable cancellationCheck) {
+    var keys = new KeyReader(gateway, schema, null, fence, cancellationCheck);
     Schema snapshotSchema = getTransactionSchema().findSnapshotSchema();
     RepeatableView view =
         repeatableSnapshot == null || snapshotSchema == null
@@ -249,7 +274,7 @@ final class TransactionState {
         schema,
         buffer,
         keys,
-        createAttemptLocks(schema, cancellationCheck),
+        createAttemptLocks(fence, cancellationCheck),
         view,
         timing,
         getErrors(),

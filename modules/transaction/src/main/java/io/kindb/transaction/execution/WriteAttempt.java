@@ -52,7 +52,7 @@ final class WriteAttempt {
     this.state = state;
     this.kind = kind;
     this.settings = settings;
-    scope = state.createWriteScope(schema, settings.cancellation());
+    scope = state.createCheckScope(schema, state.createCancellationCheck(settings.cancellation()));
   }
 
   Promise<Unit> execute(BodyAttempt body, boolean optimistic) {
@@ -72,7 +72,11 @@ final class WriteAttempt {
               checker = check;
               return check
                   .checkConstraints()
-                  .then(unit -> kind.commits() ? commitChecked(check) : Promise.of(unit));
+                  .then(
+                      unit ->
+                          kind.commits()
+                              ? scope.keys().getFence().runRequests(() -> commitChecked(check))
+                              : Promise.of(unit));
             })
         .recover(this::confirmViolation);
   }
