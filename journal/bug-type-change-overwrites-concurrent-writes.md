@@ -12,7 +12,7 @@ A block ran `ADD converted; UPDATE SET converted = ...; ALTER status TYPE int US
 
 ## Fix
 
-The default is reversed. `COMMIT` checks every table that the block named in DDL and then read, unless the block is *additive*: `AdditiveChanges` finds that every earlier table, column and sequence keeps its name, values and default, and `SourceChange` that the block's writes overwrite nothing in those tables. Deletes count too, unless the table was read only as the target of an `UPDATE`. `CommitStage.dropsData` and `discardsTable` are gone.
+The default is reversed. `COMMIT` checks every table that the block named in DDL and then read, unless the block is *additive*: `AdditiveChanges` finds that every earlier table, column and sequence keeps its name, values and default, and `SourceChange` that the block's writes overwrite nothing in those tables. Deletes count too, unless the table was read only as the target of an `UPDATE`. The first version also exempted `UPDATE ... RETURNING`, from which a second tester copied a deleted row. `CommitStage.dropsData` and `discardsTable` are gone.
 
 ## Cost
 

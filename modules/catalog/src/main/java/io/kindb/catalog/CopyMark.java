@@ -12,7 +12,8 @@ import java.util.stream.Stream;
  * on having read every earlier write. It has not read the buffered writes of open transactions, so
  * those cannot commit in a later epoch. An epoch is the catalog version on which its block began.
  *
- * @param baseVersion the lowest epoch of every table. Before cluster version 4, it is the only one
+ * @param baseVersion the epoch that all tables share before cluster version 4. It concerns only the
+ *     tables whose definition has changed with it
  */
 @Tag(5)
 @Since(3)
@@ -34,7 +35,8 @@ public record CopyMark(long baseVersion, @Since(4) List<TableEpoch> tableEpochs)
     return tableEpochs.stream()
         .filter(entry -> entry.tableId == tableId)
         .mapToLong(TableEpoch::epoch)
-        .reduce(baseVersion, Math::max);
+        .findAny()
+        .orElse(0);
   }
 
   /**

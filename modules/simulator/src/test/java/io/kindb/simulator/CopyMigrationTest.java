@@ -59,6 +59,16 @@ class CopyMigrationTest {
   }
 
   @Test
+  void deleteOfARowThatAnUpdateReturnedIsDetected() {
+    migration.query(
+        "BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING id, score");
+    other.query("DELETE FROM tasks WHERE id = 1");
+    migration.query("DROP TABLE tasks");
+
+    assertCommitIsRefused();
+  }
+
+  @Test
   void deleteOfRowThatOnlyALaterStatementCopiedIsDetected() {
     migration.query("BEGIN; %s; SELECT count(*) FROM old".formatted(CREATE_COPY));
     other.query("INSERT INTO tasks VALUES (0, 0, 1)");

@@ -144,9 +144,7 @@ class MigrationLockTest {
           LOCK TABLE tasks; CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks | SELECT 1
           """)
   void insertThatIsBufferedAtTheLockFailsIfTheTableIsRead(String copy, String ending) {
-    // Until cluster version 4 is active, all tables share one epoch.
-    simulation.runUntil(
-        () -> cluster.getMachine(0).getProcess().getClusterVersion().getActive() >= 4);
+    awaitTableEpochs();
     SimulatedConnection unrelated = cluster.connect(2);
     migration.query("ALTER TABLE tasks ALTER points SET DEFAULT 0");
     holder.query("BEGIN; INSERT INTO tasks (id, points) VALUES (0, 77)");
@@ -156,6 +154,49 @@ class MigrationLockTest {
     assertThat(holder.awaitResult("COMMIT").getSqlState())
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);
     unrelated.query("COMMIT");
+  }
+
+  @Test
+  void bufferedDeleteFailsIfItsCascadeReachesACopiedTable() {
+    migration.query(
+        "ALTER TABLE tasks ADD FOREIGN KEY (project_id) REFERENCES projects ON DELETE SET NULL");
+    awaitTableEpochs();
+    holder.query("BEGIN; DELETE FROM projects WHERE id = 1");
+    migration.query(
+        "BEGIN; LOCK TABLE tasks; ALTER TABLE tasks ADD origin_id int; UPDATE tasks SET origin_id = project_id; COMMIT");
+
+    assertThat(holder.awaitResult("COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE tasks ADD code int UNIQUE; UPDATE tasks SET code = id; ALTER TABLE tasks ALTER points TYPE bigint",
+        "ALTER TABLE projects DROP name; SAVEPOINT s; ALTER TABLE tasks ADD code int; SELECT * FROM tasks; ROLLBACK TO s"
+      })
+  void bufferedInsertSurvivesABlockThatKeepsItsTable(String change) {
+    holder.query("BEGIN; INSERT INTO tasks VALUES (0, 0, 1)");
+    migration.query("BEGIN; %s; COMMIT".formatted(change));
+
+    assertThat(holder.awaitResult("COMMIT").error()).isNull();
+  }
+
+  @Test
+  void sharedEpochOfClusterVersion3FailsOnlyTheWritersOfAlteredTables() {
+    SimulatedCluster older = SimulatedCluster.startInVersion(1, 3, 8, 3);
+    SimulatedConnection block = older.connect(0);
+    SimulatedConnection writer = older.connect(1);
+    SimulatedConnection unrelated = older.connect(2);
+    block.query("CREATE TABLE prices (amount int); CREATE TABLE notes (id int)");
+    writer.query("BEGIN; INSERT INTO prices VALUES (7)");
+    unrelated.query("BEGIN; INSERT INTO notes VALUES (1)");
+    block.query(
+        "BEGIN; LOCK TABLE prices; UPDATE prices SET amount = amount * 100; ALTER TABLE prices RENAME amount TO cents; COMMIT");
+
+    assertThat(writer.awaitResult("COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(unrelated.awaitResult("COMMIT").error()).isNull();
   }
 
   @Test
@@ -226,5 +267,11 @@ class MigrationLockTest {
 
     assertThat(holder.awaitResult("COMMIT").getSqlState())
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  /** Until cluster version 4 is active, all tables share one epoch. */
+  private void awaitTableEpochs() {
+    simulation.runUntil(
+        () -> cluster.getMachine(0).getProcess().getClusterVersion().getActive() >= 4);
   }
 }

@@ -62,9 +62,10 @@ public interface RowAccess {
 
   /**
    * Returns the fill that replaces {@link #lockRows} and {@link #updateRow} for an UPDATE of the
-   * columns whose ids satisfy {@code isAssigned}, or null if the statement does not qualify.
+   * columns whose ids satisfy {@code isAssigned}, or null if the statement does not qualify. Every
+   * UPDATE calls it before it reads its rows.
    */
-  @Nullable ColumnFill beginFill(TableSchema table, IntPredicate isAssigned);
+  @Nullable ColumnFill beginFill(TableSchema table, IntPredicate isAssigned, boolean returnsRows);
 
   /** Deletes a row that this attempt read and has not written. */
   void deleteRow(TableSchema table, Row row);

@@ -113,12 +113,14 @@ public final class CommitStage {
         staged.view(), staged.view().nextId(), tables.values(), keys.values());
   }
 
+  private Stream<Integer> streamReadOnlyTableIds() {
+    return staged.shared().tables().stream()
+        .filter(table -> table.state() == ElementState.READ_ONLY)
+        .map(Table::id);
+  }
+
   private void selectLockedTables() {
-    for (Table table : staged.shared().tables()) {
-      if (table.state() == ElementState.READ_ONLY) {
-        lockedTableIds.add(table.id());
-      }
-    }
+    streamReadOnlyTableIds().forEach(lockedTableIds::add);
     for (Table table : staged.base().tables()) {
       if (writtenTableIds.contains(table.id())
           && viewTables.containsKey(table.id())
@@ -225,8 +227,8 @@ public final class CommitStage {
 
   /** Neither a lock nor the check covers the buffered writes of open transactions. */
   private List<Catalog> raiseEpochs(List<Catalog> catalogs, int clusterVersion) {
-    var tableIds = new TreeSet<>(copySourceIds);
-    tableIds.retainAll(lockedTableIds);
+    var tableIds = new TreeSet<>(checkedSourceIds);
+    streamReadOnlyTableIds().filter(copySourceIds::contains).forEach(tableIds::add);
     return tableIds.isEmpty()
         ? catalogs
         : catalogs.stream()

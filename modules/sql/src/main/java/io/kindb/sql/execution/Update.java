@@ -20,13 +20,19 @@ import org.jspecify.annotations.Nullable;
  * row starts with the target's values and handle, and each target occurs once.
  *
  * @param newValues an expression for each column id
+ * @param returnsRows whether the statement has RETURNING
  */
 public record Update(
-    Operator input, RowLocker locker, RowConstraints constraints, List<BoundExpression> newValues)
+    Operator input,
+    RowLocker locker,
+    RowConstraints constraints,
+    List<BoundExpression> newValues,
+    boolean returnsRows)
     implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    ColumnFill fill = frame.getRowAccess().beginFill(constraints.table(), this::isAssigned);
+    ColumnFill fill =
+        frame.getRowAccess().beginFill(constraints.table(), this::isAssigned, returnsRows);
     if (fill != null) {
       return input
           .openMeasured(frame, NO_LIMIT)

@@ -78,7 +78,8 @@ final class ModifyPlanner {
             matchingRows,
             locker,
             target.bindConstraints(),
-            target.bindAssignments(assignments, scope));
+            target.bindAssignments(assignments, scope),
+            returnsRows);
     return new WritePlan(
         returnsRows || patchPlanner == null ? update : patchPlanner.planPatch(update), scope);
   }

@@ -72,7 +72,7 @@ final class BodyAttempt implements RowAccess {
   private boolean retryDisabled;
   private boolean wasSuspended;
 
-  /** The table that the statement updates, until its first read. Otherwise 0. */
+  /** The table that the statement updates without RETURNING, until its first read. Otherwise 0. */
   private int updatedTableId;
 
   BodyAttempt(
@@ -174,8 +174,9 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
-  public @Nullable ColumnFill beginFill(TableSchema table, IntPredicate isAssigned) {
-    updatedTableId = table.getId();
+  public @Nullable ColumnFill beginFill(
+      TableSchema table, IntPredicate isAssigned, boolean returnsRows) {
+    updatedTableId = returnsRows ? 0 : table.getId();
     return state.getTransactionSchema().canFill(table, isAssigned)
         ? new StoredColumnFill(state, this, table, isAssigned, cancellation)
         : null;

@@ -13,6 +13,7 @@ import io.kindb.kvclient.read.Snapshot;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.SchemaStaging;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -84,6 +85,11 @@ final class CopySources {
     return requireNonNull(baseIdsByTableId.get(viewedId));
   }
 
+  /** Returns the tables that were read, apart from those whose DDL was rolled back. */
+  List<Integer> listSourceIds() {
+    return getTableIds().stream().filter(this::isTracked).toList();
+  }
+
   boolean hasUnreadTable() {
     return !getTableIds().containsAll(baseIdsByTableId.values());
   }
@@ -108,7 +114,7 @@ final class CopySources {
     }
   }
 
-  Set<Integer> getTableIds() {
+  private Set<Integer> getTableIds() {
     return firstSnapshotsByTableId.keySet();
   }
 

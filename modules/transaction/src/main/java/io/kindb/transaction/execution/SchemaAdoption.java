@@ -56,11 +56,17 @@ final class SchemaAdoption {
         alteredTables.add(table);
       }
     }
-    if (!listActionsBelowDeletes(previous, buffer)
-        .equals(listActionsBelowDeletes(scope.schema(), buffer))) {
+    List<Edge> edges = listEdgesBelowDeletes(previous, buffer);
+    if (!listActions(edges).equals(listActions(listEdgesBelowDeletes(scope.schema(), buffer)))) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "a foreign key was changed during a transaction that deletes rows");
+    }
+    for (Edge edge : edges) {
+      if (edge.getDeleteBehavior().changesChildren()
+          && hasNewEpoch(edge.getChild(), previous, scope.schema())) {
+        throw createAlteredError(edge.getChild());
+      }
     }
     alteredTables.forEach(table -> checkWrittenColumns(scope, table));
     alteredTables.forEach(table -> convertRows(scope, table));
@@ -75,7 +81,9 @@ final class SchemaAdoption {
   static List<RowWrite> moveStatementWrites(
       Schema previous, List<RowWrite> writes, WriteScope scope) {
     for (TableSchema table : writes.stream().map(RowWrite::table).distinct().toList()) {
-      if (isUnchanged(table, getSuccessor(table, previous, scope.schema()))) {
+      // The statement has not returned yet, so it can follow a block that only locked its table.
+      TableSchema current = scope.schema().findTable(table.getId());
+      if (current != null && isUnchanged(table, current)) {
         continue;
       }
       if (!writes.stream()
@@ -123,8 +131,7 @@ final class SchemaAdoption {
   private static TableSchema getSuccessor(TableSchema table, Schema previous, Schema schema) {
     TableSchema current = schema.findTable(table.getId());
     if (current == null
-        || CopyMark.getMark(schema.getCatalog()).getEpoch(table.getId())
-            != CopyMark.getMark(previous.getCatalog()).getEpoch(table.getId())
+        || hasNewEpoch(table, previous, schema)
         || hasLostName(table, schema)
         || !listActions(current.getParentEdges())
             .containsAll(listActions(table.getParentEdges()))) {
@@ -186,6 +193,14 @@ final class SchemaAdoption {
             });
   }
 
+  private static boolean hasNewEpoch(TableSchema table, Schema previous, Schema schema) {
+    CopyMark previousMark = CopyMark.getMark(previous.getCatalog());
+    CopyMark mark = CopyMark.getMark(schema.getCatalog());
+    return mark.getEpoch(table.getId()) != previousMark.getEpoch(table.getId())
+        || (mark.baseVersion() != previousMark.baseVersion()
+            && !isSameDefinition(table, schema.getTable(table.getId())));
+  }
+
   private static boolean hasLostName(TableSchema table, Schema schema) {
     TableSchema namesake = schema.findByNameOf(table.getTable());
     return namesake != null && namesake.getId() != table.getId();
@@ -241,8 +256,8 @@ final class SchemaAdoption {
         .toList();
   }
 
-  /** Lists the actions of the foreign keys that lead to a buffered delete, at any distance. */
-  private static List<Action> listActionsBelowDeletes(Schema schema, WriteBuffer buffer) {
+  /** Lists the foreign keys that lead to a buffered delete, at any distance. */
+  private static List<Edge> listEdgesBelowDeletes(Schema schema, WriteBuffer buffer) {
     var tableIds = new HashSet<>(buffer.getTombstoneTableIds());
     var queue = new ArrayDeque<>(buffer.getTombstoneTableIds());
     var edges = new ArrayList<Edge>();
@@ -254,7 +269,7 @@ final class SchemaAdoption {
         }
       }
     }
-    return listActions(edges);
+    return edges;
   }
 
   private static SqlException createAlteredError(TableSchema table) {

@@ -361,7 +361,7 @@ final class TransactionSchema implements SchemaStaging {
   @Override
   public SortedMap<Integer, SourceChange> describeCopySources() {
     var changesByTableId = new TreeMap<Integer, SourceChange>();
-    getCopySources().getTableIds().forEach(id -> changesByTableId.put(id, SourceChange.NONE));
+    getCopySources().listSourceIds().forEach(id -> changesByTableId.put(id, SourceChange.NONE));
     if (changesByTableId.isEmpty()) {
       return changesByTableId;
     }
