@@ -17,5 +17,5 @@ Cost: one request for each login. Roles cannot log in to a node that reaches no 
 
 ## Test
 
-`StaleCatalogTest.loginWaitsForAChangedPassword` and two cases of `StartupProtocolTest`. They use the new step, so they could not
-run before the fix.
+`StaleCatalogTest.loginWaitsForAChangedPassword` and two cases of `StartupProtocolTest`. They use the new step, so they could not run before the fix. On three real nodes, one of them paused during each change, the old password
+was refused and the new one accepted, three times each. Release 0.2.0 refused both in that run.

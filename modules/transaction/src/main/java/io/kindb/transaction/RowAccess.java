@@ -114,7 +114,7 @@ public interface RowAccess {
    * Locks rows that {@link #findConflicts} has returned, so that its later calls return their
    * newest versions. If one has lost its key, the body runs again.
    */
-  Promise<Unit> lockConflicts(List<RowToLock> rows);
+  Promise<Unit> lockConflicts(List<ConflictToLock> conflicts);
 
   /**
    * Must complete before rows are sent to the client from inside the body, which is needed only for

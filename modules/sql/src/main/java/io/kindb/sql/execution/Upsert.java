@@ -9,6 +9,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.transaction.ConflictToLock;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.RowToLock;
 import java.util.ArrayList;
@@ -37,16 +38,17 @@ public record Upsert(
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
+    var freeKeys = new ArrayList<ConflictToLock.FreeKey>();
     return constraints
         .validateRows(frame, input.openMeasured(frame, NO_LIMIT))
-        .mapBatches(batch -> applyBatch(frame, batch));
+        .mapBatches(batch -> applyBatch(frame, batch, freeKeys));
   }
 
   private Promise<List<@Nullable Object[]>> applyBatch(
-      Frame frame, List<@Nullable Object[]> batch) {
+      Frame frame, List<@Nullable Object[]> batch, List<ConflictToLock.FreeKey> freeKeys) {
     var written = new ArrayList<@Nullable Object[]>();
     return findConflicts(frame, batch)
-        .then(conflicts -> lockConflicts(frame, conflicts, batch.size()))
+        .then(conflicts -> lockConflicts(frame, conflicts, batch, freeKeys))
         .then(_ -> Batches.forEachInTurn(batch, proposed -> applyRow(frame, proposed, written)))
         .map(_ -> written);
   }
@@ -63,24 +65,44 @@ public record Upsert(
   /**
    * DO UPDATE locks a conflicting row whatever its condition. DO NOTHING only waits for its writer.
    * The first arbiter with a conflict decides, so the rows of later arbiters are not locked.
+   *
+   * @param freeKeys the keys of the rows since the last conflict. They are locked before the next
+   *     one, so that upserts with the same order of rows cannot deadlock.
    */
   private Promise<Unit> lockConflicts(
-      Frame frame, List<List<@Nullable Row>> conflictsByArbiter, int rowCount) {
+      Frame frame,
+      List<List<@Nullable Row>> conflictsByArbiter,
+      List<@Nullable Object[]> batch,
+      List<ConflictToLock.FreeKey> freeKeys) {
     if (!frame.getRowAccess().locksWrites()) {
       return Promise.done();
     }
     RowLockMode mode = action == null ? RowLockMode.DUPLICATE_CHECK : selectLockMode(action);
-    var targets = new ArrayList<RowToLock>();
-    for (int index = 0; index < rowCount; index++) {
-      for (List<@Nullable Row> conflicts : conflictsByArbiter) {
-        Row existing = conflicts.get(index);
-        if (existing != null) {
-          targets.add(new RowToLock(constraints.table(), existing, mode));
-          break;
-        }
+    var targets = new ArrayList<ConflictToLock>();
+    for (int index = 0; index < batch.size(); index++) {
+      Row existing = findFirstConflict(conflictsByArbiter, index);
+      @Nullable Object[] proposed = batch.get(index);
+      if (existing == null) {
+        arbiters.forEach(
+            arbiter -> freeKeys.add(new ConflictToLock.FreeKey(arbiter.orElse(null), proposed)));
+      } else {
+        targets.add(
+            new ConflictToLock(
+                List.copyOf(freeKeys), new RowToLock(constraints.table(), existing, mode)));
+        freeKeys.clear();
       }
     }
     return targets.isEmpty() ? Promise.done() : frame.getRowAccess().lockConflicts(targets);
+  }
+
+  private static @Nullable Row findFirstConflict(
+      List<List<@Nullable Row>> conflictsByArbiter, int rowIndex) {
+    for (List<@Nullable Row> conflicts : conflictsByArbiter) {
+      if (conflicts.get(rowIndex) != null) {
+        return conflicts.get(rowIndex);
+      }
+    }
+    return null;
   }
 
   private RowLockMode selectLockMode(Action update) {
@@ -97,13 +119,11 @@ public record Upsert(
     return findConflicts(frame, Collections.singletonList(proposed))
         .then(
             conflictsByArbiter -> {
-              for (List<@Nullable Row> conflicts : conflictsByArbiter) {
-                Row existing = conflicts.getFirst();
-                if (existing != null) {
-                  return action == null
-                      ? Promise.done()
-                      : updateRow(frame, action, existing, proposed, written);
-                }
+              Row existing = findFirstConflict(conflictsByArbiter, 0);
+              if (existing != null) {
+                return action == null
+                    ? Promise.done()
+                    : updateRow(frame, action, existing, proposed, written);
               }
               frame.getRowAccess().insertRow(constraints.table(), proposed);
               written.add(proposed);

@@ -22,6 +22,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.ColumnFill;
+import io.kindb.transaction.ConflictToLock;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.RowCursor;
 import io.kindb.transaction.RowToLock;
@@ -284,11 +285,12 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
-  public Promise<Unit> lockConflicts(List<RowToLock> rows) {
+  public Promise<Unit> lockConflicts(List<ConflictToLock> conflicts) {
+    List<RowToLock> rows = conflicts.stream().map(ConflictToLock::row).toList();
     Snapshot repeatable = state.getRepeatableSnapshot();
     long maxVersion = repeatable == null ? Long.MAX_VALUE : repeatable.getTimestamp();
     return getLocks()
-        .lockConflicts(rows, requireNonNull(conflictFinder))
+        .lockConflicts(conflicts, requireNonNull(conflictFinder))
         .map(versions -> requireNonNull(conflictFinder).replaceHolders(rows, versions, maxVersion));
   }
 
@@ -406,7 +408,11 @@ final class BodyAttempt implements RowAccess {
 
   Promise<BodyAttempt> finishBody() {
     endLockWaits();
-    return locks == null ? Promise.of(this) : locks.finishBody(writes::isWritten).map(_ -> this);
+    return locks == null
+        ? Promise.of(this)
+        : locks
+            .finishBody(key -> writes.isWritten(key) || writes.findNewRow(key) != null)
+            .map(_ -> this);
   }
 
   /** Returns whether a partition has accepted the catalog version on a request for locks. */

@@ -16,17 +16,21 @@ import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.ConflictToLock;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.WaitPolicy;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.constraint.AttemptLocks;
+import io.kindb.transaction.constraint.Edges;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -112,29 +116,62 @@ final class BodyLocks {
   /** See {@link RowAccess#lockRows}. With {@code repeatable}, a changed row fails the attempt. */
   Promise<List<@Nullable Row>> lockRows(
       List<RowToLock> rows, WaitPolicy policy, boolean repeatable) {
-    return lockRows(rows, policy, repeatable, repeatable ? BodyLocks::checkSnapshotVersion : null);
+    return lockRows(
+        rows,
+        _ -> List.of(),
+        policy,
+        repeatable,
+        repeatable ? BodyLocks::checkSnapshotVersion : null);
   }
 
   /**
    * Locks the conflicts of an upsert. One that loses its keys fails the attempt, and ends its wait.
    */
-  Promise<List<@Nullable Row>> lockConflicts(List<RowToLock> rows, ConflictFinder finder) {
-    return lockRows(rows, WaitPolicy.WAIT, false, (row, result) -> checkKeys(finder, row, result));
+  Promise<List<@Nullable Row>> lockConflicts(
+      List<ConflictToLock> conflicts, ConflictFinder finder) {
+    return lockRows(
+        conflicts.stream().map(ConflictToLock::row).toList(),
+        index -> listPrecedingTargets(conflicts.get(index)),
+        WaitPolicy.WAIT,
+        false,
+        (row, result) -> checkKeys(finder, row, result));
   }
 
+  private static List<LockTarget> listPrecedingTargets(ConflictToLock conflict) {
+    var targets = new ArrayList<LockTarget>();
+    for (ConflictToLock.FreeKey free : conflict.precedingKeys()) {
+      byte[] key =
+          Edges.computeUniqueKey(
+              free.index() == null
+                  ? conflict.row().table().getPrimaryKeyCodec()
+                  : free.index().getKeyCodec(),
+              free.values());
+      if (key != null) {
+        targets.add(new LockTarget(key, RowLockMode.INSERT));
+      }
+    }
+    return targets;
+  }
+
+  /** {@code precedingTargets} returns, by index, what is locked before each of {@code rows}. */
   private Promise<List<@Nullable Row>> lockRows(
       List<RowToLock> rows,
+      IntFunction<List<LockTarget>> precedingTargets,
       WaitPolicy policy,
       boolean repeatable,
       @Nullable BiConsumer<RowToLock, LockResult> resultCheck) {
     var targets = new ArrayList<LockTarget>(rows.size());
-    for (RowToLock row : rows) {
+    var rowPositions = new BitSet();
+    for (int index = 0; index < rows.size(); index++) {
+      RowToLock row = rows.get(index);
       addTable(row.table().getId());
       // New storage gets no lock while a version with the old storage is live.
       if (row.table().getTable().state() != ElementState.PUBLIC) {
         throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
       }
+      targets.addAll(precedingTargets.apply(index));
       if (isStored(row.row())) {
+        rowPositions.set(targets.size());
         targets.add(
             new LockTarget(
                 row.row().key(),
@@ -165,7 +202,13 @@ final class BodyLocks {
         };
     return releaseTentativeLock()
         .then(_ -> locks.acquireLocks(targets, onConflict))
-        .map(results -> selectVersions(rows, results.iterator(), policy, repeatable));
+        .map(
+            results ->
+                selectVersions(
+                    rows,
+                    rowPositions.stream().mapToObj(results::get).iterator(),
+                    policy,
+                    repeatable));
   }
 
   /** The fence may have passed a change of a table that it did not know. */
