@@ -12,11 +12,13 @@ The block dropped no table or column, so `COMMIT` did not look for concurrent wr
 
 ## Fix
 
-Changing a default or an identity, or dropping a sequence, is not [additive](bug-type-change-overwrites-concurrent-writes.md). Replacing the sequence that a column owns counts as a read of its table, since the new counter may come from the old one.
+A statement after which a column no longer draws from its sequence locks the table, as in PostgreSQL (`SequenceReferences.lockDetachedTables`).
+
+Two earlier attempts relied on [the check at `COMMIT`](bug-type-change-overwrites-concurrent-writes.md). A second tester passed both with blocks that take the counter from the old sequence, and never read the table.
 
 ## Cost
 
-Under traffic, such a block needs `LOCK TABLE`.
+The table's writers wait until such a block ends, and its later `UPDATE` statements are no fills.
 
 ## Test
 

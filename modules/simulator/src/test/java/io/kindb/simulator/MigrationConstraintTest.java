@@ -111,6 +111,28 @@ class MigrationConstraintTest {
     assertThat(simulation.await(validation).error()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE projects SET size = 1; REWRITE; DELETE FROM projects WHERE id = 1",
+        "UPDATE projects SET size = 1; REWRITE; UPDATE projects SET id = 9 WHERE id = 1; REWRITE",
+        "CREATE TABLE teams (id int PRIMARY KEY); INSERT INTO teams VALUES (1); ALTER TABLE tasks ADD FOREIGN KEY (id) REFERENCES teams INITIALLY DEFERRED; DELETE FROM teams",
+        "DELETE FROM projects; REWRITE; REPLACE",
+        "DELETE FROM projects WHERE id = 1; REPLACE; REWRITE"
+      })
+  void blockCommitsNoOrphanOfAParentThatItRemoved(String block) {
+    migration.query(ADD_KEY + "INITIALLY DEFERRED");
+    String query =
+        block
+            .replace("REWRITE", "ALTER TABLE projects ALTER size TYPE int USING 0")
+            .replace(
+                "REPLACE",
+                "ALTER TABLE tasks DROP CONSTRAINT project, ADD FOREIGN KEY (project_id) REFERENCES projects");
+
+    assertThat(migration.awaitResult(query).getSqlState())
+        .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+  }
+
   @Test
   void conversionOfAKeyColumnRunsItsDeferredChecks() {
     migration.query(ADD_KEY + "INITIALLY DEFERRED NOT VALID");

@@ -177,11 +177,7 @@ final class BlockChanges implements StagedChanges {
                   .then(
                       _ ->
                           staging.runValidation(() -> runLocalWorks(plan, previousView, settings)));
-            })
-        .then(
-            _ ->
-                Tasks.runForEach(
-                    stage.listResequencedTableIds(), 1, id -> worker.recordRead(id, settings)));
+            });
   }
 
   private Promise<Unit> runLocalWorks(

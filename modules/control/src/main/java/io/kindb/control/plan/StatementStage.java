@@ -112,28 +112,6 @@ public final class StatementStage {
     return tableIds;
   }
 
-  /**
-   * Returns the existing tables in which the statement replaces the sequence of a column. The new
-   * counter depends on the values in use, so the table counts as read.
-   */
-  public List<Integer> listResequencedTableIds() {
-    NavigableMap<Integer, Table> changedTables = Elements.mapById(delta.tables(), Table::id);
-    var tableIds = new ArrayList<Integer>();
-    for (Table base : previous.base().tables()) {
-      Table table = changedTables.get(previous.resolveTableId(base.id()));
-      if (table != null
-          && base.columns().stream()
-              .anyMatch(
-                  column ->
-                      column.sequenceId() != 0
-                          && table.columns().get(column.id()).sequenceId()
-                              >= previous.base().nextId())) {
-        tableIds.add(table.id());
-      }
-    }
-    return tableIds;
-  }
-
   /** Called once. {@code bufferedTableIds} are the tables that the block has written so far. */
   public Plan planStatement(Set<Integer> bufferedTableIds, ColumnRenamer renamer) {
     writtenTableIds.addAll(bufferedTableIds);
@@ -244,7 +222,10 @@ public final class StatementStage {
         _ -> Elements.withState(requireNonNull(viewTables.get(tableId)), ElementState.DELETE_ONLY));
   }
 
-  /** A validated twin vouches for the rows, unless the block has written them without it. */
+  /**
+   * A validated twin vouches for the rows, unless the block has written them without it, or may
+   * have deferred its checks.
+   */
   private boolean needsValidation(ForeignKey key) {
     boolean written =
         writtenTableIds.contains(key.childTableId())
@@ -255,6 +236,9 @@ public final class StatementStage {
         && Stream.concat(
                 previousKeys.values().stream(),
                 written ? Stream.empty() : previous.base().foreignKeys().stream())
+            .filter(
+                other ->
+                    other.id() == key.id() || !other.isDeferrable() || writtenTableIds.isEmpty())
             .noneMatch(other -> other.validated() && EdgeIdentity.of(other).equals(identity));
   }
 

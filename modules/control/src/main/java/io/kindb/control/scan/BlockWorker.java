@@ -51,13 +51,6 @@ public record BlockWorker(
         work -> transaction.executeStatement(settings, rows -> runWork(work, rows, settings)));
   }
 
-  /** Makes a table one of the block's copy sources, by a lookup of no keys. */
-  public Promise<Unit> recordRead(int tableId, StatementSettings settings) {
-    return transaction.executeStatement(
-        settings,
-        rows -> rows.getRows(rows.getSchema().getTable(tableId), List.of()).map(_ -> Unit.VALUE));
-  }
-
   private Promise<Unit> runWork(Work work, RowAccess rows, StatementSettings settings) {
     Schema schema = rows.getSchema();
     return switch (work) {

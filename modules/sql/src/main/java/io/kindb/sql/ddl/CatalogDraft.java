@@ -98,6 +98,10 @@ final class CatalogDraft {
     return requireNonNull(tables.get(tableId), "unknown tableId");
   }
 
+  @Nullable Table findTable(int tableId) {
+    return tables.get(tableId);
+  }
+
   void putTable(Table table) {
     tables.put(table.id(), table);
   }

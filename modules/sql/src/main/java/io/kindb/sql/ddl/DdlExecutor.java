@@ -195,6 +195,9 @@ public final class DdlExecutor {
       case DdlCommand.LockTable lock ->
           lock.tables().forEach(name -> draft.lockTable(draft.resolveTable(name).id()));
     }
+    if (command instanceof AlterTable || command instanceof Drop) {
+      SequenceReferences.lockDetachedTables(draft);
+    }
     SetNullRules.checkChange(draft.getBase(), draft.getClusterCatalog());
     return draft.buildChange();
   }

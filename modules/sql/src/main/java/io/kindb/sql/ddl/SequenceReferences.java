@@ -1,8 +1,10 @@
 package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Column;
 import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Sequence;
+import io.kindb.catalog.Table;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.Cast;
 import io.kindb.sql.ast.Expression.FunctionCall;
@@ -94,5 +96,37 @@ public final class SequenceReferences {
                       .anyMatch(call::equals);
             })
         .toList();
+  }
+
+  /**
+   * Locks each table in which a column stops drawing from its sequence. The block may continue the
+   * counter in another sequence, which would repeat the values that other sessions draw until it
+   * commits.
+   */
+  static void lockDetachedTables(CatalogDraft draft) {
+    for (Table base : draft.getBase().tables()) {
+      Table table = draft.findTable(base.id());
+      if (table != null
+          && base.columns().stream()
+              .anyMatch(column -> losesSequence(column, table.columns().get(column.id())))) {
+        draft.lockTable(table.id());
+      }
+    }
+  }
+
+  private static boolean losesSequence(Column base, Column column) {
+    if (!column.isVisible()) {
+      return false;
+    }
+    String text = base.defaultExpression();
+    return base.identity() != Column.Identity.NONE
+        ? column.identity() == Column.Identity.NONE
+        : text != null
+            && !text.equals(column.defaultExpression())
+            && StoredExpressions.streamNodes(parseDefault(text))
+                .anyMatch(
+                    node ->
+                        node instanceof Expression.FunctionCall call
+                            && call.name().name().equals("nextval"));
   }
 }

@@ -6,6 +6,7 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.SqlException;
 import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.lock.LockTarget;
@@ -13,6 +14,7 @@ import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.ReplacedKey;
+import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowDelta;
 import io.kindb.transaction.constraint.AncestorGraph.Node;
 import java.util.ArrayList;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The checks of the references that a block wrote before their foreign key had its present id: the
  * block then added the key as NOT VALID, or rewrote one of its tables. The commit cannot derive
- * those checks from the buffer, in which a rewrite leaves only inserts.
+ * those checks from the buffer, in which a rewrite leaves only inserts. Stored rows may also
+ * reference a parent that exists only in the buffer.
  */
 public final class EarlierReferences {
   /**
@@ -71,17 +74,8 @@ public final class EarlierReferences {
           && BlockHistory.findReferenceStart(edge, delta.change()) > exemptCount) {
         addNewReference(edge, delta, keyValues);
       }
-      Row oldRow = delta.oldRow();
-      if (delta.table().getId() == edge.getParent().getId()
-          && delta.change().statementNumber() > exemptCount
-          && oldRow != null
-          && Edges.computeChangedPrefix(edge, oldRow, delta.getNewRow()) != null) {
-        keyValues.add(
-            edge.getForeignKey().parentColumnIds().stream()
-                .map(id -> oldRow.values()[id])
-                .toArray());
-      }
     }
+    addRemovedKeys(scope, edge, keyValues);
     return keyValues;
   }
 
@@ -89,10 +83,13 @@ public final class EarlierReferences {
   public Promise<Unit> runChecks(WriteScope scope, boolean isCommit) {
     Promise<Unit> checked = Promise.done();
     for (ForeignKey key : scope.schema().getCatalog().foreignKeys()) {
-      List<@Nullable Object[]> keyValues = pendingValuesByKeyId.get(key.id());
-      if (keyValues != null && (isCommit || !scope.timing().isDeferred(key))) {
-        checked =
-            checked.then(_ -> checkValues(scope, scope.schema().getEdge(key.id()), keyValues));
+      if (key.isDeferrable() && (isCommit || !scope.timing().isDeferred(key))) {
+        Edge edge = scope.schema().getEdge(key.id());
+        var keyValues = new ArrayList<>(pendingValuesByKeyId.getOrDefault(key.id(), List.of()));
+        if (edge.getChild().checksNetEffect()) {
+          addRemovedKeys(scope, edge, keyValues);
+        }
+        checked = checked.then(_ -> checkValues(scope, edge, keyValues));
       }
     }
     return checked;
@@ -104,6 +101,28 @@ public final class EarlierReferences {
         .then(
             absentKeys ->
                 Parallel.forEach(absentKeys, values -> requireNoChildren(scope, edge, values)));
+  }
+
+  /** Includes the keys that only a buffered row had, which the net effect does not show. */
+  private static void addRemovedKeys(
+      WriteScope scope, Edge edge, List<@Nullable Object[]> keyValues) {
+    int parentId = edge.getParent().getId();
+    if (!scope.buffer().mayHaveChanges(parentId)) {
+      return;
+    }
+    int exemptCount = scope.buffer().countExemptStatements(edge);
+    for (RowChange change : scope.buffer().listChanges()) {
+      Row oldRow = change.getOldRow();
+      if (change.tableId() == parentId
+          && change.statementNumber() > exemptCount
+          && oldRow != null
+          && Edges.computeChangedPrefix(edge, oldRow, change.row()) != null) {
+        keyValues.add(
+            edge.getForeignKey().parentColumnIds().stream()
+                .map(id -> oldRow.values()[id])
+                .toArray());
+      }
+    }
   }
 
   private static boolean hasNewReference(Edge edge, RowDelta delta) {
@@ -178,7 +197,12 @@ public final class EarlierReferences {
             children ->
                 children.getRows().isEmpty()
                     ? Promise.done()
-                    : Promise.failed(
-                        scope.errors().createMissingParent(edge, children.getRows().getFirst())));
+                    : Promise.failed(createViolation(scope, edge, children.getRows().getFirst())));
+  }
+
+  private static SqlException createViolation(WriteScope scope, Edge edge, Row child) {
+    return scope.buffer().findChange(child.key()) == null
+        ? scope.errors().createStillReferencedBy(edge, child)
+        : scope.errors().createMissingParent(edge, child);
   }
 }
