@@ -15,6 +15,10 @@ import java.util.TreeSet;
  * <p>A term is raised only after a majority has granted a pre-vote, or on the leader's request. All
  * followers notice a failure at about the same time, so on the first attempt a pre-candidate yields
  * only to a longer log or a higher priority. Later attempts rely on random timeouts.
+ *
+ * <p>An election outlasts syncs of any duration. While its vote waits for the disk, a replica
+ * neither starts nor supports another campaign, and a candidate counts the votes of its term
+ * however late.
  */
 final class Election {
   private enum Phase {
@@ -28,11 +32,18 @@ final class Election {
 
   private final RaftState state;
   private final RestoreGuard restoreGuard;
-  private final Set<Integer> grantingNodeIds = new TreeSet<>();
+  private final Set<Integer> preVoteNodeIds = new TreeSet<>();
+  private final Set<Integer> voteNodeIds = new TreeSet<>();
   private Phase phase = Phase.WAITING;
   private int remainingTicks;
   private int attemptCount;
   private boolean isCampaignEnabled = true;
+
+  /** The last term in which this replica requested votes, or zero once it knows a leader. */
+  private long candidateTerm;
+
+  /** The term of this replica's last vote, or zero once that vote is durable. */
+  private long unsyncedVoteTerm;
 
   Election(RaftState state, RestoreGuard restoreGuard) {
     this.state = state;
@@ -51,6 +62,7 @@ final class Election {
   void finish() {
     phase = Phase.WAITING;
     attemptCount = 0;
+    candidateTerm = 0;
   }
 
   /** Abandons the campaign, and starts the next one after a timeout plus {@code extraTicks}. */
@@ -61,7 +73,7 @@ final class Election {
   }
 
   void tick() {
-    if (--remainingTicks <= 0) {
+    if (!isVoteUnsynced() && --remainingTicks <= 0) {
       startPreVote();
     }
   }
@@ -75,9 +87,9 @@ final class Election {
       return;
     }
     phase = Phase.PRE_VOTE;
-    grantingNodeIds.clear();
+    preVoteNodeIds.clear();
     state.sendToPeers(getVoters(), createRequest());
-    if (recordGrant(state.localNodeId)) {
+    if (recordGrant(preVoteNodeIds, state.localNodeId)) {
       startVote();
     }
   }
@@ -89,12 +101,14 @@ final class Election {
     }
     postpone(MIN_TIMEOUT_TICKS);
     phase = Phase.VOTE;
-    grantingNodeIds.clear();
-    state.saveVote(state.getTerm() + 1, state.localNodeId);
+    voteNodeIds.clear();
+    castVote(state.getTerm() + 1, state.localNodeId);
+    candidateTerm = state.getTerm();
     RaftMessage request = createRequest();
     for (int nodeId : getVoters()) {
-      state.context.sendWhenDurable(
-          nodeId, nodeId == state.localNodeId ? new VoteGranted(state.getTerm(), false) : request);
+      if (nodeId != state.localNodeId) {
+        state.context.sendWhenDurable(nodeId, request);
+      }
     }
     return true;
   }
@@ -109,6 +123,9 @@ final class Election {
   }
 
   void handlePreVoteRequest(int candidateNodeId, EntryId candidateLastId) {
+    if (isVoteUnsynced()) {
+      return;
+    }
     int logOrder = candidateLastId.compareTo(state.log.getLastEntryId());
     boolean losesTie =
         logOrder == 0
@@ -127,7 +144,7 @@ final class Election {
 
   void handleVoteRequest(int candidateNodeId, EntryId candidateLastId) {
     if (state.getVotedForNodeId() == Network.NO_NODE && isUpToDate(candidateLastId)) {
-      state.saveVote(state.getTerm(), candidateNodeId);
+      castVote(state.getTerm(), candidateNodeId);
       postpone(MIN_TIMEOUT_TICKS);
     }
     if (state.getVotedForNodeId() == candidateNodeId) {
@@ -135,18 +152,34 @@ final class Election {
     }
   }
 
-  /** Counts a vote or pre-vote of the current term. Returns true if the election is won. */
+  /**
+   * Counts a vote or pre-vote of the current term. The replica sends itself one when its own vote
+   * is durable. Returns true if the election is won.
+   */
   boolean handleGrant(int voterNodeId, boolean isPreVote) {
-    if (phase != (isPreVote ? Phase.PRE_VOTE : Phase.VOTE) || !recordGrant(voterNodeId)) {
+    if (isPreVote) {
+      if (phase == Phase.PRE_VOTE && recordGrant(preVoteNodeIds, voterNodeId)) {
+        startVote();
+      }
       return false;
     }
-    if (isPreVote) {
-      startVote();
+    if (voterNodeId == state.localNodeId) {
+      unsyncedVoteTerm = 0;
     }
-    return !isPreVote;
+    return candidateTerm == state.getTerm() && recordGrant(voteNodeIds, voterNodeId);
   }
 
-  private boolean recordGrant(int nodeId) {
+  private void castVote(long term, int candidateNodeId) {
+    state.saveVote(term, candidateNodeId);
+    unsyncedVoteTerm = term;
+    state.context.sendWhenDurable(state.localNodeId, new VoteGranted(term, false));
+  }
+
+  private boolean isVoteUnsynced() {
+    return unsyncedVoteTerm == state.getTerm();
+  }
+
+  private boolean recordGrant(Set<Integer> grantingNodeIds, int nodeId) {
     if (getVoters().contains(nodeId)) {
       grantingNodeIds.add(nodeId);
     }

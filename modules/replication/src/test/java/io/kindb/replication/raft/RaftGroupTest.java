@@ -5,6 +5,7 @@ import static io.kindb.replication.raft.ScriptedReplica.createConfiguration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Scripted interleavings for the rules that Raft implementations are known to get wrong. */
@@ -91,6 +92,38 @@ final class RaftGroupTest {
     assertThat(replica.takeMessages(2))
         .containsExactly(
             new RaftMessage.VoteGranted(2, false), new RaftMessage.AppendAccepted(2, 2));
+  }
+
+  @Test
+  void candidateWinsHoweverLongTheSyncsTake() {
+    var replica = new ScriptedReplica(1, 2, 3);
+    replica.group.startAsCandidate();
+    replica.group.handleMessage(2, new RaftMessage.VoteGranted(1, true));
+    replica.takeMessages(2);
+
+    IntStream.range(0, 1_000).forEach(_ -> replica.group.tick());
+    assertThat(replica.takeMessages(2)).isEmpty();
+    replica.syncDisk();
+    IntStream.range(0, 1_000).forEach(_ -> replica.group.tick());
+    replica.group.handleMessage(2, new RaftMessage.VoteGranted(2, false));
+
+    assertThat(replica.group.getLeader()).isNotNull();
+  }
+
+  @Test
+  void voterStartsAndSupportsNoCampaignUntilItsVoteIsSynced() {
+    var replica = new ScriptedReplica(1, 2, 3);
+    var preVote = new RaftMessage.VoteRequest(2, true, new EntryId(1, 1));
+    replica.group.handleMessage(2, new RaftMessage.VoteRequest(2, false, new EntryId(1, 1)));
+
+    IntStream.range(0, 1_000).forEach(_ -> replica.group.tick());
+    replica.group.handleMessage(2, preVote);
+    replica.syncDisk();
+    replica.group.handleMessage(2, preVote);
+
+    assertThat(replica.takeMessages(2))
+        .containsExactly(
+            new RaftMessage.VoteGranted(2, false), new RaftMessage.VoteGranted(2, true));
   }
 
   @Test
