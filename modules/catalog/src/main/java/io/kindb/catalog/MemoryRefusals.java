@@ -27,20 +27,29 @@ public final class MemoryRefusals {
 
   private static void checkLimit(MemoryReservation reservation, long byteCount) {
     if (byteCount > reservation.getLimitBytes()) {
-      boolean writes = reservation.getMemoryClass() == MemoryClass.WRITE_BUFFERS;
-      throw new SqlException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "%s exceeds the limit of %d kB for %s"
-                  .formatted(
-                      writes ? "transaction" : "statement",
-                      reservation.getLimitBytes() / 1024,
-                      describeUse(reservation.getMemoryClass())))
-          .withField(
-              SqlException.Field.HINT,
-              writes
-                  ? "Split the work into smaller transactions."
-                  : "Add a LIMIT or a narrower WHERE clause, or select fewer columns.");
+      throw createLimitError(reservation.getMemoryClass(), reservation.getLimitBytes());
     }
+  }
+
+  /** Returns the error for a holder that needs more than {@code limitBytes}. */
+  public static SqlException createLimitError(MemoryClass memoryClass, long limitBytes) {
+    String holder =
+        switch (memoryClass) {
+          case WRITE_BUFFERS -> "transaction";
+          case SESSIONS -> "session";
+          default -> "statement";
+        };
+    String hint =
+        switch (memoryClass) {
+          case WRITE_BUFFERS -> "Split the work into smaller transactions.";
+          case SESSIONS -> "Close prepared statements, or reduce the driver's statement cache.";
+          default -> "Add a LIMIT or a narrower WHERE clause, or select fewer columns.";
+        };
+    return new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "%s exceeds the limit of %d kB for %s"
+                .formatted(holder, limitBytes / 1024, describeUse(memoryClass)))
+        .withField(SqlException.Field.HINT, hint);
   }
 
   private static String describeUse(MemoryClass memoryClass) {
@@ -48,6 +57,8 @@ public final class MemoryRefusals {
       case SORTS -> "sorted, hashed and buffered rows";
       case WRITE_BUFFERS -> "uncommitted writes";
       case SCANS, READS, DISK_QUEUE -> "rows that are read or computed together";
+      case SESSIONS -> "prepared statements, settings and savepoints";
+      case SNAPSHOTS -> "old row versions";
       case CLIENT_INPUT -> "large messages";
       case CLIENT_OUTPUT, PEER_OUTPUT -> "unsent output";
       case COMMITS, PREPARED, CASCADES, CASCADE_WRITES -> "replicated writes";

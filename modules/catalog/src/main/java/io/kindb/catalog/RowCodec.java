@@ -83,13 +83,28 @@ public final class RowCodec {
 
   /** Throws SQLSTATE 54000 if the payload exceeds {@link #MAX_PAYLOAD_LENGTH}. */
   public byte[] encodePayload(Row row) {
+    long minLength = 0;
+    for (Object value : row.values()) {
+      minLength +=
+          value instanceof String text
+              ? text.length()
+              : value instanceof byte[] bytes ? bytes.length : 0;
+    }
+    // Encoding takes several times the row's size. Half of these values may be of dropped columns.
+    if (minLength > 2L * MAX_PAYLOAD_LENGTH) {
+      throw createSizeError(minLength);
+    }
     byte[] payload = encodePayloadWithoutLimit(row);
     if (payload.length > MAX_PAYLOAD_LENGTH) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "row is too big: size %d, maximum size %d".formatted(payload.length, MAX_PAYLOAD_LENGTH));
+      throw createSizeError(payload.length);
     }
     return payload;
+  }
+
+  private static SqlException createSizeError(long length) {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "row is too big: size %d, maximum size %d".formatted(length, MAX_PAYLOAD_LENGTH));
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.kindb.catalog;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,7 @@ public final class SchemaRegistry {
   private record Versions(Schema latest, @Nullable Schema previous, @Nullable CascadeReach reach) {}
 
   private final IndexExpressions.Compiler compiler;
+  private final List<Runnable> installListeners = new ArrayList<>();
   private volatile @Nullable Versions versions;
 
   /** Creates a registry for a node that has no SQL layer. */
@@ -37,7 +40,13 @@ public final class SchemaRegistry {
               new Schema(latest, partitionCount, compiler, Set.of()),
               previousSchema,
               previousSchema == null ? null : new CascadeReach(previousSchema, latest));
+      installListeners.forEach(Runnable::run);
     }
+  }
+
+  /** Calls {@code listener} after each new version, on the thread that has installed it. */
+  public synchronized void addInstallListener(Runnable listener) {
+    installListeners.add(listener);
   }
 
   /** Returns the newest version, or null if the node has none yet. */

@@ -18,6 +18,11 @@ final class InputQueue {
   private final FrontendDecoder decoder;
   private long consumedByteCount;
 
+  /**
+   * Whether the session may retain the syntax tree of a Parse, for an Execute that has not come.
+   */
+  private boolean awaitsExecute;
+
   InputQueue(Channel channel, FrontendDecoder decoder) {
     this.channel = channel;
     this.decoder = decoder;
@@ -37,10 +42,21 @@ final class InputQueue {
    */
   @Nullable FrontendMessage poll() {
     if (messages.size() > (messages.peek() instanceof FrontendMessage.Execute ? 1 : 0)) {
-      return messages.poll();
+      FrontendMessage message = messages.remove();
+      awaitsExecute =
+          switch (message) {
+            case FrontendMessage.Parse _ -> true;
+            case FrontendMessage.Execute _,
+                FrontendMessage.Sync _,
+                FrontendMessage.Flush _,
+                FrontendMessage.Query _ ->
+                false;
+            default -> awaitsExecute;
+          };
+      return message;
     }
     consumedByteCount = decoder.getDecodedByteCount();
-    if (messages.isEmpty()) {
+    if (messages.isEmpty() && !awaitsExecute) {
       decoder.releaseMemory();
     }
     if (!channel.config().isAutoRead()) {

@@ -61,7 +61,7 @@ public final class MemoryBudget {
 
   /** Returns the class's share, which also limits one reservation unless it is guaranteed. */
   public long getShareBytes(MemoryClass memoryClass) {
-    return (long) (capacityBytes * memoryClass.getShare());
+    return memoryClass.computeShareBytes(capacityBytes);
   }
 
   /** Returns what the class can still grant without an overflow holder. It may be negative. */

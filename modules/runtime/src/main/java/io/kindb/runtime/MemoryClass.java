@@ -15,6 +15,10 @@ public enum MemoryClass {
   SORTS(0.125, false),
   /** The uncommitted writes of this node's clients. */
   WRITE_BUFFERS(0.375, false),
+  /** The prepared statements, settings and savepoints of this node's sessions. */
+  SESSIONS(0.25, false),
+  /** The before-images that the pinned snapshots of this node's partitions retain. */
+  SNAPSHOTS(0.125, false),
   /** The responses to the reads that this node has sent. */
   READS(0.125, true),
   /** The reads that this node has received, while they wait for its disk. */
@@ -41,8 +45,9 @@ public enum MemoryClass {
     this.guaranteed = guaranteed;
   }
 
-  double getShare() {
-    return share;
+  /** Returns the class's share of a budget of {@code capacityBytes}. */
+  public long computeShareBytes(long capacityBytes) {
+    return (long) (capacityBytes * share);
   }
 
   /**

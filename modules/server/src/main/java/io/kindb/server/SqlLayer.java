@@ -7,7 +7,6 @@ import io.kindb.control.node.ControlNode;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.sequence.SequenceGenerator;
 import io.kindb.runtime.EventLoop;
-import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.sql.activity.ActivityCollector;
 import io.kindb.sql.activity.ActivityMonitor;
@@ -97,7 +96,7 @@ final class SqlLayer {
             this::getSessionDefaults,
             monitor,
             collector::listSessions,
-            runtime.getMemoryBudget().getShareBytes(MemoryClass.SORTS) / loopCount);
+            loopCount);
     return new LoopEngine(engine, database, monitor, collector);
   }
 

@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
  */
 public final class HistoryBudget {
   /** The size of a decoded change, apart from its key and value. */
-  private static final int OVERHEAD_BYTES = 160;
+  static final int OVERHEAD_BYTES = 160;
 
   private final ArrayDeque<ChangeGroup> queue = new ArrayDeque<>();
   private final long capacityBytes;

@@ -3,6 +3,8 @@ package io.kindb.partition.read;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.HashMap;
@@ -25,7 +27,9 @@ public final class PinRegistry {
 
   private final EventLoop loop;
   private final ReadAdmission admission;
+  private final MemoryReservation memory;
   private final Map<Long, Pin> pinsById = new HashMap<>();
+  private long pinnedBytes;
 
   /** Completes, without a failure, when all reads so far have ended. */
   private Promise<Unit> readsEnded = Promise.done();
@@ -33,6 +37,7 @@ public final class PinRegistry {
   public PinRegistry(EventLoop loop, ReadAdmission admission) {
     this.loop = loop;
     this.admission = admission;
+    memory = loop.getMemoryBudget().createReservation(MemoryClass.SNAPSHOTS);
   }
 
   /**
@@ -44,7 +49,19 @@ public final class PinRegistry {
     }
     Pin pin = pinsById.computeIfAbsent(pinId, _ -> new Pin());
     pin.lastUseMillis = loop.getMonotonicMillis();
-    pin.statesByPartitionId.computeIfAbsent(partitionId, _ -> factory.get());
+    if (pin.statesByPartitionId.containsKey(partitionId)) {
+      return true;
+    }
+    PinnedState state = factory.get();
+    if (!memory.tryResize(pinnedBytes + state.getSizeBytes())) {
+      state.close();
+      if (pin.statesByPartitionId.isEmpty()) {
+        pinsById.remove(pinId);
+      }
+      return false;
+    }
+    pinnedBytes += state.getSizeBytes();
+    pin.statesByPartitionId.put(partitionId, state);
     return true;
   }
 
@@ -92,6 +109,11 @@ public final class PinRegistry {
   }
 
   private void closeAfterReads(PinnedState state) {
-    readsEnded.onValue(_ -> state.close());
+    readsEnded.onValue(
+        _ -> {
+          state.close();
+          pinnedBytes -= state.getSizeBytes();
+          memory.forceResize(pinnedBytes);
+        });
   }
 }

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
  * A partition's state at one timestamp. It outlives the leadership and the replica that pinned it.
  */
 public final class PinnedState implements ChangeSource {
+  private static final int OVERHEAD_BYTES = 200;
   private static final PendingWrites NO_PENDING_WRITES = new PendingWrites();
 
   private final StorageSnapshot storage;
@@ -20,6 +21,7 @@ public final class PinnedState implements ChangeSource {
 
   private final List<KeySpan> unreadableRanges;
   private final long timestamp;
+  private final long sizeBytes;
 
   /** No write that voted by {@code timestamp} may be pending. */
   public PinnedState(StorageSnapshot storage, VersionHistory history, long timestamp) {
@@ -28,6 +30,20 @@ public final class PinnedState implements ChangeSource {
     this.timestamp = timestamp;
     changes = history.copyChangesAfter(timestamp);
     unreadableRanges = history.findUnreadableRanges(timestamp);
+    sizeBytes =
+        OVERHEAD_BYTES
+            + changes.values().stream()
+                .mapToLong(
+                    change ->
+                        (long) HistoryBudget.OVERHEAD_BYTES
+                            + change.key.length
+                            + change.previousValue.length)
+                .sum();
+  }
+
+  /** Returns the heap that it retains once the history has evicted its before-images. */
+  long getSizeBytes() {
+    return sizeBytes;
   }
 
   /** Blocks. It may be called from any thread. */

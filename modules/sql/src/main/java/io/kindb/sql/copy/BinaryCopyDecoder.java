@@ -41,10 +41,18 @@ final class BinaryCopyDecoder implements RowDecoder {
   public void append(byte[] chunk) {
     inputEnded = chunk.length == 0;
     if (input.capacity() - input.limit() < chunk.length) {
-      input = ByteBuffer.allocate(2 * input.remaining() + chunk.length).put(input).flip();
+      input = ByteBuffer.allocate(input.remaining() * 3 / 2 + chunk.length).put(input).flip();
     }
     int end = input.limit();
     input.limit(end + chunk.length).put(end, chunk);
+  }
+
+  @Override
+  public int trimBuffer() {
+    if (input.capacity() > 2 * input.remaining() + MAX_SPARE_BYTES) {
+      input = ByteBuffer.allocate(input.remaining()).put(input).flip();
+    }
+    return input.capacity();
   }
 
   @Override

@@ -14,8 +14,9 @@ public final class CopyDecoder implements RowDecoder {
   private final String tableName;
   private final List<String> columnNames;
   private final LineScanner scanner;
-  private final FieldSplitter splitter;
+
   private final List<@Nullable String> fields = new ArrayList<>();
+  private FieldSplitter splitter;
   private boolean headerPending;
 
   public CopyDecoder(CopyFormat format, String tableName, List<String> columnNames) {
@@ -33,12 +34,20 @@ public final class CopyDecoder implements RowDecoder {
   }
 
   @Override
+  public int trimBuffer() {
+    if (scanner.trimBuffer()) {
+      fields.clear();
+      splitter = new FieldSplitter(format);
+    }
+    return scanner.getBuffer().length;
+  }
+
+  @Override
   public boolean readRow() {
     while (findNextLine()) {
       try {
         if (!headerPending) {
-          splitLine();
-          checkNoExtraField();
+          checkNoExtraField(splitLine());
           return true;
         }
         readHeader();
@@ -109,17 +118,25 @@ public final class CopyDecoder implements RowDecoder {
     }
   }
 
-  /** An empty line is one empty field, except in a table without columns. */
-  private void splitLine() {
+  /**
+   * Returns the number of fields. An empty line is one empty field, except in a table without
+   * columns.
+   */
+  private int splitLine() {
     if (columnNames.isEmpty() && scanner.getLineStart() == scanner.getLineEnd()) {
       fields.clear();
-      return;
+      return 0;
     }
-    splitter.splitLine(scanner.getBuffer(), scanner.getLineStart(), scanner.getLineEnd(), fields);
+    return splitter.splitLine(
+        scanner.getBuffer(),
+        scanner.getLineStart(),
+        scanner.getLineEnd(),
+        columnNames.size(),
+        fields);
   }
 
-  private void checkNoExtraField() {
-    if (fields.size() > columnNames.size()) {
+  private void checkNoExtraField(int fieldCount) {
+    if (fieldCount > columnNames.size()) {
       throw LineScanner.createFormatError("extra data after last expected column");
     }
   }
@@ -129,11 +146,11 @@ public final class CopyDecoder implements RowDecoder {
     if (format.header() != CopyFormat.Header.MATCH) {
       return;
     }
-    splitLine();
-    if (fields.size() != columnNames.size()) {
+    int fieldCount = splitLine();
+    if (fieldCount != columnNames.size()) {
       throw LineScanner.createFormatError(
           "wrong number of fields in header line: got %d, expected %d"
-              .formatted(fields.size(), columnNames.size()));
+              .formatted(fieldCount, columnNames.size()));
     }
     for (int index = 0; index < fields.size(); index++) {
       String name = fields.get(index);

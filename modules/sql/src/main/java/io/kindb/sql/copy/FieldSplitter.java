@@ -21,15 +21,24 @@ final class FieldSplitter {
     nullBytes = format.nullText().getBytes(StandardCharsets.UTF_8);
   }
 
-  /** Replaces the content of {@code fields} with those of {@code bytes[start, lineEnd)}. */
-  void splitLine(byte[] bytes, int start, int lineEnd, List<@Nullable String> fields) {
+  /**
+   * Replaces the content of {@code fields} with the first {@code maxFieldCount} of {@code
+   * bytes[start, lineEnd)}, and returns the number of all.
+   */
+  int splitLine(
+      byte[] bytes, int start, int lineEnd, int maxFieldCount, List<@Nullable String> fields) {
     line = bytes;
     position = start;
     end = lineEnd;
     fields.clear();
+    int fieldCount = 0;
     do {
-      fields.add(readField());
+      String text = readField();
+      if (fieldCount++ < maxFieldCount) {
+        fields.add(text);
+      }
     } while (position++ < end);
+    return fieldCount;
   }
 
   private @Nullable String readField() {

@@ -48,16 +48,26 @@ final class LineScanner {
       return;
     }
     if (limit + chunk.length > buffer.length) {
-      compactBuffer(chunk.length);
+      int capacity = (limit - nextLineStart) * 3 / 2 + chunk.length;
+      compactBuffer(capacity > buffer.length ? new byte[capacity] : buffer);
     }
     System.arraycopy(chunk, 0, buffer, limit, chunk.length);
     limit += chunk.length;
   }
 
-  private void compactBuffer(int extraBytes) {
+  /** Shrinks the buffer and returns true, if it is mostly unused. */
+  boolean trimBuffer() {
+    int pendingBytes = endMarkerFound ? 0 : limit - nextLineStart;
+    if (buffer.length <= 2 * pendingBytes + RowDecoder.MAX_SPARE_BYTES) {
+      return false;
+    }
+    limit = nextLineStart + pendingBytes;
+    compactBuffer(new byte[pendingBytes]);
+    return true;
+  }
+
+  private void compactBuffer(byte[] target) {
     int pendingBytes = limit - nextLineStart;
-    int capacity = 2 * pendingBytes + extraBytes;
-    byte[] target = capacity > buffer.length ? new byte[capacity] : buffer;
     System.arraycopy(buffer, nextLineStart, target, 0, pendingBytes);
     buffer = target;
     position -= nextLineStart;

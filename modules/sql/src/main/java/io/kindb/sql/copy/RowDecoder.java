@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes COPY FROM data into rows. Its errors name the line, as PostgreSQL's do. */
 public interface RowDecoder {
+  /** How many bytes a trimmed buffer may have beyond twice its unread input. */
+  int MAX_SPARE_BYTES = 96 << 10;
+
   /** The position of a row in the input. */
   record Line(long number, int start, int end) {}
 
@@ -25,12 +28,21 @@ public interface RowDecoder {
   boolean isInputEnded();
 
   /**
+   * Frees the memory of large rows that have been read. Returns the remaining buffer's size in
+   * bytes.
+   */
+  int trimBuffer();
+
+  /**
    * Returns a field of the current row: its text, its value in the binary format, or null for SQL
    * NULL.
    */
   @Nullable Object getField(int columnIndex);
 
-  /** Returns the position of the current row. It is valid until the next {@link #append}. */
+  /**
+   * Returns the position of the current row. It is valid until the next {@link #append} or {@link
+   * #trimBuffer}.
+   */
   Line getLine();
 
   /** Adds the current line and one of its fields to {@code exception}. */

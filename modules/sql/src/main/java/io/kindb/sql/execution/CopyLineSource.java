@@ -49,6 +49,7 @@ final class CopyLineSource implements RowSource {
     if (!lines.isEmpty() || decoder.isInputEnded()) {
       return Promise.of(false);
     }
+    frame.holdBatch(this, null, decoder.trimBuffer());
     return input
         .readCopyData()
         .map(

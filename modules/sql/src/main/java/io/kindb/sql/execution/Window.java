@@ -2,9 +2,12 @@ package io.kindb.sql.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.HeapSizes;
+import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.Accumulator;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
@@ -35,7 +38,7 @@ public record Window(
             .openMeasured(frame, NO_LIMIT)
             .mapBatches(batch -> frame.evaluateRows(batch, row -> createEntry(frame, row)))
             .forEachRow(sorter::addRow)
-            .map(_ -> frame.createSource(new ResultIterator(frame, this, sorter.finish()))));
+            .map(_ -> new ResultSource(frame, this, sorter.finish())));
   }
 
   /** Returns the sort values, followed by the extended row and the aggregate's inputs. */
@@ -55,7 +58,10 @@ public record Window(
   }
 
   /** Computes the function for one group of peers at a time. */
-  private static final class ResultIterator implements Iterator<@Nullable Object[]> {
+  private static final class ResultSource implements RowSource {
+    /** A running aggregate can have a result of the size of its input for each row. */
+    private static final long MAX_BATCH_RESULT_BYTES = 256 << 10;
+
     private final Frame frame;
     private final Window window;
     private final RowOrder partitionOrder;
@@ -68,8 +74,9 @@ public record Window(
     private long rowNumber;
     private long rank;
     private long denseRank;
+    private long batchResultBytes;
 
-    ResultIterator(Frame frame, Window window, Iterator<@Nullable Object[]> entries) {
+    ResultSource(Frame frame, Window window, Iterator<@Nullable Object[]> entries) {
       this.frame = frame;
       this.window = window;
       this.entries = entries;
@@ -78,16 +85,25 @@ public record Window(
     }
 
     @Override
-    public boolean hasNext() {
-      return !peers.isEmpty() || nextEntry != null;
+    public Promise<List<@Nullable Object[]>> readBatch() {
+      var batch = new ArrayList<@Nullable Object[]>();
+      batchResultBytes = 0;
+      while (batch.size() < BATCH_SIZE
+          && batchResultBytes < MAX_BATCH_RESULT_BYTES
+          && (!peers.isEmpty() || nextEntry != null)) {
+        batch.add(computeNextRow());
+      }
+      frame.holdBatch(this, null, batchResultBytes);
+      frame.getExecution().recordWork(batchResultBytes);
+      return frame.emitBatch(batch);
     }
 
-    @Override
-    public @Nullable Object[] next() {
+    /** Returns a copy, since the sorter retains its rows. */
+    private @Nullable Object[] computeNextRow() {
       if (peers.isEmpty()) {
         readPeers(requireNonNull(nextEntry));
       }
-      @Nullable Object[] row = peers.remove();
+      @Nullable Object[] row = peers.remove().clone();
       rowNumber++;
       row[window.resultIndex] =
           switch (window.function) {
@@ -115,6 +131,7 @@ public record Window(
         nextEntry = entries.hasNext() ? entries.next() : null;
       }
       aggregateResult = accumulator == null ? null : accumulator.getResult();
+      batchResultBytes += HeapSizes.estimateValueBytes(aggregateResult);
     }
 
     private void startPartition() {

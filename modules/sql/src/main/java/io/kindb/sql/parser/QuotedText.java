@@ -52,16 +52,18 @@ final class QuotedText {
       throw cursor.createError("syntax error");
     }
     String delimiter = cursor.getTokenText();
-    var value = new StringBuilder();
-    while (!cursor.acceptText(delimiter)) {
-      value.append(cursor.readCharacter("dollar-quoted string"));
+    String value = cursor.readUntil(delimiter);
+    if (!cursor.acceptText(delimiter)) {
+      throw cursor.createError("unterminated dollar-quoted string");
     }
-    return value.toString();
+    return value;
   }
 
   private static String scanString(SourceCursor cursor, boolean hasEscapes) {
-    var value = new StringBuilder();
     cursor.acceptText("'");
+    // Most constants have one part, which is copied once however long it is.
+    String firstPart = hasEscapes ? "" : cursor.readUntil("'");
+    var value = new StringBuilder();
     while (true) {
       if (hasEscapes && cursor.peekCharacter(0) == '\\') {
         appendEscape(cursor, value);
@@ -71,7 +73,7 @@ final class QuotedText {
       if (character != '\'' || cursor.acceptText("'")) {
         value.append(character);
       } else if (!acceptContinuation(cursor)) {
-        return value.toString();
+        return value.isEmpty() ? firstPart : firstPart + value;
       }
     }
   }

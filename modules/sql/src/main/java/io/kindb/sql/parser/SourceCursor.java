@@ -59,6 +59,14 @@ final class SourceCursor {
     }
   }
 
+  /** Reads the text before the next {@code delimiter}, or before the end of the input. */
+  String readUntil(String delimiter) {
+    int start = offset;
+    int end = sql.indexOf(delimiter, start);
+    offset = end < 0 ? sql.length() : end;
+    return sql.substring(start, offset);
+  }
+
   /** Returns the source text from the start of the token to the read position. */
   String getTokenText() {
     return sql.substring(tokenOffset, offset);

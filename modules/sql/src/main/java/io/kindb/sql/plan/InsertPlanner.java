@@ -16,8 +16,12 @@ import io.kindb.sql.execution.Upsert;
 import io.kindb.sql.execution.Values;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,10 @@ final class InsertPlanner {
   private final Table table;
   private final List<Column> columns;
   private final Scope scope;
+  private final Map<Integer, List<BoundExpression>> firstRowsByValueCount = new HashMap<>();
+
+  /** The index of each column in {@link #columns}, or a larger number if it is not listed. */
+  private final int[] valueIndexesByColumnId;
 
   InsertPlanner(Environment environment, DmlStatement.Insert insert) {
     this.environment = environment;
@@ -36,6 +44,11 @@ final class InsertPlanner {
     target = new TargetTable(environment.context(), insert.table());
     table = target.getSchema().getTable();
     columns = target.resolveColumns(insert.columnNames());
+    valueIndexesByColumnId = new int[table.columns().size()];
+    Arrays.fill(valueIndexesByColumnId, Integer.MAX_VALUE);
+    for (int index = 0; index < columns.size(); index++) {
+      valueIndexesByColumnId[columns.get(index).id()] = index;
+    }
     scope =
         Scope.createForRelation(
             environment,
@@ -65,7 +78,8 @@ final class InsertPlanner {
   private Operator planRows(Query source) {
     if (source.body() instanceof Query.Values values && source.equals(Query.of(values))) {
       var binder = new ClauseBinder(Scope.createEmpty(environment), "VALUES");
-      return new Values(values.rows().stream().map(row -> bindValuesRow(binder, row)).toList());
+      return new Values(
+          values.rows().stream().map(row -> completeRow(bindValuesRow(binder, row))).toList());
     }
     QueryPlan query = QueryPlanner.planQuery(environment, source);
     checkValueCount(query.columns().size());
@@ -84,7 +98,37 @@ final class InsertPlanner {
               ? target.bindDefault(column)
               : assignValue(column, binder.bindExpression(value)));
     }
-    return target.completeRow(columns, values);
+    return values;
+  }
+
+  /**
+   * Later rows are views that share the defaults of the first, so a plan does not grow with the
+   * table's width.
+   */
+  private List<BoundExpression> completeRow(List<BoundExpression> values) {
+    List<BoundExpression> firstRow = firstRowsByValueCount.get(values.size());
+    if (firstRow == null || 2 * values.size() >= table.columns().size()) {
+      List<BoundExpression> row = target.completeRow(columns, values);
+      firstRowsByValueCount.putIfAbsent(values.size(), row);
+      return row;
+    }
+    return createRowView(firstRow, valueIndexesByColumnId, List.copyOf(values));
+  }
+
+  private static List<BoundExpression> createRowView(
+      List<BoundExpression> firstRow, int[] valueIndexesByColumnId, List<BoundExpression> values) {
+    return new AbstractList<>() {
+      @Override
+      public BoundExpression get(int columnId) {
+        int valueIndex = valueIndexesByColumnId[columnId];
+        return valueIndex < values.size() ? values.get(valueIndex) : firstRow.get(columnId);
+      }
+
+      @Override
+      public int size() {
+        return firstRow.size();
+      }
+    };
   }
 
   private BoundExpression assignValue(Column column, BoundExpression value) {

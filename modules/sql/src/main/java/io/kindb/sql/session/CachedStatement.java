@@ -4,11 +4,13 @@ import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.plan.Plan;
 import io.kindb.sql.plan.Planner;
-import io.kindb.sql.type.SqlType;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,74 +18,102 @@ import org.jspecify.annotations.Nullable;
 final class CachedStatement {
   private static final int MAX_SCOPE_COUNT = 8;
 
+  private static final int PLAN_OVERHEAD_BYTES = 1024;
+  private static final int PLAN_BYTES_PER_COLUMN = 160;
+
+  /** {@code declaredTypeOids} replaces the types of the text's Parse message, unless it is null. */
+  private record PlanKey(NameScope scope, @Nullable List<Integer> declaredTypeOids) {}
+
   private final Planner planner;
   private final Statement statement;
-  private final int @Nullable [] parameterTypeOids;
-  private final boolean isTemplate;
+  private final StatementCache.Key text;
+  private final Consumer<Plan> planListener;
   private @Nullable CachedPlan defaultPlan;
 
-  /** The plans for other scopes than the default one, the least recently planned first. */
-  private @Nullable SequencedMap<NameScope, CachedPlan> plansByScope;
+  /**
+   * The plans for other scopes and types than the default ones, the least recently planned first.
+   */
+  private final SequencedMap<PlanKey, CachedPlan> otherPlans = new LinkedHashMap<>();
 
-  /** {@code parameterTypeOids} is null for a statement that cannot have parameters. */
-  CachedStatement(Planner planner, Statement statement, int @Nullable [] parameterTypeOids) {
-    this(planner, statement, parameterTypeOids, /* isTemplate= */ false);
-  }
-
-  private CachedStatement(
-      Planner planner,
-      Statement statement,
-      int @Nullable [] parameterTypeOids,
-      boolean isTemplate) {
-    this.isTemplate = isTemplate;
+  /** {@code planListener} receives each new plan once it is stored. */
+  CachedStatement(
+      Planner planner, Statement statement, StatementCache.Key text, Consumer<Plan> planListener) {
     this.planner = planner;
     this.statement = statement;
-    this.parameterTypeOids = parameterTypeOids;
-  }
-
-  /** Returns a statement whose parameters stand for the literals of {@code template}. */
-  static CachedStatement createTemplate(
-      Planner planner, Statement statement, StatementTemplate template) {
-    return new CachedStatement(
-        planner, statement, template.getParameterTypeOids(), /* isTemplate= */ true);
+    this.text = text;
+    this.planListener = planListener;
   }
 
   Statement getStatement() {
     return statement;
   }
 
-  CachedStatement withParameterTypes(List<SqlType> types) {
-    return new CachedStatement(
-        planner, statement, types.stream().mapToInt(SqlType::getOid).toArray());
-  }
-
   /** Returns the plan for the supplied schema, which is not requested if no name depends on it. */
   CachedPlan getPlan(NameScope scope, Supplier<Schema> schemaSupplier) {
-    if (scope.equals(NameScope.DEFAULT)) {
-      if (defaultPlan == null || !defaultPlan.plan().isValid(schemaSupplier)) {
-        defaultPlan = createPlan(scope, schemaSupplier);
+    return getPlan(scope, null, schemaSupplier);
+  }
+
+  /** The same, with parameters of the types {@code declaredTypeOids} unless that is null. */
+  CachedPlan getPlan(
+      NameScope scope, @Nullable List<Integer> declaredTypeOids, Supplier<Schema> schemaSupplier) {
+    PlanKey key =
+        declaredTypeOids == null && scope.equals(NameScope.DEFAULT)
+            ? null
+            : new PlanKey(scope, declaredTypeOids);
+    CachedPlan cached = key == null ? defaultPlan : otherPlans.get(key);
+    if (cached != null && cached.plan().isValid(schemaSupplier)) {
+      return cached;
+    }
+    cached =
+        createPlan(
+            scope,
+            declaredTypeOids != null ? declaredTypeOids : text.parameterTypeOids(),
+            schemaSupplier);
+    if (key == null) {
+      defaultPlan = cached;
+    } else {
+      otherPlans.putLast(key, cached);
+      if (otherPlans.size() > MAX_SCOPE_COUNT) {
+        otherPlans.pollFirstEntry();
       }
-      return defaultPlan;
     }
-    if (plansByScope == null) {
-      plansByScope = new LinkedHashMap<>();
-    }
-    CachedPlan cached = plansByScope.get(scope);
-    if (cached == null || !cached.plan().isValid(schemaSupplier)) {
-      cached = createPlan(scope, schemaSupplier);
-      plansByScope.putLast(scope, cached);
-      if (plansByScope.size() > MAX_SCOPE_COUNT) {
-        plansByScope.pollFirstEntry();
-      }
-    }
+    planListener.accept(cached.plan());
     return cached;
   }
 
-  private CachedPlan createPlan(NameScope scope, Supplier<Schema> schemaSupplier) {
+  void removePlans(Predicate<Plan> condition) {
+    if (defaultPlan != null && condition.test(defaultPlan.plan())) {
+      defaultPlan = null;
+    }
+    otherPlans.values().removeIf(cached -> condition.test(cached.plan()));
+  }
+
+  /**
+   * Estimates the heap of all plans. Each is about as large as the tree, which has {@code
+   * treeBytes}.
+   */
+  long estimatePlanBytes(long treeBytes) {
+    long byteCount = defaultPlan == null ? 0 : treeBytes + estimateOverheadBytes(defaultPlan);
+    for (CachedPlan cached : otherPlans.values()) {
+      byteCount += treeBytes + estimateOverheadBytes(cached);
+    }
+    return byteCount;
+  }
+
+  private static long estimateOverheadBytes(CachedPlan cached) {
+    List<ResultColumn> columns = cached.columns();
+    return PLAN_OVERHEAD_BYTES
+        + (columns == null ? 0 : (long) PLAN_BYTES_PER_COLUMN * columns.size());
+  }
+
+  private CachedPlan createPlan(
+      NameScope scope, @Nullable List<Integer> typeOids, Supplier<Schema> schemaSupplier) {
+    int[] parameterTypeOids =
+        typeOids == null ? null : typeOids.stream().mapToInt(Integer::intValue).toArray();
     var parameterTypes =
         parameterTypeOids == null
             ? ParameterTypes.createEmpty()
-            : isTemplate
+            : text.isTemplate()
                 ? ParameterTypes.createForLiterals(parameterTypeOids)
                 : new ParameterTypes(
                     parameterTypeOids,

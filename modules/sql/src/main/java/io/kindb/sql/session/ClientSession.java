@@ -1,29 +1,26 @@
 package io.kindb.sql.session;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.activity.SessionStatus;
-import io.kindb.sql.ast.SessionStatement;
-import io.kindb.sql.ast.Statement;
-import io.kindb.sql.plan.Planner;
 import io.kindb.sql.role.Privileges;
 import io.kindb.sql.type.OutputStyle;
-import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Maps the protocol's operations to statements and transaction boundaries. */
 final class ClientSession implements Session {
+  private record ParsedStatement(StatementCache.Key text, CachedStatement source) {}
+
   private final SqlEngine engine;
   private final SessionState state;
   private final TransactionBlock block;
-  private final NamedObjects objects = new NamedObjects();
+  private final NamedObjects objects;
   private final InsertGroup insertGroup;
   private final StatementDispatcher dispatcher;
   private final StatementTimer timer;
@@ -33,11 +30,20 @@ final class ClientSession implements Session {
 
   private @Nullable CancelKey cancelKey;
 
+  /**
+   * The tree of the last Parse, which may be too large to cache. That message's reservation covers
+   * it until the next Execute, Sync, Flush or Query, or an error.
+   */
+  private @Nullable ParsedStatement lastParsed;
+
   ClientSession(SqlEngine engine, SessionState state) {
     this.engine = engine;
     this.state = state;
     block = state.getBlock();
     insertGroup = new InsertGroup(engine.getServices(), state);
+    objects = new NamedObjects(engine.getSharedStatements(), state.getMemory());
+    state.getResultMemory().addHolder(objects::measurePortalBytes);
+    state.getResultMemory().addHolder(insertGroup::getResultBytes);
     dispatcher = new StatementDispatcher(engine, state, objects, insertGroup);
     timer = new StatementTimer(engine.getServices().loop(), state.getSettings());
   }
@@ -49,6 +55,7 @@ final class ClientSession implements Session {
         new SimpleQueryRun(engine, state, dispatcher, timer, interruption, this::renewInterruption);
     objects.removeStatement("");
     objects.closePortal("");
+    lastParsed = null;
     return runAfterBoundQueries(
         null,
         interruption,
@@ -74,17 +81,27 @@ final class ClientSession implements Session {
           }
           StatementSettings settings =
               state.createStatementSettings(interruption.getCancellation());
+          StatementCache.Key text = StatementCache.Key.ofParse(sql, parameterTypeOids);
+          boolean named = !statementName.isEmpty();
           return engine
               .getCache()
-              .loadStatements(sql, parameterTypeOids)
+              .loadStatements(text, named)
               .then(
                   statements -> {
                     dispatcher.checkAllowed(
-                        statements.isEmpty() ? null : statements.getFirst().getStatement());
+                        StatementProperties.of(
+                            statements.isEmpty() ? null : statements.getFirst().getStatement()));
+                    if (statements.size() > 1) {
+                      throw new SqlException(
+                          SqlState.SYNTAX_ERROR,
+                          "cannot insert multiple commands into a prepared statement");
+                    }
+                    CachedStatement source = statements.isEmpty() ? null : statements.getFirst();
+                    lastParsed = source == null ? null : new ParsedStatement(text, source);
                     return engine.prepareStatement(
-                        !statementName.isEmpty(),
-                        sql,
-                        statements,
+                        named,
+                        text,
+                        source,
                         parameterTypeOids,
                         state.getNameScope(),
                         settings,
@@ -98,6 +115,14 @@ final class ClientSession implements Session {
         });
   }
 
+  /** Runs {@code action} on the syntax tree of {@code statement}, which must not be empty. */
+  private <T> Promise<T> loadSource(
+      PreparedStatement statement, Function<CachedStatement, Promise<T>> action) {
+    return lastParsed != null && lastParsed.text.equals(statement.getDefinition().text())
+        ? action.apply(lastParsed.source)
+        : engine.getCache().loadPrepared(statement, action);
+  }
+
   @Override
   public StatementDescription describeStatement(String statementName) {
     return abortOnFailure(() -> getStatement(statementName).getDescription());
@@ -106,19 +131,25 @@ final class ClientSession implements Session {
   @Override
   public Promise<Unit> confirmDescription(String statementName) {
     PreparedStatement statement = abortOnFailure(() -> objects.getStatement(statementName));
-    Statement parsed = statement.findStatement();
+
     if (!statementName.isEmpty()
-        || parsed == null
-        || !Planner.isPlanned(parsed)
+        || !statement.getProperties().isPlanned()
         || block.findStagedSchema() != null) {
       return Promise.done();
     }
     var interruption = new Interruption();
     StatementSettings settings = state.createStatementSettings(interruption.getCancellation());
-    StatementBody<CachedPlan> body =
-        rows -> Promise.of(statement.getPlan(state.getNameScope(), rows::getSchema));
-    return runOperation(
-            interruption, () -> engine.getServices().database().executeAutocommit(settings, body))
+    Function<CachedStatement, Promise<CachedPlan>> confirmation =
+        source ->
+            engine
+                .getServices()
+                .database()
+                .executeAutocommit(
+                    settings,
+                    rows ->
+                        Promise.of(
+                            statement.getPlan(source, state.getNameScope(), rows::getSchema)));
+    return runOperation(interruption, () -> loadSource(statement, confirmation))
         .map(_ -> Unit.VALUE);
   }
 
@@ -131,17 +162,23 @@ final class ClientSession implements Session {
     abortOnFailure(
         () -> {
           PreparedStatement statement = getStatement(statementName);
-          dispatcher.checkAllowed(statement.findStatement());
+          dispatcher.checkAllowed(statement.getProperties());
           var portal = new Portal(statement, parameters, resultFormats);
           portal.setSavepointNumber(block.getLastSavepointNumber());
           objects.addPortal(portalName, portal);
+          if (portalName.isEmpty()) {
+            state.getResultMemory().reserveForUnnamedPortal();
+          } else {
+            state.getResultMemory().reserveForNextResult();
+          }
           return Unit.VALUE;
         });
   }
 
   @Override
   public boolean isInsert(String statementName) {
-    return abortOnFailure(() -> InsertGroup.isCandidate(objects.getStatement(statementName)));
+    return abortOnFailure(
+        () -> objects.getStatement(statementName).getProperties().isGroupableInsert());
   }
 
   @Override
@@ -152,9 +189,12 @@ final class ClientSession implements Session {
         : runAfterBoundQueries(
             null,
             interruption,
-            () ->
-                insertGroup.executeAll(
-                    objects.getStatement(statementName), parameterRows, interruption));
+            () -> {
+              PreparedStatement statement = objects.getStatement(statementName);
+              return loadSource(
+                  statement,
+                  source -> insertGroup.executeAll(statement, source, parameterRows, interruption));
+            });
   }
 
   @Override
@@ -168,8 +208,9 @@ final class ClientSession implements Session {
   /** The columns of a FETCH are those of its cursor. */
   private PreparedStatement getStatement(String statementName) {
     PreparedStatement statement = objects.getStatement(statementName);
-    return statement.findStatement() instanceof SessionStatement.Fetch fetch && fetch.returnsRows()
-        ? statement.withColumns(state.getCursors().findColumns(fetch.cursorName()))
+    String cursorName = statement.getProperties().fetchedCursorName();
+    return cursorName != null
+        ? statement.withColumns(state.getCursors().findColumns(cursorName))
         : statement;
   }
 
@@ -186,7 +227,7 @@ final class ClientSession implements Session {
   /** A refusal here leaves the portal intact, for use after ROLLBACK TO SAVEPOINT. */
   private Portal getRunnablePortal(String portalName) {
     Portal portal = objects.getPortal(portalName);
-    dispatcher.checkAllowed(portal.findStatement());
+    dispatcher.checkAllowed(portal.getStatement().getProperties());
     if (!portal.isRunnable()) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"" + portalName + "\" cannot be run");
@@ -196,32 +237,39 @@ final class ClientSession implements Session {
 
   private Promise<Boolean> executePortal(Portal portal, int rowLimit, boolean syncFollows) {
     state.startQuery(portal.getReportedText());
-    Statement statement = portal.findStatement();
-    if (statement == null) {
+    StatementProperties statement = portal.getStatement().getProperties();
+    if (statement.isEmpty()) {
       state.getClient().completeEmptyQuery();
       return Promise.of(false);
     }
     // COPY FROM consumes the Sync that follows it, and must commit only at the one after its data.
-    if (!syncFollows || (statement instanceof Statement.Copy copy && copy.from())) {
+    if (!syncFollows || statement.isCopyFrom()) {
       block.beginImplicit();
     }
     if (portal.isAwaitingExecute()) {
       portal.setExecuteSavepointNumber(block.getLastSavepointNumber());
     }
-    return portal.sendRows(rowLimit, () -> startPortal(portal));
+    Promise<Boolean> sent = portal.sendRows(rowLimit, () -> startPortal(portal));
+    lastParsed = null;
+    return sent;
   }
 
   private Promise<ResultSender> startPortal(Portal portal) {
     portal.setSavepointNumber(block.getLastSavepointNumber());
-    return dispatcher.startStatement(
-        requireNonNull(portal.findStatement()), portal, portal.getInterruption());
+    return loadSource(
+        portal.getStatement(),
+        source -> {
+          portal.setSource(source);
+          return dispatcher.startStatement(source.getStatement(), portal, portal.getInterruption());
+        });
   }
 
   @Override
   public Promise<Unit> sync() {
     if (block.getStatus() != TransactionStatus.IDLE) {
-      return startBoundQueries(null);
+      return flush();
     }
+    lastParsed = null;
     var interruption = new Interruption();
     return block.isAutocommit()
         ? dispatcher.commitImplicit(interruption)
@@ -230,7 +278,7 @@ final class ClientSession implements Session {
 
   @Override
   public Promise<Unit> flush() {
-    return startBoundQueries(null);
+    return startBoundQueries(null).andFinally(() -> lastParsed = null);
   }
 
   private <T> Promise<T> runAfterBoundQueries(
@@ -315,6 +363,7 @@ final class ClientSession implements Session {
 
       abortTransaction();
     }
+    state.getResultMemory().updateSize(0);
     if (state.isClosed()) {
       close();
     }
@@ -337,6 +386,7 @@ final class ClientSession implements Session {
   @Override
   public void closePortal(String portalName) {
     objects.closePortal(portalName);
+    state.getResultMemory().updateSize(0);
   }
 
   @Override
@@ -344,6 +394,8 @@ final class ClientSession implements Session {
     insertGroup.discardResults();
     objects.closePortalsStartedAfter(block.getInnermostSavepointNumber());
     state.getCursors().closeDeclaredAfter(block.getInnermostSavepointNumber());
+    lastParsed = null;
+    state.getResultMemory().updateSize(0);
     block.abort();
   }
 
@@ -418,6 +470,9 @@ final class ClientSession implements Session {
       state.getCursors().closeAll();
       block.rollback();
       state.getAdvisoryLocks().unlockAll();
+      objects.removeNamedStatements();
+      state.getMemory().close();
+      state.getResultMemory().close();
     }
   }
 }

@@ -26,6 +26,7 @@ final class Cursor {
   private final ArrayDeque<@Nullable Object[]> bufferedRows = new ArrayDeque<>();
   private final HoldableRows source;
   private final MemoryBudget budget;
+  private final long plannedBytes;
 
   /** The number of rows that have been fetched or skipped. */
   private long position;
@@ -41,6 +42,12 @@ final class Cursor {
     columns = requireNonNull(result.columns());
     source = new HoldableRows(result.rows());
     this.budget = budget;
+    plannedBytes = StatementCache.estimatePlannedBytes(declaration.sql());
+  }
+
+  /** Returns the cursor's part of its session's {@link ResultMemory}. */
+  long measureRetainedBytes() {
+    return plannedBytes + source.measureUnreservedBytes();
   }
 
   Statement.DeclareCursor getDeclaration() {

@@ -47,6 +47,12 @@ final class HoldableRows implements RowSource {
                     }));
   }
 
+  /** Returns the size of the rows that neither a running statement nor this object has reserved. */
+  long measureUnreservedBytes() {
+    return (source instanceof PlanRun run ? run.getFinishedBytes() : 0)
+        + (heldMemory != null && heldMemory.getSizeBytes() == 0 ? heldBytes : 0);
+  }
+
   void close() {
     heldBatches.clear();
     if (heldMemory != null) {

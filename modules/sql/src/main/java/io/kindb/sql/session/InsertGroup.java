@@ -5,7 +5,6 @@ import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.execution.Insert;
 import io.kindb.sql.execution.Operator;
@@ -32,18 +31,21 @@ final class InsertGroup {
   /** The results of the executions that have run but have not been requested yet. */
   private final ArrayDeque<Promise<StatementResult>> results = new ArrayDeque<>(0);
 
+  /** The size of the group's results, until the last has been requested. */
+  private long resultBytes;
+
   InsertGroup(ExecutionServices services, SessionState state) {
     this.services = services;
     this.state = state;
   }
 
-  static boolean isCandidate(PreparedStatement statement) {
-    return statement.findStatement() instanceof DmlStatement.Insert insert
-        && insert.onConflict() == null;
+  long getResultBytes() {
+    return resultBytes;
   }
 
   Promise<Unit> executeAll(
       PreparedStatement statement,
+      CachedStatement source,
       List<@Nullable Object[]> parameterRows,
       Interruption interruption) {
     List<PlanRun> runs =
@@ -54,7 +56,8 @@ final class InsertGroup {
                         services,
                         state,
                         interruption,
-                        (scope, schema) -> statement.resolvePlan(scope, schema, parameters)))
+                        (scope, schema) ->
+                            statement.resolvePlan(source, scope, schema, parameters)))
             .toList();
     state.getBlock().beginImplicit();
     var checkpoint = new SessionCheckpoint(state);
@@ -64,7 +67,10 @@ final class InsertGroup {
             state.createStatementSettings(interruption.getCancellation()),
             rows -> {
               checkpoint.beginAttempt();
-              return runBodies(statement, runs, rows);
+              return runBodies(
+                  statement.getPlan(source, state.getNameScope(), rows::getSchema).plan(),
+                  runs,
+                  rows);
             })
         .handle(
             succeeded -> {
@@ -75,6 +81,7 @@ final class InsertGroup {
             },
             failure -> {
               checkpoint.undoAttempt();
+              resultBytes = 0;
               return failure instanceof SqlException error
                       && error.getSqlState() != SqlState.QUERY_CANCELED
                   ? Promise.done()
@@ -84,22 +91,36 @@ final class InsertGroup {
 
   /** Returns the result of the next execution, or null if it has not run. */
   @Nullable Promise<StatementResult> pollResult() {
+    if (results.size() == 1) {
+      resultBytes = 0;
+    }
     return results.poll();
   }
 
   void discardResults() {
     results.clear();
+    resultBytes = 0;
   }
 
   /** Yields false if the statement does not qualify. */
-  private Promise<Boolean> runBodies(
-      PreparedStatement statement, List<PlanRun> runs, RowAccess rows) {
-    if (!isIndependent(statement.getPlan(state.getNameScope(), rows::getSchema).plan())) {
+  private Promise<Boolean> runBodies(Plan plan, List<PlanRun> runs, RowAccess rows) {
+    resultBytes = 0;
+    if (!isIndependent(plan)) {
       return Promise.of(false);
     }
     Iterator<PlanRun> remaining = runs.iterator();
-    return Promise.repeatWhile(() -> remaining.next().runPlan(rows).map(_ -> remaining.hasNext()))
+    return Promise.repeatWhile(() -> runBody(remaining.next(), rows).map(_ -> remaining.hasNext()))
         .map(_ -> true);
+  }
+
+  private Promise<Unit> runBody(PlanRun run, RowAccess rows) {
+    return run.runPlan(rows)
+        .map(
+            unit -> {
+              resultBytes += run.getBufferedBytes();
+              state.getResultMemory().reserveForNextResult();
+              return unit;
+            });
   }
 
   /** Returns whether an execution reads no rows, and has no effect but its inserts and nextval. */

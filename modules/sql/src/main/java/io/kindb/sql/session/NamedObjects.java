@@ -6,7 +6,6 @@ import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.Batches;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +18,16 @@ final class NamedObjects {
   private static final int MAX_STATEMENT_COUNT = 10_000;
   private static final int MAX_PORTAL_COUNT = 1000;
 
-  private final Map<String, PreparedStatement> statements = new HashMap<>();
+  private final Map<String, PreparedStatement> statements = new LinkedHashMap<>();
   private final Map<String, Portal> portals = new LinkedHashMap<>();
+
+  private final SharedStatements sharedStatements;
+  private final SessionMemory memory;
+
+  NamedObjects(SharedStatements sharedStatements, SessionMemory memory) {
+    this.sharedStatements = sharedStatements;
+    this.memory = memory;
+  }
 
   void addStatement(String name, PreparedStatement statement) {
     if (!name.isEmpty() && statements.containsKey(name)) {
@@ -29,7 +36,12 @@ final class NamedObjects {
           "prepared statement \"" + name + "\" already exists");
     }
     checkCount(statements.size(), MAX_STATEMENT_COUNT, "prepared statements");
-    statements.put(name, statement);
+    if (name.isEmpty()) {
+      memory.resizePart(SessionMemory.Part.UNNAMED_STATEMENT, statement.estimateBytes());
+      statements.put(name, statement);
+    } else {
+      statements.put(name, sharedStatements.acquireStatement(name, statement, memory));
+    }
   }
 
   PreparedStatement getStatement(String name) {
@@ -43,11 +55,31 @@ final class NamedObjects {
   }
 
   void removeStatement(String name) {
-    statements.remove(name);
+    PreparedStatement statement = statements.remove(name);
+    if (statement == null) {
+      return;
+    }
+    portals.values().forEach(portal -> portal.recordClosedStatement(statement));
+    if (name.isEmpty()) {
+      memory.forcePart(SessionMemory.Part.UNNAMED_STATEMENT, 0);
+    } else {
+      sharedStatements.releaseStatement(name, statement, memory);
+    }
   }
 
   void removeNamedStatements() {
-    statements.keySet().removeIf(name -> !name.isEmpty());
+    statements.keySet().stream()
+        .filter(name -> !name.isEmpty())
+        .toList()
+        .forEach(this::removeStatement);
+  }
+
+  long measurePortalBytes() {
+    long byteCount = 0;
+    for (Map.Entry<String, Portal> portal : portals.entrySet()) {
+      byteCount += portal.getKey().length() + portal.getValue().measureRetainedBytes();
+    }
+    return byteCount;
   }
 
   void addPortal(String name, Portal portal) {

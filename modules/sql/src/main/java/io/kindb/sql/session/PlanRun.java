@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
@@ -16,12 +18,14 @@ import io.kindb.sql.execution.LockRows;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.RowSource;
 import io.kindb.sql.execution.StatementExecution;
+import io.kindb.sql.plan.Command;
 import io.kindb.sql.plan.OutputColumn;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementBody;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +39,12 @@ import org.jspecify.annotations.Nullable;
  * does a locking query at the row limit of its Execute.
  */
 final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
-  private static final long BUFFER_BYTES = 256 << 10;
+  static final long BUFFER_BYTES = 256 << 10;
+
+  /** A result row with the longest value is permitted on every node. */
+  private static final long MIN_ROW_LIMIT_BYTES = 33 << 20;
+
+  private static final long MAX_ROW_LIMIT_BYTES = 256 << 20;
 
   /** Supplies the plan for an attempt's catalog version. */
   interface PlanResolver {
@@ -60,13 +69,18 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   private final ExecutionServices services;
   private final SessionState state;
   private final Interruption interruption;
-  private final PlanResolver resolver;
+
   private final SessionCheckpoint checkpoint;
   private final Promise<StatementResult> result = new Promise<>();
+
+  /** These retain a catalog, so they are dropped when the statement has finished. */
+  private @Nullable PlanResolver resolver;
+
   private @Nullable CachedPlan cachedPlan;
+  private boolean hasSideEffects;
   private List<@Nullable Object[]> buffer = List.of();
   private long bufferedBytes;
-  private @Nullable MemoryReservation resultMemory;
+  private long lastBatchBytes;
   private long rowCount;
   private @Nullable Promise<Unit> bufferDrained;
   private @Nullable Promise<Unit> bufferFilled;
@@ -94,7 +108,23 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
 
   /** Must follow the result of {@link #start}. */
   boolean hasSideEffects() {
-    return requireNonNull(cachedPlan).plan().hasSideEffects();
+    return hasSideEffects;
+  }
+
+  /** Returns the size of the rows that remain after the statement has released its own memory. */
+  long getFinishedBytes() {
+    return finished.isDone() ? bufferedBytes + lastBatchBytes : 0;
+  }
+
+  long getBufferedBytes() {
+    return bufferedBytes;
+  }
+
+  private PlanResolver getResolver() {
+    if (resolver == null) {
+      throw Interruption.createError("the end of its last attempt");
+    }
+    return resolver;
   }
 
   /** As {@link #start}, for a body that runs as part of {@code statement}. */
@@ -106,14 +136,18 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
             checkpoint.releaseAdvisoryLocks();
             result.fail(failure);
           }
+          // A derived promise retains its function, and so the last attempt.
+          finished = failure == null ? Promise.done() : Promise.failed(failure);
+          resolver = null;
           publishRows();
+          cachedPlan = null;
         });
     return result;
   }
 
   @Override
   public Promise<Unit> run(RowAccess rows) {
-    return resolver
+    return getResolver()
         .awaitExecute(rows)
         .then(
             _ -> {
@@ -124,7 +158,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
 
   /** Runs one attempt, for a caller that keeps the {@link SessionCheckpoint}. */
   Promise<Unit> runPlan(RowAccess rows) {
-    ResolvedPlan resolved = resolver.resolvePlan(state.getNameScope(), rows::getSchema);
+    ResolvedPlan resolved = getResolver().resolvePlan(state.getNameScope(), rows::getSchema);
     Plan plan = resolved.cached.plan();
     state.checkReadable();
     if (plan.command().isWrite()) {
@@ -133,6 +167,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
       rows.allowUncertainScans();
     }
     cachedPlan = resolved.cached;
+    hasSideEffects = plan.hasSideEffects();
     buffer = new ArrayList<>();
     bufferedBytes = 0;
     rowCount = 0;
@@ -157,13 +192,13 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   private Promise<Unit> executePlan(Plan plan, Invocation invocation) {
     var execution = new StatementExecution(services, invocation, plan.slots());
     LockRows locking =
-        resolver.getRequestedRowCount() == Operator.NO_LIMIT
+        getResolver().getRequestedRowCount() == Operator.NO_LIMIT
                 || state.getBlock().isAutocommit()
                 || plan.copyFormat() != null
             ? null
             : LockRows.findOutermost(plan.root());
     if (locking != null) {
-      resolver.recordLockingOnDemand();
+      getResolver().recordLockingOnDemand();
       execution.setDemand(
           locking, readsMore -> awaitDemand(execution, invocation.rows(), readsMore));
     }
@@ -177,7 +212,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
 
   private Promise<Long> awaitDemand(
       StatementExecution execution, RowAccess rows, boolean readsMore) {
-    long demandedCount = resolver.getRequestedRowCount() - rowCount;
+    long demandedCount = getResolver().getRequestedRowCount() - rowCount;
     if (demandedCount > 0) {
       return Promise.of(demandedCount);
     }
@@ -194,7 +229,11 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
       return Promise.done();
     }
     buffer.addAll(batch);
-    bufferedBytes += HeapSizes.estimateBatchBytes(batch);
+    long batchBytes = HeapSizes.estimateBatchBytes(batch);
+    bufferedBytes += batchBytes;
+    if (batchBytes > MIN_ROW_LIMIT_BYTES) {
+      checkRowSizes(plan.columns().size(), batch);
+    }
     if (plan.command().isWrite()) {
       batch.forEach(execution.getRootFrame()::reserveRow);
       checkRowValues(plan.columns(), batch);
@@ -208,6 +247,19 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     return result.isDone()
         ? awaitDrainedBuffer(execution)
         : rows.beginStreaming().then(_ -> awaitDrainedBuffer(execution));
+  }
+
+  /** A row is encoded as a whole, however many of its columns share one value. */
+  private void checkRowSizes(int columnCount, List<@Nullable Object[]> batch) {
+    long shareBytes = services.loop().getMemoryBudget().getShareBytes(MemoryClass.CLIENT_OUTPUT);
+    long limitBytes = Math.clamp(shareBytes / 2, MIN_ROW_LIMIT_BYTES, MAX_ROW_LIMIT_BYTES);
+    for (@Nullable Object[] row : batch) {
+      if (HeapSizes.estimateRowBytes(Arrays.copyOf(row, columnCount)) > limitBytes) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a result row exceeds the limit of %d kB".formatted(limitBytes / 1024));
+      }
+    }
   }
 
   /** Only the text of a row value can fail, and it must not do so after the write has committed. */
@@ -240,13 +292,14 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     if (!result.isDone()) {
       CachedPlan published = requireNonNull(cachedPlan);
       Plan plan = published.plan();
+      Command command = plan.command();
       boolean countsSentRows = plan.columns() != null;
       result.complete(
           new StatementResult(
               published.columns(),
               plan.copyFormat(),
               this,
-              sentRowCount -> plan.command().formatTag(countsSentRows ? sentRowCount : rowCount)));
+              sentRowCount -> command.formatTag(countsSentRows ? sentRowCount : rowCount)));
     } else if (bufferFilled != null) {
       bufferFilled.complete(Unit.VALUE);
     }
@@ -274,17 +327,14 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
 
   /** The statement's own memory is released, and its rows count until the client has them all. */
   private List<@Nullable Object[]> takeLastRows() {
-    if (resultMemory != null) {
-      resultMemory.close();
-    } else if (bufferedBytes > MemoryReservation.UNRESERVED_BYTES
-        && !interruption.getCancellation().isCancelled()) {
-      MemoryReservation memory =
-          services.loop().getMemoryBudget().createReservation(MemoryClass.SCANS);
-      memory.forceResize(bufferedBytes);
-      interruption.createSignal().andFinally(memory::close);
-      resultMemory = memory;
+    long unsentBytes = bufferedBytes;
+    List<@Nullable Object[]> rows = takeBuffer();
+    lastBatchBytes = 0;
+    if (unsentBytes > MemoryReservation.UNRESERVED_BYTES) {
+      state.getResultMemory().updateSize(unsentBytes);
     }
-    return takeBuffer();
+    lastBatchBytes = unsentBytes;
+    return rows;
   }
 
   private List<@Nullable Object[]> takeBuffer() {

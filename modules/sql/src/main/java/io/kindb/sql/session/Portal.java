@@ -1,11 +1,11 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.sql.ast.Statement;
 import io.kindb.sql.execution.Operator;
 import io.kindb.transaction.RowAccess;
 import java.util.function.Supplier;
@@ -13,11 +13,23 @@ import org.jspecify.annotations.Nullable;
 
 /** A prepared statement with its parameter values and, once it has started, its result. */
 final class Portal implements PlanRun.PlanResolver {
+  private static final @Nullable Object[] NO_PARAMETERS = {};
+
   private final PreparedStatement statement;
-  private final @Nullable Object[] parameters;
+
   private final short[] resultFormats;
   private final Interruption interruption = new Interruption();
   private @Nullable Promise<ResultSender> sender;
+
+  /** The statement's inputs, which are dropped when it has ended. */
+  private @Nullable Object[] parameters;
+
+  private @Nullable CachedStatement source;
+  private long parameterBytes;
+  private long closedStatementBytes;
+
+  /** The size of the tree and the plan, once they outlive the operation that started them. */
+  private long plannedBytes;
 
   /** Not null while the statement has started, but may only take its snapshot. */
   private @Nullable Promise<Unit> snapshotTaken;
@@ -39,6 +51,7 @@ final class Portal implements PlanRun.PlanResolver {
   Portal(PreparedStatement statement, @Nullable Object[] parameters, short[] resultFormats) {
     this.statement = statement;
     this.parameters = parameters;
+    parameterBytes = HeapSizes.estimateRowBytes(parameters);
     this.resultFormats = resultFormats;
   }
 
@@ -46,8 +59,33 @@ final class Portal implements PlanRun.PlanResolver {
     return new PortalDescription(statement.getDescription().columns(), resultFormats);
   }
 
-  @Nullable Statement findStatement() {
-    return statement.findStatement();
+  PreparedStatement getStatement() {
+    return statement;
+  }
+
+  /**
+   * Takes over the size of {@code closed}, which the session no longer counts, if this portal
+   * retains it.
+   */
+  void recordClosedStatement(PreparedStatement closed) {
+    if (closed.equals(statement)) {
+      closedStatementBytes = closed.estimateBytes();
+    }
+  }
+
+  void setSource(CachedStatement source) {
+    this.source = source;
+  }
+
+  /** Returns the portal's part of its session's {@link ResultMemory}. */
+  long measureRetainedBytes() {
+    if (plannedBytes == 0 && source != null && runnable) {
+      plannedBytes = StatementCache.estimatePlannedBytes(getReportedText());
+    }
+    return closedStatementBytes
+        + parameterBytes
+        + plannedBytes
+        + (unsentRows == null ? 0 : unsentRows.measureUnreservedBytes());
   }
 
   Interruption getInterruption() {
@@ -160,7 +198,7 @@ final class Portal implements PlanRun.PlanResolver {
   }
 
   String getReportedText() {
-    return statement.getReportedText();
+    return statement.getDefinition().text().sql();
   }
 
   /** Stops the statement if it is still producing rows, or waits for its Execute. */
@@ -195,6 +233,10 @@ final class Portal implements PlanRun.PlanResolver {
   }
 
   private void releaseRows() {
+    parameters = NO_PARAMETERS;
+    source = null;
+    parameterBytes = 0;
+    plannedBytes = 0;
     if (unsentRows != null) {
       unsentRows.close();
       unsentRows = null;
@@ -203,6 +245,9 @@ final class Portal implements PlanRun.PlanResolver {
 
   @Override
   public PlanRun.ResolvedPlan resolvePlan(NameScope scope, Supplier<Schema> schemaSupplier) {
-    return statement.resolvePlan(scope, schemaSupplier, parameters);
+    if (source == null) {
+      throw Interruption.createError("closing its portal");
+    }
+    return statement.resolvePlan(source, scope, schemaSupplier, parameters);
   }
 }

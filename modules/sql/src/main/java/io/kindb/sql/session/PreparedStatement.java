@@ -1,14 +1,10 @@
 package io.kindb.sql.session;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.sql.activity.SessionActivity;
-import io.kindb.sql.ast.Statement;
-import io.kindb.sql.type.SqlType;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -19,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * It fails if its result columns change, since the client would misread the rows. A named statement
  * keeps its parameter types. Those of the unnamed one may come from an outdated catalog, so it also
  * fails if they change.
+ *
+ * <p>It retains only its text and description. The {@link StatementCache} has its syntax tree and
+ * plans, or creates them again.
  */
 final class PreparedStatement {
   /** What a portal of the statement does between its Bind and its first Execute. */
@@ -31,32 +30,43 @@ final class PreparedStatement {
     OTHER
   }
 
-  private final boolean named;
-  private final String reportedText;
-  private final Kind kind;
-  private final StatementDescription description;
-  private final List<SqlType> parameterTypes;
-  private @Nullable CachedStatement source;
-  private @Nullable CachedPlan checkedPlan;
-
-  /** {@code source} is null for the empty statement, and {@code columns} for one without rows. */
-  PreparedStatement(
+  /** All that a Parse message determines. Statements with equal definitions are interchangeable. */
+  record Definition(
       boolean named,
-      String sql,
-      @Nullable CachedStatement source,
-      List<SqlType> parameterTypes,
-      @Nullable List<ResultColumn> columns,
-      Kind kind) {
-    this.named = named;
-    reportedText = SessionActivity.truncateQuery(sql);
-    this.kind = kind;
-    this.source = source;
-    this.parameterTypes = parameterTypes;
-    description = new StatementDescription(parameterTypes, columns);
+      StatementCache.Key text,
+      StatementProperties properties,
+      StatementDescription description,
+      Kind kind) {}
+
+  private static final int OVERHEAD_BYTES = 400;
+  private static final int BYTES_PER_COLUMN = 64;
+
+  private final Definition definition;
+  private final StatementDescription description;
+
+  /** Whether a catalog version has implied other parameter types than the described ones. */
+  private boolean declaresParameterTypes;
+
+  /** A strong reference would retain the plan's catalog. */
+  private WeakReference<@Nullable CachedPlan> checkedPlan = new WeakReference<>(null);
+
+  PreparedStatement(Definition definition) {
+    this.definition = definition;
+    description = definition.description;
   }
 
-  String getReportedText() {
-    return reportedText;
+  Definition getDefinition() {
+    return definition;
+  }
+
+  long estimateBytes() {
+    List<ResultColumn> columns = description.columns();
+    return OVERHEAD_BYTES
+        + definition.text.estimateBytes()
+        + (description.hasUniformParameters()
+            ? 0
+            : (long) Integer.BYTES * description.parameterTypes().size())
+        + (columns == null ? 0 : (long) BYTES_PER_COLUMN * columns.size());
   }
 
   StatementDescription getDescription() {
@@ -64,21 +74,24 @@ final class PreparedStatement {
   }
 
   Kind getKind() {
-    return kind;
+    return definition.kind;
   }
 
-  @Nullable Statement findStatement() {
-    return source == null ? null : source.getStatement();
+  StatementProperties getProperties() {
+    return definition.properties;
   }
 
-  @SuppressWarnings("ReferenceEquality") // The same plan needs no second check.
-  CachedPlan getPlan(NameScope scope, Supplier<Schema> schemaSupplier) {
-    CachedPlan cached = requireNonNull(source).getPlan(scope, schemaSupplier);
-    if (cached == checkedPlan) {
+  /** {@code source} is the result of {@link StatementCache#loadPrepared} for this statement. */
+  CachedPlan getPlan(CachedStatement source, NameScope scope, Supplier<Schema> schemaSupplier) {
+    CachedPlan cached =
+        declaresParameterTypes
+            ? source.getPlan(scope, description.parameterTypeOids(), schemaSupplier)
+            : source.getPlan(scope, schemaSupplier);
+    if (checkedPlan.refersTo(cached)) {
       return cached;
     }
-    if (!cached.plan().parameterTypes().equals(parameterTypes)) {
-      if (!named
+    if (!cached.plan().parameterTypes().equals(description.parameterTypes())) {
+      if (!definition.named
           && !description
               .parameterTypeOids()
               .equals(
@@ -88,25 +101,34 @@ final class PreparedStatement {
             SqlState.SERIALIZATION_FAILURE,
             "a concurrent schema change altered the statement's parameter types");
       }
-      source = source.withParameterTypes(parameterTypes);
-      cached = source.getPlan(scope, schemaSupplier);
+      declaresParameterTypes = true;
+      cached = source.getPlan(scope, description.parameterTypeOids(), schemaSupplier);
     }
     if (description.columns() != null && !hasDescribedColumns(cached.columns())) {
       throw createChangedResultError();
     }
-    checkedPlan = cached;
+    checkedPlan = new WeakReference<>(cached);
     return cached;
   }
 
   PlanRun.ResolvedPlan resolvePlan(
-      NameScope scope, Supplier<Schema> schemaSupplier, @Nullable Object[] parameters) {
-    CachedPlan cached = getPlan(scope, schemaSupplier);
+      CachedStatement source,
+      NameScope scope,
+      Supplier<Schema> schemaSupplier,
+      @Nullable Object[] parameters) {
+    CachedPlan cached = getPlan(source, scope, schemaSupplier);
     return new PlanRun.ResolvedPlan(cached, cached.resolveLabels(parameters));
   }
 
   /** Returns this FETCH with the columns that its cursor has now. */
   PreparedStatement withColumns(@Nullable List<ResultColumn> columns) {
-    return new PreparedStatement(named, reportedText, source, parameterTypes, columns, kind);
+    return new PreparedStatement(
+        new Definition(
+            definition.named,
+            definition.text,
+            definition.properties,
+            new StatementDescription(description.parameterTypes(), columns),
+            definition.kind));
   }
 
   private boolean hasDescribedColumns(@Nullable List<ResultColumn> columns) {
@@ -125,7 +147,7 @@ final class PreparedStatement {
 
   /** pgjdbc recognizes the error by its routine, and prepares the statement again. */
   private SqlException createChangedResultError() {
-    return named
+    return definition.named
         ? new SqlException(
                 SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
             .withField(SqlException.Field.ROUTINE, "RevalidateCachedQuery")

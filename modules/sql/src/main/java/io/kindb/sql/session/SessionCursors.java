@@ -35,6 +35,14 @@ final class SessionCursors {
     return entriesByName.isEmpty();
   }
 
+  long measureRetainedBytes() {
+    long byteCount = 0;
+    for (Entry entry : entriesByName.values()) {
+      byteCount += entry.cursor.measureRetainedBytes();
+    }
+    return byteCount;
+  }
+
   /** Starts the query, which so takes its snapshot. */
   Promise<StatementResult> declareCursor(
       Statement.DeclareCursor declaration,
@@ -51,6 +59,7 @@ final class SessionCursors {
           SqlState.DUPLICATE_CURSOR, "cursor \"%s\" already exists".formatted(declaration.name()));
     }
     NamedObjects.checkCount(entriesByName.size(), MAX_CURSOR_COUNT, "cursors");
+    state.getResultMemory().reserveForNextResult();
     long savepointNumber = block.isAutocommit() ? COMMITTED : block.getLastSavepointNumber();
     var interruption = new Interruption();
     var run = new PlanRun(services, state, interruption, resolver);

@@ -19,14 +19,20 @@ final class SessionSettings {
       Stream.of(Setting.values()).filter(Setting::isReported).toArray(Setting[]::new);
 
   /** The state that a savepoint restores. */
-  record State(Settings current, Settings afterCommit) {}
+  record State(Settings current, Settings afterCommit) {
+    long estimateBytes() {
+      return current.estimateBytes() + afterCommit.estimateBytes();
+    }
+  }
 
   private final Settings initial;
   private final BiConsumer<String, String> listener;
+  private final SessionMemory memory;
   private State committed;
   private State state;
 
-  SessionSettings(Settings initial, BiConsumer<String, String> listener) {
+  SessionSettings(Settings initial, BiConsumer<String, String> listener, SessionMemory memory) {
+    this.memory = memory;
     this.initial = initial;
     this.listener = listener;
     committed = new State(initial, initial);
@@ -64,10 +70,12 @@ final class SessionSettings {
   /** Sets {@code name} to {@code text}, or to its value at the session's start if that is null. */
   void changeValue(String name, @Nullable String text, boolean local) {
     String value = text != null ? text : getResetValue(name);
-    restoreState(
+    var changed =
         new State(
             state.current.withValue(name, value),
-            local ? state.afterCommit : state.afterCommit.withValue(name, value)));
+            local ? state.afterCommit : state.afterCommit.withValue(name, value));
+    memory.resizePart(SessionMemory.Part.SETTINGS, estimateBytes(changed));
+    restoreState(changed);
   }
 
   String getResetValue(String name) {
@@ -86,12 +94,17 @@ final class SessionSettings {
   void restoreState(State newState) {
     Settings previous = state.current;
     state = newState;
+    memory.forcePart(SessionMemory.Part.SETTINGS, estimateBytes(newState));
     for (Setting setting : REPORTED_SETTINGS) {
       String value = newState.current.getValue(setting);
       if (!value.equals(previous.getValue(setting))) {
         listener.accept(setting.getSqlName(), value);
       }
     }
+  }
+
+  private long estimateBytes(State newState) {
+    return newState.estimateBytes() + committed.current.estimateBytes();
   }
 
   void endTransaction(boolean commit) {

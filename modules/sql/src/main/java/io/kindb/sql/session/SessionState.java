@@ -7,6 +7,7 @@ import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.lock.LockSettings;
+import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.activity.SessionActivity;
 import io.kindb.sql.activity.SessionStatus;
@@ -32,6 +33,8 @@ final class SessionState implements SessionContext {
   private final SessionRole role;
   private final int processId;
   private final SessionDirectory directory;
+  private final SessionMemory memory;
+  private final ResultMemory resultMemory;
   private final SessionSettings settings;
   private final TransactionBlock block;
   private final SessionLocks advisoryLocks;
@@ -67,12 +70,17 @@ final class SessionState implements SessionContext {
     role = new SessionRole(schemas, roleId);
     userName = startupParameters.getOrDefault("user", "kindb");
     Database database = engine.getServices().database();
+    MemoryBudget budget = engine.getServices().loop().getMemoryBudget();
+    memory = new SessionMemory(budget);
+    resultMemory = new ResultMemory(budget);
+    resultMemory.addHolder(cursors::measureRetainedBytes);
     settings =
         new SessionSettings(
             SessionSettings.parseStartupParameters(engine.getClusterDefaults(), startupParameters),
-            this::reportParameter);
+            this::reportParameter,
+            memory);
     advisoryLocks = new SessionLocks(database, processId);
-    block = new TransactionBlock(database, settings, advisoryLocks);
+    block = new TransactionBlock(database, settings, memory, advisoryLocks);
   }
 
   /** Returns the client, or throws if the session is closed. */
@@ -85,6 +93,14 @@ final class SessionState implements SessionContext {
 
   SessionSettings getSettings() {
     return settings;
+  }
+
+  SessionMemory getMemory() {
+    return memory;
+  }
+
+  ResultMemory getResultMemory() {
+    return resultMemory;
   }
 
   SessionCursors getCursors() {
@@ -109,7 +125,7 @@ final class SessionState implements SessionContext {
   }
 
   long getReservedBytes() {
-    return block.getReservedBytes() + pausedStatementBytes;
+    return block.getReservedBytes() + pausedStatementBytes + resultMemory.getReservedBytes();
   }
 
   /** Counts the memory of a statement that waits for the client, until {@code resumption}. */

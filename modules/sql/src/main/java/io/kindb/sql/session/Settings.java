@@ -1,11 +1,13 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.type.IntervalStyle;
 import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.PostgresList;
 import io.kindb.sql.type.TimeZones;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.SortedMap;
@@ -17,9 +19,11 @@ final class Settings {
   static final Settings DEFAULTS = new Settings(new EnumMap<>(Setting.class), new TreeMap<>());
 
   private static final int MAX_CUSTOM_SETTING_COUNT = 256;
+  private static final int OVERHEAD_BYTES = 400;
 
   private final EnumMap<Setting, String> changedValues;
   private final SortedMap<String, String> customValues;
+  private final long sizeBytes;
   private final long cascadeWaitMillis;
   private final long minCatalogVersion;
   private final long statementTimeoutMillis;
@@ -32,6 +36,11 @@ final class Settings {
   private Settings(EnumMap<Setting, String> changedValues, SortedMap<String, String> customValues) {
     this.changedValues = changedValues;
     this.customValues = customValues;
+    sizeBytes =
+        OVERHEAD_BYTES
+            + estimateBytes(changedValues.values())
+            + estimateBytes(customValues.keySet())
+            + estimateBytes(customValues.values());
     connectionSettings = ConnectionSettings.extractFrom(this);
     cascadeWaitMillis = SettingParsers.parseOptionalDurationMillis(getValue(Setting.CASCADE_WAIT));
     minCatalogVersion = Long.parseLong(getValue(Setting.MIN_CATALOG_VERSION));
@@ -45,6 +54,14 @@ final class Settings {
         new OutputStyle(
             TimeZones.getNamedZone(getValue(Setting.TIME_ZONE)),
             IntervalStyle.valueOf(getValue(Setting.INTERVAL_STYLE).toUpperCase(Locale.ROOT)));
+  }
+
+  long estimateBytes() {
+    return sizeBytes;
+  }
+
+  private static long estimateBytes(Collection<String> texts) {
+    return HeapSizes.estimateRowBytes(texts.toArray());
   }
 
   String getValue(Setting setting) {

@@ -43,7 +43,10 @@ final class SimpleQueryRun {
       var resolver = new TemplateResolver(sql, template, shared, engine.getCache(), state);
       return executeSimple(shared.getStatement(), resolver, true);
     }
-    return engine.getCache().loadStatements(sql, null).then(this::executeInTurn);
+    return engine
+        .getCache()
+        .loadStatements(StatementCache.Key.ofQuery(sql), /* reused= */ false)
+        .then(this::executeInTurn);
   }
 
   private Promise<Unit> executeInTurn(List<CachedStatement> statements) {

@@ -40,6 +40,7 @@ public final class SqlEngine implements SessionFactory {
   private final SessionDirectory directory;
   private final SchemaRegistry schemas;
   private final StatementCache cache;
+  private final SharedStatements sharedStatements = new SharedStatements();
   private final DdlExecutor ddlExecutor;
   private final Supplier<SessionDefaults> defaults;
   private final ActivityMonitor monitor;
@@ -54,7 +55,7 @@ public final class SqlEngine implements SessionFactory {
       Supplier<SessionDefaults> defaults,
       ActivityMonitor monitor,
       Supplier<Promise<ActivityCollector.SessionList>> sessionLister,
-      long parserMemoryBytes) {
+      int loopCount) {
     this.sessionLister = sessionLister;
     this.defaults = defaults;
     this.monitor = monitor;
@@ -62,7 +63,7 @@ public final class SqlEngine implements SessionFactory {
     this.directory = directory;
     this.schemas = schemas;
     this.ddlExecutor = ddlExecutor;
-    cache = new StatementCache(planner, new LargeQueryParser(services.loop(), parserMemoryBytes));
+    cache = new StatementCache(services.loop(), loopCount, planner, schemas);
   }
 
   public static List<String> listSettingNames() {
@@ -178,6 +179,10 @@ public final class SqlEngine implements SessionFactory {
     return services;
   }
 
+  SharedStatements getSharedStatements() {
+    return sharedStatements;
+  }
+
   StatementCache getCache() {
     return cache;
   }
@@ -191,32 +196,32 @@ public final class SqlEngine implements SessionFactory {
    * partition first confirms the catalog version (I13), as it does for a planning error. The
    * unnamed one needs no round trip, since its whole description is checked when it runs.
    *
+   * @param source null for the empty statement
    * @param stagedSchema the catalog of the session's block, if that has changed the schema
    */
   Promise<PreparedStatement> prepareStatement(
       boolean named,
-      String sql,
-      List<CachedStatement> statements,
+      StatementCache.Key text,
+      @Nullable CachedStatement source,
       int[] parameterTypeOids,
       NameScope scope,
       StatementSettings settings,
       @Nullable Schema stagedSchema) {
-    if (statements.size() > 1) {
-      throw new SqlException(
-          SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
-    }
-    CachedStatement source = statements.isEmpty() ? null : statements.getFirst();
-    if (source == null || !Planner.isPlanned(source.getStatement())) {
+
+    StatementProperties properties =
+        StatementProperties.of(source == null ? null : source.getStatement());
+    if (source == null || !properties.isPlanned()) {
       List<ResultColumn> columns =
           source == null ? null : SessionCommands.describeResult(source.getStatement());
       return Promise.of(
           new PreparedStatement(
-              named,
-              sql,
-              source,
-              new ParameterTypes(parameterTypeOids).getResolvedTypes(),
-              columns,
-              PreparedStatement.Kind.OTHER));
+              new PreparedStatement.Definition(
+                  named,
+                  text,
+                  properties,
+                  new StatementDescription(
+                      new ParameterTypes(parameterTypeOids).getResolvedTypes(), columns),
+                  PreparedStatement.Kind.OTHER)));
     }
     boolean declaresCursor = source.getStatement() instanceof Statement.DeclareCursor;
     Schema schema =
@@ -236,12 +241,18 @@ public final class SqlEngine implements SessionFactory {
         .map(
             cached ->
                 new PreparedStatement(
-                    named,
-                    sql,
-                    source,
-                    cached.plan().parameterTypes(),
-                    cached.plan().copyFormat() == null && !declaresCursor ? cached.columns() : null,
-                    declaresCursor ? PreparedStatement.Kind.OTHER : selectKind(cached.plan())));
+                    new PreparedStatement.Definition(
+                        named,
+                        text,
+                        properties,
+                        new StatementDescription(
+                            cached.plan().parameterTypes(),
+                            cached.plan().copyFormat() == null && !declaresCursor
+                                ? cached.columns()
+                                : null),
+                        declaresCursor
+                            ? PreparedStatement.Kind.OTHER
+                            : selectKind(cached.plan()))));
   }
 
   private static PreparedStatement.Kind selectKind(Plan plan) {

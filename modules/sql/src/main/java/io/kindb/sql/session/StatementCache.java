@@ -1,116 +1,227 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.MemoryRefusals;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.plan.Plan;
 import io.kindb.sql.plan.Planner;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.AbstractList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The statements that one event loop's sessions have used recently, by text. Its size is bounded by
- * the total length of the texts, and it evicts the least recently used.
+ * The syntax trees and plans that one event loop's sessions have used recently, by text. It evicts
+ * the least recently used above its capacity in bytes.
+ *
+ * <p>Invariant: its plans retain no catalog but the node's newest and {@link #otherSchema}.
  */
 final class StatementCache {
-  private static final int CAPACITY_CHARACTERS = 128 << 10;
-  private static final int MAX_SQL_LENGTH = CAPACITY_CHARACTERS / 16;
+  private static final long MIN_CAPACITY_BYTES = 4 << 20;
+  private static final long MAX_CAPACITY_BYTES = 32 << 20;
 
-  /** {@code signature} distinguishes the ways in which one text declares its parameters. */
-  private record Key(String sql, String signature) {}
+  /** A longer text is parsed on a worker thread, and is cached only for a prepared statement. */
+  private static final int MAX_SQL_LENGTH = 8 << 10;
+
+  private static final int ENTRY_OVERHEAD_BYTES = 512;
+  private static final int TREE_BYTES_PER_WORD = 48;
+
+  /** A text. {@code parameterTypeOids} is null for a simple query, which cannot have parameters. */
+  record Key(String sql, @Nullable List<Integer> parameterTypeOids, boolean isTemplate) {
+    static Key ofQuery(String sql) {
+      return new Key(sql, null, /* isTemplate= */ false);
+    }
+
+    static Key ofParse(String sql, int[] parameterTypeOids) {
+      return new Key(sql, IntList.of(parameterTypeOids), /* isTemplate= */ false);
+    }
+
+    long estimateBytes() {
+      return sql.length()
+          + (parameterTypeOids == null ? 0 : (long) Integer.BYTES * parameterTypeOids.size());
+    }
+  }
+
+  private static final class Entry {
+    final long treeBytes;
+    List<CachedStatement> statements = List.of();
+
+    /** Its part of {@link #usedBytes}, which is 0 unless it is cached. */
+    long sizeBytes;
+
+    Entry(long treeBytes) {
+      this.treeBytes = treeBytes;
+    }
+  }
 
   private final Planner planner;
   private final LargeQueryParser largeQueryParser;
-  private final SequencedMap<Key, List<CachedStatement>> entries =
-      new LinkedHashMap<>(16, 0.75f, true);
-  private int characterCount;
+  private final SchemaRegistry schemas;
+  private final MemoryBudget budget;
+  private final long capacityBytes;
+  private final SequencedMap<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+  private long usedBytes;
 
-  StatementCache(Planner planner, LargeQueryParser largeQueryParser) {
-    this.largeQueryParser = largeQueryParser;
+  /** The staged or older catalog that was last used for planning since the newest was installed. */
+  private @Nullable Schema otherSchema;
+
+  StatementCache(EventLoop loop, int loopCount, Planner planner, SchemaRegistry schemas) {
     this.planner = planner;
+    this.schemas = schemas;
+    budget = loop.getMemoryBudget();
+    largeQueryParser =
+        new LargeQueryParser(loop, budget.getShareBytes(MemoryClass.SORTS) / loopCount);
+    capacityBytes =
+        Math.clamp(budget.getCacheBytes() / loopCount, MIN_CAPACITY_BYTES, MAX_CAPACITY_BYTES);
+    schemas.addInstallListener(() -> loop.execute(() -> removeOutdatedPlans(null)));
   }
 
-  /** Returns the statements of a simple query. */
+  /** Returns the statements of a simple query that is short enough to have a template. */
   List<CachedStatement> getQuery(String sql) {
-    return getEntry(new Key(sql, ""), () -> parseStatements(sql, null));
+    return getStatements(Key.ofQuery(sql));
   }
 
   /**
-   * Yields the statements of a Parse message or, without {@code parameterTypeOids}, of a simple
-   * query. Those of a large text are created on each access, so that their plans are not retained.
+   * Yields the statements of {@code key}. Those of a long text that is not {@code reused} are
+   * created on each access, so that their plans are not retained.
    */
-  Promise<List<CachedStatement>> loadStatements(String sql, int @Nullable [] parameterTypeOids) {
-    if (sql.length() > MAX_SQL_LENGTH) {
-      return largeQueryParser
-          .parseStatements(sql)
-          .map(statements -> createView(statements, parameterTypeOids));
+  Promise<List<CachedStatement>> loadStatements(Key key, boolean reused) {
+    if (key.sql.length() <= MAX_SQL_LENGTH || (reused && entries.containsKey(key))) {
+      return Promise.of(getStatements(key));
     }
-    return Promise.of(
-        parameterTypeOids == null
-            ? getQuery(sql)
-            : getEntry(
-                new Key(sql, Arrays.toString(parameterTypeOids)),
-                () -> parseStatements(sql, parameterTypeOids)));
+    return largeQueryParser
+        .parseStatements(key.sql)
+        .map(trees -> reused && trees.size() == 1 ? addEntry(key, trees) : createView(key, trees));
+  }
+
+  /**
+   * Runs {@code action} on the tree of {@code statement}. A large one that was evicted is reserved
+   * meanwhile.
+   */
+  <T> Promise<T> loadPrepared(
+      PreparedStatement statement, Function<CachedStatement, Promise<T>> action) {
+    Key key = statement.getDefinition().text();
+    Entry entry = entries.get(key);
+    if (entry != null) {
+      return action.apply(entry.statements.getFirst());
+    }
+    MemoryReservation memory = budget.createReservation(MemoryClass.CLIENT_INPUT);
+    MemoryRefusals.resizeOrRefuse(
+        memory, Math.min(estimatePlannedBytes(key.sql), memory.getLimitBytes()));
+    return Promise.start(() -> loadStatements(key, /* reused= */ true))
+        .then(statements -> action.apply(statements.getFirst()))
+        .andFinally(memory::close);
   }
 
   /** Returns the statement of {@code template}, or null if the template does not parse. */
   @Nullable CachedStatement findTemplate(StatementTemplate template) {
-    List<CachedStatement> statements =
-        getEntry(new Key(template.sql(), template.typeCodes()), () -> parseTemplate(template));
+    var key = new Key(template.sql(), template.getParameterTypeOids(), /* isTemplate= */ true);
+    List<CachedStatement> statements;
+    try {
+      statements = getStatements(key);
+    } catch (SqlException _) {
+      statements = addEntry(key, List.of());
+    }
     return statements.isEmpty() ? null : statements.getFirst();
   }
 
-  private List<CachedStatement> parseTemplate(StatementTemplate template) {
-    try {
-      return SqlParser.parseStatements(template.sql()).stream()
-          .map(statement -> CachedStatement.createTemplate(planner, statement, template))
-          .toList();
-    } catch (SqlException _) {
-      return List.of();
+  /** Estimates the heap of the syntax tree of {@code sql} and of one plan. */
+  static long estimatePlannedBytes(String sql) {
+    return 2 * estimateTreeBytes(sql);
+  }
+
+  private static long estimateTreeBytes(String sql) {
+    long wordCount = 0;
+    boolean wasInWord = false;
+    for (int index = 0; index < sql.length(); index++) {
+      char character = sql.charAt(index);
+      boolean isInWord =
+          character == '_' || character == '\'' || Character.isLetterOrDigit(character);
+      wordCount += isInWord && !wasInWord ? 1 : 0;
+      wasInWord = isInWord;
     }
+    return sql.length() + wordCount * TREE_BYTES_PER_WORD;
   }
 
-  private List<CachedStatement> parseStatements(String sql, int @Nullable [] parameterTypeOids) {
-    return List.copyOf(createView(SqlParser.parseStatements(sql), parameterTypeOids));
+  private List<CachedStatement> getStatements(Key key) {
+    Entry entry = entries.get(key);
+    return entry != null ? entry.statements : addEntry(key, SqlParser.parseStatements(key.sql));
   }
 
-  private List<CachedStatement> createView(
-      List<Statement> statements, int @Nullable [] parameterTypeOids) {
+  private List<CachedStatement> createView(Key key, List<Statement> trees) {
     return new AbstractList<>() {
       @Override
       public CachedStatement get(int index) {
-        return new CachedStatement(planner, statements.get(index), parameterTypeOids);
+        return new CachedStatement(planner, trees.get(index), key, _ -> {});
       }
 
       @Override
       public int size() {
-        return statements.size();
+        return trees.size();
       }
     };
   }
 
-  private List<CachedStatement> getEntry(Key key, Supplier<List<CachedStatement>> loader) {
-    if (key.sql.length() > MAX_SQL_LENGTH) {
-      return loader.get();
+  private List<CachedStatement> addEntry(Key key, List<Statement> trees) {
+    var entry = new Entry(estimateTreeBytes(key.sql));
+    entry.statements =
+        trees.stream()
+            .map(
+                tree ->
+                    new CachedStatement(planner, tree, key, plan -> recordPlan(key, entry, plan)))
+            .toList();
+    if (2 * entry.treeBytes < capacityBytes && entries.putIfAbsent(key, entry) == null) {
+      updateSize(key, entry);
     }
-    List<CachedStatement> statements = entries.get(key);
-    if (statements == null) {
-      statements = loader.get();
-      entries.put(key, statements);
-      characterCount += measureKey(key);
-      while (characterCount > CAPACITY_CHARACTERS) {
-        characterCount -= measureKey(entries.pollFirstEntry().getKey());
-      }
-    }
-    return statements;
+    return entry.statements;
   }
 
-  private static int measureKey(Key key) {
-    return key.sql.length() + key.signature.length();
+  private void recordPlan(Key key, Entry entry, Plan plan) {
+    if (entry.sizeBytes > 0) {
+      if (isOutdated(plan)) {
+        removeOutdatedPlans(plan.schema());
+      }
+      updateSize(key, entry);
+    }
+  }
+
+  private void updateSize(Key key, Entry entry) {
+    usedBytes -= entry.sizeBytes;
+    entry.sizeBytes = ENTRY_OVERHEAD_BYTES + key.estimateBytes() + entry.treeBytes;
+    for (CachedStatement statement : entry.statements) {
+      entry.sizeBytes += statement.estimatePlanBytes(entry.treeBytes / entry.statements.size());
+    }
+    usedBytes += entry.sizeBytes;
+    while (usedBytes > capacityBytes) {
+      Entry evicted = entries.pollFirstEntry().getValue();
+      usedBytes -= evicted.sizeBytes;
+      evicted.sizeBytes = 0;
+    }
+  }
+
+  /** The entries keep their sizes, since most are planned again. */
+  private void removeOutdatedPlans(@Nullable Schema retainedSchema) {
+    otherSchema = retainedSchema;
+    for (Entry entry : entries.values()) {
+      entry.statements.forEach(statement -> statement.removePlans(this::isOutdated));
+    }
+  }
+
+  private boolean isOutdated(Plan plan) {
+    Schema schema = plan.schema();
+    return schema != null
+        && !schema.equals(schemas.findLatestSchema())
+        && !schema.equals(otherSchema);
   }
 }

@@ -13,7 +13,6 @@ import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.execution.SessionEvaluation;
 import io.kindb.sql.execution.SessionLocks;
 import io.kindb.transaction.StatementSettings;
-import org.jspecify.annotations.Nullable;
 
 /** Starts each statement of a session in the component that executes its kind. */
 final class StatementDispatcher {
@@ -37,7 +36,7 @@ final class StatementDispatcher {
   Promise<ResultSender> startStatement(
       Statement statement, PlanRun.PlanResolver resolver, Interruption interruption) {
     state.getActivity().setStatement(statement);
-    checkAllowed(statement);
+    checkAllowed(StatementProperties.of(statement));
     SessionLocks locks = state.getAdvisoryLocks();
     Promise<Unit> confirmed =
         locks.isEmpty()
@@ -107,12 +106,8 @@ final class StatementDispatcher {
     return tag.map(StatementResult::ofTag);
   }
 
-  void checkAllowed(@Nullable Statement statement) {
-    if (block.getStatus() == TransactionStatus.FAILED
-        && statement != null
-        && !(statement instanceof SessionStatement.Commit
-            || statement instanceof SessionStatement.Rollback
-            || statement instanceof SessionStatement.RollbackToSavepoint)) {
+  void checkAllowed(StatementProperties statement) {
+    if (block.getStatus() == TransactionStatus.FAILED && !statement.isAllowedInFailedBlock()) {
       throw new SqlException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
@@ -124,6 +119,7 @@ final class StatementDispatcher {
       return Promise.done();
     }
     objects.closePortals();
+    state.getResultMemory().updateSize(0);
     return commands.commitTransaction(interruption);
   }
 }

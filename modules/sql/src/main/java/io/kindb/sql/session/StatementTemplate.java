@@ -1,6 +1,8 @@
 package io.kindb.sql.session;
 
 import io.kindb.catalog.DataType;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,17 +32,17 @@ record StatementTemplate(String sql, String typeCodes, List<Object> literals) {
     return sql.length() > MAX_SQL_LENGTH ? null : new LiteralExtractor(sql).extractTemplate();
   }
 
-  int[] getParameterTypeOids() {
-    return typeCodes
-        .chars()
-        .map(
-            code ->
-                switch (code) {
-                  case INTEGER -> DataType.INTEGER.getOid();
-                  case BIGINT -> DataType.BIGINT.getOid();
-                  case NUMERIC -> DataType.NUMERIC.getOid();
-                  default -> 0;
-                })
-        .toArray();
+  List<Integer> getParameterTypeOids() {
+    var oids = new int[typeCodes.length()];
+    Arrays.setAll(
+        oids,
+        index ->
+            switch (typeCodes.charAt(index)) {
+              case INTEGER -> DataType.INTEGER.getOid();
+              case BIGINT -> DataType.BIGINT.getOid();
+              case NUMERIC -> DataType.NUMERIC.getOid();
+              default -> 0;
+            });
+    return IntList.of(oids);
   }
 }

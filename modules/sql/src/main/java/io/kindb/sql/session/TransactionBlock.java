@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransactionBlock {
   private static final int MAX_SAVEPOINT_COUNT = 100_000;
+  private static final int SAVEPOINT_BYTES = 160;
 
   private enum Mode {
     NONE,
@@ -45,10 +46,12 @@ final class TransactionBlock {
       int writeMarker,
       int schemaMarker,
       SessionSettings.State settings,
-      String readOnly) {}
+      String readOnly,
+      long cumulativeBytes) {}
 
   private final Database database;
   private final SessionSettings settings;
+  private final SessionMemory memory;
   private final SessionLocks advisoryLocks;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private Mode mode = Mode.NONE;
@@ -59,9 +62,14 @@ final class TransactionBlock {
   private Promise<Unit> reversal = Promise.done();
   private long lastSavepointNumber;
 
-  TransactionBlock(Database database, SessionSettings settings, SessionLocks advisoryLocks) {
+  TransactionBlock(
+      Database database,
+      SessionSettings settings,
+      SessionMemory memory,
+      SessionLocks advisoryLocks) {
     this.database = database;
     this.settings = settings;
+    this.memory = memory;
     this.advisoryLocks = advisoryLocks;
   }
 
@@ -237,7 +245,7 @@ final class TransactionBlock {
     isolation = null;
     readOnly = null;
 
-    savepoints.clear();
+    truncateSavepoints(0);
     settings.endTransaction(committed);
     advisoryLocks.endTransaction();
   }
@@ -249,6 +257,14 @@ final class TransactionBlock {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
     }
+    SessionSettings.State savedSettings = settings.getState();
+    boolean sharesSettings =
+        !savepoints.isEmpty() && savepoints.getLast().settings.equals(savedSettings);
+    long cumulativeBytes =
+        getSavepointBytes()
+            + SAVEPOINT_BYTES
+            + (sharesSettings ? 0 : savedSettings.estimateBytes());
+    memory.resizePart(SessionMemory.Part.SAVEPOINTS, cumulativeBytes);
     int schemaMarker =
         stagedChanges == null ? StagedChanges.NO_CHANGES : stagedChanges.createSavepoint();
     savepoints.add(
@@ -257,8 +273,18 @@ final class TransactionBlock {
             ++lastSavepointNumber,
             getTransaction().createSavepoint(),
             schemaMarker,
-            settings.getState(),
-            getReadOnly()));
+            savedSettings,
+            getReadOnly(),
+            cumulativeBytes));
+  }
+
+  private long getSavepointBytes() {
+    return savepoints.isEmpty() ? 0 : savepoints.getLast().cumulativeBytes;
+  }
+
+  private void truncateSavepoints(int count) {
+    savepoints.subList(count, savepoints.size()).clear();
+    memory.forcePart(SessionMemory.Part.SAVEPOINTS, getSavepointBytes());
   }
 
   void releaseSavepoint(String name) {
@@ -266,7 +292,7 @@ final class TransactionBlock {
     int index = findSavepoint(name);
     // As in PostgreSQL, READ ONLY ends with the savepoint in which it was set.
     readOnly = savepoints.get(index).readOnly;
-    savepoints.subList(index, savepoints.size()).clear();
+    truncateSavepoints(index);
   }
 
   /** The savepoints of a session are numbered in the order of their creation. */
@@ -287,7 +313,7 @@ final class TransactionBlock {
     Savepoint savepoint = savepoints.get(index);
     portalCloser.accept(savepoint.number);
     addReversal(getTransaction().rollbackToSavepoint(savepoint.writeMarker));
-    savepoints.subList(index + 1, savepoints.size()).clear();
+    truncateSavepoints(index + 1);
     settings.restoreState(savepoint.settings);
     readOnly = savepoint.readOnly;
     mode = Mode.EXPLICIT;

@@ -1,38 +1,76 @@
 package io.kindb.sql.type;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The formats of one-dimensional arrays, and of {@code int2vector} and {@code oidvector}. */
 record ArrayCodec(SqlType type, TypeCodec elementCodec) implements TypeCodec {
   private static final String SPECIAL_CHARACTERS = "{},\"\\" + ArrayTextParser.WHITESPACE;
 
+  private static final Pattern VECTOR_ELEMENT = Pattern.compile("[^ ]+");
+
+  /** Collects the elements of an input, which take up to 25 times the memory of their text. */
+  private static final class InputElements {
+    private static final long MAX_HEAP_BYTES = 64 << 20;
+
+    final List<@Nullable Object> values = new ArrayList<>();
+    private final DigitCounter digits = new DigitCounter();
+    private long heapBytes;
+
+    void add(@Nullable Object element) {
+      digits.countValue(element);
+      values.add(element);
+      heapBytes += HeapSizes.estimateValueBytes(element);
+      if (heapBytes > MAX_HEAP_BYTES) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "array input exceeds %d bytes of memory at element %d"
+                .formatted(MAX_HEAP_BYTES, values.size()));
+      }
+    }
+  }
+
   @Override
   public Object parseText(String text, ZoneId zone) {
-    List<? extends @Nullable String> elementTexts =
-        type.isVector()
-            ? Arrays.stream(text.split(" ")).filter(word -> !word.isEmpty()).toList()
-            : new ArrayTextParser(text).parseElements();
-    var elements = new ArrayList<@Nullable Object>(elementTexts.size());
-    for (String elementText : elementTexts) {
-      elements.add(elementText == null ? null : elementCodec.parseText(elementText, zone));
+    var elements = new InputElements();
+    try {
+      splitText(
+          text,
+          element -> elements.add(element == null ? null : elementCodec.parseText(element, zone)));
+    } catch (SqlException error) {
+      // As in PostgreSQL, a syntax error anywhere precedes the error of an element.
+      splitText(text, _ -> {});
+      throw error;
     }
-    return elements;
+    return elements.values;
+  }
+
+  private void splitText(String text, Consumer<@Nullable String> elements) {
+    if (type.isVector()) {
+      VECTOR_ELEMENT.matcher(text).results().map(MatchResult::group).forEach(elements);
+    } else {
+      new ArrayTextParser(text).parseElements(elements);
+    }
   }
 
   @Override
   public String formatText(Object value, ZoneId zone) {
     var output = type.isVector() ? new StringJoiner(" ") : new StringJoiner(",", "{", "}");
+    var digits = new DigitCounter();
     for (Object element : (List<?>) value) {
+      digits.countValue(element);
       output.add(element == null ? "NULL" : quoteIfNeeded(elementCodec.formatText(element, zone)));
     }
     return output.toString();
@@ -46,12 +84,12 @@ record ArrayCodec(SqlType type, TypeCodec elementCodec) implements TypeCodec {
   @Override
   public Object readBinary(ByteReader reader) {
     int elementCount = readHeader(reader);
-    var elements = new ArrayList<@Nullable Object>();
+    var elements = new InputElements();
     for (int index = 0; index < elementCount; index++) {
       int length = reader.readInt();
       elements.add(length == -1 ? null : elementCodec.parseBinary(reader.readRaw(length)));
     }
-    return elements;
+    return elements.values;
   }
 
   @Override
@@ -64,7 +102,9 @@ record ArrayCodec(SqlType type, TypeCodec elementCodec) implements TypeCodec {
       writer.writeInt(elements.size());
       writer.writeInt(type.getLowerBound());
     }
+    var digits = new DigitCounter();
     for (Object element : elements) {
+      digits.countValue(element);
       elementCodec.writeField(writer, element);
     }
   }

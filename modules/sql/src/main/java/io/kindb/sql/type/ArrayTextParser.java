@@ -2,8 +2,7 @@ package io.kindb.sql.type;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Splits one array literal, such as {@code {a,"b c",NULL}}, into the texts of its elements. */
@@ -17,7 +16,7 @@ final class ArrayTextParser {
     this.text = text;
   }
 
-  List<@Nullable String> parseElements() {
+  void parseElements(Consumer<@Nullable String> elements) {
     if (consumeIf('[')) {
       throw SqlException.createUnsupported("an array with explicit bounds");
     }
@@ -25,10 +24,10 @@ final class ArrayTextParser {
     if (consumeIf('{')) {
       throw SqlException.createUnsupported("a multidimensional array");
     }
-    var elements = new ArrayList<@Nullable String>();
+
     if (!consumeIf('}')) {
       do {
-        elements.add(consumeIf('"') ? readQuotedElement() : readUnquotedElement());
+        elements.accept(consumeIf('"') ? readQuotedElement() : readUnquotedElement());
       } while (consumeIf(','));
       expect('}');
     }
@@ -36,7 +35,6 @@ final class ArrayTextParser {
     if (position < text.length()) {
       throw createSyntaxError();
     }
-    return elements;
   }
 
   private String readQuotedElement() {
@@ -96,6 +94,7 @@ final class ArrayTextParser {
 
   private SqlException createSyntaxError() {
     return new SqlException(
-        SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: \"" + text + "\"");
+        SqlState.INVALID_TEXT_REPRESENTATION,
+        "malformed array literal: " + TypeErrors.quoteInput(text));
   }
 }

@@ -25,7 +25,7 @@ record FloatCodec(SqlType type) implements TypeCodec {
     if (Double.isInfinite(value) || (value == 0 && hasNonZeroMantissa(number))) {
       throw new SqlException(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-          "\"" + text + "\" is out of range for type " + type.getSqlName());
+          TypeErrors.quoteInput(text) + " is out of range for type " + type.getSqlName());
     }
     return value;
   }

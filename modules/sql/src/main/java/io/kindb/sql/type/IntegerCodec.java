@@ -64,6 +64,6 @@ record IntegerCodec(SqlType type) implements TypeCodec {
   private SqlException createRangeError(String text) {
     return new SqlException(
         SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-        "value \"" + text + "\" is out of range for type " + type.getSqlName());
+        "value " + TypeErrors.quoteInput(text) + " is out of range for type " + type.getSqlName());
   }
 }

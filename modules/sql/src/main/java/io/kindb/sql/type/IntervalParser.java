@@ -258,6 +258,7 @@ final class IntervalParser {
 
   private SqlException createFieldRangeError() {
     return new SqlException(
-        SqlState.INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\"");
+        SqlState.INTERVAL_FIELD_OVERFLOW,
+        "interval field value out of range: " + TypeErrors.quoteInput(text));
   }
 }

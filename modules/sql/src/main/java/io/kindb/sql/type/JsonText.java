@@ -43,7 +43,7 @@ public final class JsonText {
 
   /** Parses one JSON value. The last of duplicate keys prevails. */
   public static JsonValue parse(String text) {
-    return readDocument(text, JsonText::readValue);
+    return readDocument(text, parser -> readValue(parser, new DigitCounter()));
   }
 
   /** Reads from a parser that is at the first token of a value, and leaves it at the last. */
@@ -84,35 +84,39 @@ public final class JsonText {
 
   public static String format(JsonValue value) {
     var output = new StringBuilder();
-    appendValue(output, value, 0);
+    appendValue(output, value, 0, new DigitCounter());
     return output.toString();
   }
 
-  private static JsonValue readValue(JsonParser parser) throws IOException {
+  private static JsonValue readValue(JsonParser parser, DigitCounter digits) throws IOException {
     return switch (parser.currentToken()) {
-      case START_OBJECT -> readObject(parser);
-      case START_ARRAY -> readArray(parser);
+      case START_OBJECT -> readObject(parser, digits);
+      case START_ARRAY -> readArray(parser, digits);
       case VALUE_STRING -> new JsonString(readString(parser));
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> new JsonNumber(Numerics.parse(parser.getText()));
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
+        BigDecimal number = Numerics.parse(parser.getText());
+        digits.countValue(number);
+        yield new JsonNumber(number);
+      }
       case VALUE_TRUE, VALUE_FALSE -> new JsonBoolean(parser.getBooleanValue());
       default -> JsonValue.NULL;
     };
   }
 
-  private static JsonValue readObject(JsonParser parser) throws IOException {
+  private static JsonValue readObject(JsonParser parser, DigitCounter digits) throws IOException {
     JsonObject object = JsonObject.createEmpty();
     while (parser.nextToken() != JsonToken.END_OBJECT) {
       String key = readString(parser);
       parser.nextToken();
-      object.members().put(key, readValue(parser));
+      object.members().put(key, readValue(parser, digits));
     }
     return object;
   }
 
-  private static JsonValue readArray(JsonParser parser) throws IOException {
+  private static JsonValue readArray(JsonParser parser, DigitCounter digits) throws IOException {
     var elements = new ArrayList<JsonValue>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      elements.add(readValue(parser));
+      elements.add(readValue(parser, digits));
     }
     return new JsonArray(elements);
   }
@@ -140,7 +144,8 @@ public final class JsonText {
     return false;
   }
 
-  private static void appendValue(StringBuilder output, JsonValue value, int depth) {
+  private static void appendValue(
+      StringBuilder output, JsonValue value, int depth, DigitCounter digits) {
     if (depth > MAX_NESTING_DEPTH) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -149,29 +154,34 @@ public final class JsonText {
     switch (value) {
       case JsonNull _ -> output.append("null");
       case JsonBoolean(boolean flag) -> output.append(flag);
-      case JsonNumber(BigDecimal number) -> output.append(number.toPlainString());
+      case JsonNumber(BigDecimal number) -> {
+        digits.countValue(number);
+        output.append(number.toPlainString());
+      }
       case JsonString(String text) -> appendString(output, text);
-      case JsonArray array -> appendArray(output, array, depth + 1);
-      case JsonObject object -> appendObject(output, object, depth + 1);
+      case JsonArray array -> appendArray(output, array, depth + 1, digits);
+      case JsonObject object -> appendObject(output, object, depth + 1, digits);
     }
   }
 
-  private static void appendArray(StringBuilder output, JsonArray array, int depth) {
+  private static void appendArray(
+      StringBuilder output, JsonArray array, int depth, DigitCounter digits) {
     output.append('[');
     String separator = "";
     for (JsonValue element : array.elements()) {
-      appendValue(output.append(separator), element, depth);
+      appendValue(output.append(separator), element, depth, digits);
       separator = ", ";
     }
     output.append(']');
   }
 
-  private static void appendObject(StringBuilder output, JsonObject object, int depth) {
+  private static void appendObject(
+      StringBuilder output, JsonObject object, int depth, DigitCounter digits) {
     output.append('{');
     String separator = "";
     for (Map.Entry<String, JsonValue> member : object.members().entrySet()) {
       appendString(output.append(separator), member.getKey());
-      appendValue(output.append(": "), member.getValue(), depth);
+      appendValue(output.append(": "), member.getValue(), depth, digits);
       separator = ", ";
     }
     output.append('}');

@@ -5,6 +5,8 @@ import io.kindb.catalog.SqlState;
 
 /** The errors that several types share, in PostgreSQL's wording. */
 public final class TypeErrors {
+  private static final int MAX_QUOTED_CODE_POINT_COUNT = 1024;
+
   private TypeErrors() {}
 
   public static SqlException createInvalidText(SqlType type, String text) {
@@ -13,9 +15,19 @@ public final class TypeErrors {
         isTemporal ? SqlState.INVALID_DATETIME_FORMAT : SqlState.INVALID_TEXT_REPRESENTATION,
         "invalid input syntax for type "
             + (type == SqlType.TIMESTAMP ? "timestamp" : type.getSqlName())
-            + ": \""
-            + text
-            + "\"");
+            + ": "
+            + quoteInput(text));
+  }
+
+  /**
+   * Quotes the start of {@code text}, so that an error does not copy a message of many megabytes.
+   */
+  static String quoteInput(String text) {
+    return '"'
+        + (text.length() <= 2 * MAX_QUOTED_CODE_POINT_COUNT
+            ? text
+            : text.substring(0, text.offsetByCodePoints(0, MAX_QUOTED_CODE_POINT_COUNT)) + "...")
+        + '"';
   }
 
   public static SqlException createInvalidBinary(SqlType type) {

@@ -1,0 +1,179 @@
+package io.kindb.simulator.sql;
+
+import static io.kindb.simulator.sql.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlState;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a session retains between its statements is reserved, or evicted. */
+class SessionMemoryTest extends MemoryTestBase {
+  private static final String LARGE_TEXT = "x".repeat(100_000);
+
+  @Test
+  void refusesPreparedStatementsBeyondTheShare() {
+    assertRefusedWithin(
+        250, index -> client.prepare("s" + index, "SELECT %d, '%s'".formatted(index, LARGE_TEXT)));
+
+    client.executePrepared("s0", true);
+    assertThat(client.rows).containsExactly(List.of("0", LARGE_TEXT));
+    client.executeQuery("DEALLOCATE ALL");
+    assertThat(getReservedBytes()).isZero();
+  }
+
+  @Test
+  void countsAStatementOfManySessionsOnce() {
+    var pool = new ArrayList<RecordingClient>();
+    for (int index = 0; index < 50; index++) {
+      pool.add(new RecordingClient(simulation, cluster.getSessionFactory(0)));
+      pool.getLast().prepare("s" + index, "SELECT '%s'".formatted(LARGE_TEXT.repeat(4)));
+    }
+
+    for (RecordingClient connection : pool) {
+      assertThat(getReservedBytes()).isBetween(400_000L, 1_000_000L);
+      connection.session.close();
+    }
+  }
+
+  @Test
+  void evictedStatementKeepsItsParameterTypes() {
+    client.executeQuery("CREATE TABLE t (id int PRIMARY KEY, amount int)");
+    client.prepare("insert", "INSERT INTO t VALUES ($1, $2)");
+    for (int index = 0; index < 100; index++) {
+      client.prepare("s" + index, "SELECT %d, '%s'".formatted(index, LARGE_TEXT));
+    }
+    client.executeQuery("ALTER TABLE t ALTER amount TYPE numeric(5, 2)");
+
+    client.executePrepared("insert", true, 1L, 2L);
+
+    assertThat(client.queryValue("SELECT amount FROM t")).isEqualTo("2.00");
+  }
+
+  @Test
+  void statementsAndFinishedCursorsRetainNoOutdatedCatalog() {
+    client.executeQuery("CREATE TABLE t (id int PRIMARY KEY)");
+    simulation.runFor(1_000);
+    client.executeQuery("INSERT INTO t VALUES (1)");
+    client.prepare("select", "SELECT id FROM t");
+    client.executePrepared("select", true);
+    client.executeQuery("SET search_path = public, other");
+    client.executeQuery("DECLARE c CURSOR WITH HOLD FOR SELECT id FROM t");
+    var schema = new WeakReference<>(cluster.findClusterView(0).getSchemas().findLatestSchema());
+
+    for (int index = 0; index < 3; index++) {
+      other.executeQuery("CREATE TABLE t%d (id int PRIMARY KEY)".formatted(index));
+    }
+    simulation.runFor(60_000);
+
+    System.gc();
+    assertThat(schema.get()).isNull();
+    assertThat(client.queryValue("FETCH c")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void refusesSmallCursorsBeyondTheShare(String format) {
+    String declaration =
+        format.formatted("DECLARE c%d CURSOR WITH HOLD FOR SELECT repeat('x', 100000)");
+
+    assertRefusedWithin(250, index -> client.executeQuery(declaration.formatted(index)));
+
+    client.executeQuery("ROLLBACK");
+    assertThat(client.queryValue("FETCH c0")).isEqualTo(LARGE_TEXT);
+    client.executeQuery("CLOSE ALL");
+    assertThat(getReservedBytes()).isZero();
+  }
+
+  @Test
+  void refusesParametersOfOpenPortalsBeyondTheShare() {
+    client.executeQuery("CREATE TABLE t (body text)");
+    client.executeQuery("BEGIN");
+    client.prepare("", "INSERT INTO t VALUES ($1)");
+
+    assertRefusedWithin(
+        250,
+        index -> client.session.bind("p" + index, "", new Object[] {LARGE_TEXT}, new short[0]));
+
+    simulation.await(client.session.sync());
+    assertThat(getReservedBytes()).isZero();
+  }
+
+  @Test
+  void finishedPortalRetainsNoParameter() {
+    client.executeQuery("BEGIN");
+    client.prepare("", "SELECT length($1::text)");
+
+    WeakReference<String> parameter = executeWithParameter();
+    simulation.runFor(1_000);
+
+    System.gc();
+    assertThat(parameter.refersTo(null)).isTrue();
+    assertThat(client.rows).containsExactly(List.of("200000"));
+    assertThat(getReservedBytes()).isZero();
+  }
+
+  @Test
+  void releasesTheResultsOfGroupedInsertsWithARowLimit() {
+    client.executeQuery("CREATE TABLE t (id serial PRIMARY KEY, body text)");
+    client.prepare("", "INSERT INTO t (body) VALUES ($1) RETURNING *");
+    Object[] parameters = {LARGE_TEXT.repeat(2)};
+    simulation.await(client.session.executeAhead("", Collections.nCopies(3, parameters)));
+
+    for (int index = 0; index < 3; index++) {
+      client.session.bind("", "", parameters, new short[0]);
+      simulation.await(client.session.execute("", 1, /* syncFollows= */ false));
+      assertThat(getReservedBytes()).isPositive();
+    }
+    simulation.await(client.session.sync());
+    simulation.runFor(1_000);
+
+    assertThat(getReservedBytes()).isZero();
+  }
+
+  @Test
+  void refusesSettingsBeyondTheShare() {
+    assertRefusedWithin(
+        20,
+        index ->
+            client.executeQuery(
+                "SELECT set_config('app.v%d', repeat('x', 1000000), false)".formatted(index)));
+
+    client.executeQuery("RESET ALL");
+    assertThat(getReservedBytes()).isZero();
+  }
+
+  @Test
+  void countsTheSettingsThatSavepointsRetain() {
+    client.executeQuery("BEGIN");
+
+    assertRefusedWithin(
+        20,
+        _ ->
+            client.executeQuery(
+                "SELECT set_config('app.v', repeat('x', 1000000), true); SAVEPOINT s"));
+
+    client.executeQuery("ROLLBACK");
+    assertThat(getReservedBytes()).isZero();
+  }
+
+  private WeakReference<String> executeWithParameter() {
+    String parameter = LARGE_TEXT.repeat(2);
+    client.executePrepared("", true, parameter);
+    return new WeakReference<>(parameter);
+  }
+
+  private static void assertRefusedWithin(int stepCount, IntConsumer step) {
+    IntStream.range(0, stepCount / 4).forEach(step);
+    assertFails(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        () -> IntStream.range(stepCount / 4, stepCount).forEach(step));
+  }
+}

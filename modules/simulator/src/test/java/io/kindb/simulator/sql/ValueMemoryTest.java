@@ -1,0 +1,97 @@
+package io.kindb.simulator.sql;
+
+import static io.kindb.simulator.sql.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.management.ThreadMXBean;
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Short input that expands to large values is counted or refused. */
+class ValueMemoryTest extends MemoryTestBase {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT b, b, b, b, b, b, b, b FROM (SELECT repeat(g::text, 5000000) b FROM generate_series(1, 1) g OFFSET 0) s",
+        "SELECT ('[' || repeat('1e130000,', 20) || '1]')::jsonb IS NULL",
+        "SELECT ('[' || repeat('1e-16000,', 1000) || '1]')::jsonb IS NULL",
+        "SELECT ('{' || repeat('1e130000,', 20) || '1}')::numeric[] IS NULL",
+        "SELECT array_agg(1e-16000)::text IS NULL FROM generate_series(1, 1000)",
+        "SELECT ('{' || repeat('a,', 2000000) || 'a}')::text[] IS NULL",
+      })
+  void refusesValueThatExpandsBeyondItsLimit(String sql) {
+    assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery(sql));
+  }
+
+  @Test
+  void acceptsTheLongestNumbers() {
+    assertThat(client.queryValue("SELECT length('[1e131071, 1e-16383]'::jsonb::text)"))
+        .isEqualTo("147461");
+  }
+
+  @Test
+  void windowRetainsOnlyItsCurrentResults() {
+    client.executeQuery(
+        "BEGIN; DECLARE c CURSOR FOR SELECT string_agg(repeat('x', 20), '') OVER (ORDER BY g)"
+            + " FROM generate_series(1, 2000) g; MOVE 9 c");
+    var earlierResult = new WeakReference<>(client.queryValue("FETCH c"));
+
+    assertThat(client.queryValue("MOVE 989 c; FETCH c")).hasSize(20_000);
+
+    System.gc();
+    assertThat(earlierResult.get()).isNull();
+  }
+
+  @Test
+  void countsTheIncompleteLineOfACopy() {
+    client.executeQuery("CREATE TABLE products (id int, name text)");
+    client.clearResults("1,5\" disk" + "x".repeat(4 << 20));
+    client.copyEnd = new Promise<>();
+
+    Promise<Unit> copy = client.session.executeQuery("COPY products FROM STDIN (FORMAT csv)");
+    simulation.runFor(1_000);
+
+    assertThat(getReservedBytes()).isGreaterThan(4 << 20);
+    client.copyEnd.complete(new byte[0]);
+    assertFails(SqlState.BAD_COPY_FILE_FORMAT, () -> simulation.await(copy));
+  }
+
+  @Test
+  void planOfAnInsertDoesNotGrowWithTheUnlistedColumns() {
+    client.executeQuery("CREATE TABLE records (%s)".formatted(formatList("c%d int", 1_500)));
+    String insert = "INSERT INTO records (c1) VALUES " + formatList("(%d)", 20_000);
+
+    assertThat(measureAllocatedBytes(() -> client.prepare("", insert))).isLessThan(60 << 20);
+  }
+
+  @Test
+  void refusesAnOversizedRowBeforeEncodingIt() {
+    client.executeQuery("CREATE TABLE records (%s)".formatted(formatList("c%d text", 50)));
+    client.prepare("", "INSERT INTO records VALUES (%s)".formatted(formatList("$1", 50)));
+    Runnable insert = () -> client.executePrepared("", true, "x".repeat(1 << 20));
+
+    assertThat(measureAllocatedBytes(() -> assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, insert)))
+        .isLessThan(30 << 20);
+  }
+
+  @Test
+  void errorQuotesOnlyTheStartOfALongValue() {
+    assertThatThrownBy(() -> client.executeQuery("SELECT repeat('x', 100000)::int"))
+        .hasMessage("invalid input syntax for type integer: \"%s...\"", "x".repeat(1_024));
+  }
+
+  /** The simulation runs on the calling thread. */
+  private static long measureAllocatedBytes(Runnable action) {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    action.run();
+    return threads.getCurrentThreadAllocatedBytes() - startBytes;
+  }
+}
