@@ -27,6 +27,11 @@ public interface ClusterView {
     return false;
   }
 
+  /** Returns the least memory budget that a member has stated, or {@code Long.MAX_VALUE}. */
+  default long getMinMemoryBudgetBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns whether {@code nodeId} has exceeded the dead-node timeout or has left the cluster. */
   default boolean isNodeDeadOrRemoved(int nodeId) {
     return false;

@@ -35,6 +35,7 @@ public final class CommitRequest {
   private final Int2ObjectMap<Participant> participants = new Int2ObjectLinkedOpenHashMap<>(3);
   private Int2LongMap lockTokensByPartitionId = Int2LongMaps.EMPTY_MAP;
   private int writeCount;
+  private long entryBytes;
   private int sortedCount;
   private boolean outcomeAwaited;
   private boolean cascadeAwaited;
@@ -53,10 +54,18 @@ public final class CommitRequest {
   }
 
   public void addWrite(Write write) {
+    if (write instanceof Write.PutEntry || write instanceof Write.RemoveEntry) {
+      entryBytes += write.key().length;
+    }
     getParticipant(write.key()).writes().add(write);
     if (++writeCount == MIN_ENCODED_WRITE_COUNT) {
       List.copyOf(participants.values()).forEach(this::encodeParticipant);
     }
+  }
+
+  /** Returns the size of the index entries that the transaction adds or removes. */
+  public long getEntryBytes() {
+    return entryBytes;
   }
 
   public void forEachWrite(Consumer<Write> consumer) {
@@ -68,6 +77,7 @@ public final class CommitRequest {
    * it is one already, the row's partition removes the entry after the commit.
    */
   public void addLateEntryRemoval(byte[] entryKey, byte[] rowKey) {
+    entryBytes += entryKey.length;
     Participant participant = participants.get(Keys.getPartitionId(entryKey));
     (participant != null ? participant : getParticipant(rowKey))
         .writes()

@@ -24,6 +24,7 @@ public final class Restore {
   private static final int MAX_BATCH_ROW_COUNT = 10_000;
 
   private static final int MAX_BATCH_CHARACTER_COUNT = 1 << 20;
+  private static final int MAX_BATCH_FIELD_COUNT = 100_000;
   private final ScriptReader script;
   private final Connection connection;
   private final BatchLoader loader;
@@ -114,8 +115,10 @@ public final class Restore {
       long firstLineNumber = script.getLineNumber();
       var rows = new StringBuilder();
       int batchRowCount = 0;
+      long fieldCount = 1 + row.chars().filter(character -> character == '\t').count();
       while (row != null
           && batchRowCount < MAX_BATCH_ROW_COUNT
+          && batchRowCount * fieldCount < MAX_BATCH_FIELD_COUNT
           && rows.length() < MAX_BATCH_CHARACTER_COUNT) {
         rows.append(row).append('\n');
         batchRowCount++;

@@ -94,7 +94,7 @@ public final class ImageFetcher implements ClusterView {
         .map(_ -> reached.getAsBoolean());
   }
 
-  /** Returns the least memory budget that a member has stated, or {@code Long.MAX_VALUE}. */
+  @Override
   public long getMinMemoryBudgetBytes() {
     return store.getTopology().members().values().stream()
         .mapToLong(member -> member.descriptor().memoryBudgetBytes())

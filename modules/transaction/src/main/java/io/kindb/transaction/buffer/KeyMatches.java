@@ -19,8 +19,8 @@ public final class KeyMatches {
   byte @Nullable [] tombstoneKey;
   @Nullable KeyRange remainder;
 
-  /** The size of the stored ones among {@code rows}. */
-  long rowBytes;
+  /** How many of the first {@code rows} their reader counts. */
+  int heldRowCount;
 
   /** Returns whether no row matches, not even one that a write of the transaction hides. */
   public boolean isAbsent() {

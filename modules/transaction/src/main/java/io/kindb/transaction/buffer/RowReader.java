@@ -25,7 +25,12 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Reads rows as the transaction sees them: a key that it has written hides the committed row. */
+/**
+ * Reads rows as the transaction sees them: a key that it has written hides the committed row.
+ *
+ * <p>The rows of all complete lookups of one reader count in the transaction's size, since callers
+ * keep them.
+ */
 public final class RowReader {
   /** A lookup starts with a small page, since its first row often decides it. */
   public static final int FIRST_PAGE_SIZE = 32;
@@ -33,6 +38,7 @@ public final class RowReader {
   private final KeyReader keys;
   private final WriteBuffer buffer;
   private final BufferView view;
+  private long heldRowBytes;
 
   public RowReader(KeyReader keys, WriteBuffer buffer) {
     this(keys, buffer, Integer.MAX_VALUE);
@@ -74,6 +80,37 @@ public final class RowReader {
             });
   }
 
+  /**
+   * Counts {@code row}, which the caller keeps, unless it is the transaction's own. Throws if that
+   * is refused.
+   */
+  public void holdRow(@Nullable Row row) {
+    long rowBytes = estimateHeldBytes(row);
+    if (rowBytes > 0) {
+      heldRowBytes += rowBytes;
+      buffer.checkCapacity(0, 0, heldRowBytes);
+    }
+  }
+
+  /** Counts the rows of {@code matches} that are not counted yet, and returns it. */
+  public KeyMatches holdRows(KeyMatches matches) {
+    while (matches.heldRowCount < matches.rows.size()) {
+      holdRow(matches.rows.get(matches.heldRowCount++));
+    }
+    return matches;
+  }
+
+  /** Declares that the caller has dropped {@code matches}. */
+  public void releaseRows(KeyMatches matches) {
+    while (matches.heldRowCount > 0) {
+      heldRowBytes -= estimateHeldBytes(matches.rows.get(--matches.heldRowCount));
+    }
+  }
+
+  private static long estimateHeldBytes(@Nullable Row row) {
+    return row == null || row.version() == 0 ? 0 : TransactionSize.estimateDecodedBytes(row, null);
+  }
+
   /** Looks up row keys of any tables. The result has the order of {@code rowKeys}. */
   public Promise<List<KeyMatches>> matchRowKeys(Schema schema, List<byte[]> rowKeys) {
     var results = new ArrayList<KeyMatches>(rowKeys.size());
@@ -98,6 +135,7 @@ public final class RowReader {
               for (int index = 0; index < storedRows.size(); index++) {
                 addStoredRow(
                     storedResults.get(index), schema, storedKeys.get(index), storedRows.get(index));
+                holdRows(storedResults.get(index));
               }
               return results;
             });
@@ -129,6 +167,7 @@ public final class RowReader {
   }
 
   private Promise<KeyMatches> matchAllPages(TableSchema table, IndexSchema index, byte[] prefix) {
+
     return matchFirstPage(table, index, prefix)
         .then(
             matches ->
@@ -136,9 +175,7 @@ public final class RowReader {
                         () -> {
                           KeyRange range = matches.remainder;
                           TransactionSize.checkRowCount(matches.entryKeys.size());
-                          if (range != null) {
-                            buffer.checkCapacity(0, 0, matches.rowBytes);
-                          }
+                          holdRows(matches);
                           return range == null
                               ? Promise.of(false)
                               : readPage(table, index, range, KeyCursor.MAX_PAGE_SIZE, matches)
@@ -270,7 +307,7 @@ public final class RowReader {
     Row row = decodeRow(table, rowKey, stored.value());
     if (row != null && index.confirmEntry(entryKey, row)) {
       matches.rows.add(row);
-      matches.rowBytes += stored.getSizeBytes();
+
       return;
     }
     matches.unconfirmedEntryKeys.add(entryKey);

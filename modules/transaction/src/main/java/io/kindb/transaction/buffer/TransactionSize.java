@@ -5,11 +5,13 @@ import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.CommitRequest;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The size limits of one transaction, and the memory that it has reserved for its writes. */
@@ -29,6 +31,7 @@ public final class TransactionSize {
   private static final long MAX_WAIT_MILLIS = 30_000;
 
   private final EventLoop loop;
+  private final LongSupplier minBudgetBytes;
   private @Nullable MemoryReservation reservation;
   private long heapBytes;
   private long lockCount;
@@ -36,7 +39,8 @@ public final class TransactionSize {
   private long largestBatchBytes;
   private boolean released;
 
-  public TransactionSize(EventLoop loop) {
+  TransactionSize(EventLoop loop, LongSupplier minBudgetBytes) {
+    this.minBudgetBytes = minBudgetBytes;
     this.loop = loop;
   }
 
@@ -47,21 +51,26 @@ public final class TransactionSize {
     }
   }
 
-  /** Returns the heap of the row that a write replaces, beyond what the write itself counts. */
-  public static long estimateOldRowBytes(@Nullable Row oldRow, byte @Nullable [] payload) {
-    if (oldRow == null) {
+  /** Returns the heap of a decoded row, beyond what a write of {@code payload} itself counts. */
+  public static long estimateDecodedBytes(@Nullable Row row, byte @Nullable [] payload) {
+    if (row == null) {
       return 0;
     }
     long countedBytes = HEAP_BYTES_PER_ROW + (payload == null ? 0 : payload.length);
-    return Math.max(0, HeapSizes.estimateRowBytes(oldRow.values()) - countedBytes);
+    return Math.max(0, HeapSizes.estimateRowBytes(row.values()) - countedBytes);
+  }
+
+  /** Returns the heap that the index entries of {@code request} take until it is committed. */
+  public static long estimateEntryBytes(CommitRequest request) {
+    return request.getEntryBytes() * HEAP_BYTES_PER_ENCODED_BYTE;
   }
 
   /**
    * Allows the transaction to grow to this total size, or throws.
    *
-   * @param oldRowBytes the heap of the stored rows that it holds
+   * @param otherHeapBytes the heap of its decoded rows and index entries
    */
-  void reserve(long rowCount, long byteCount, long oldRowBytes) {
+  void reserve(long rowCount, long byteCount, long otherHeapBytes) {
     checkRowCount(rowCount);
     if (byteCount > MAX_BYTE_COUNT) {
       throw createLimitError("%d bytes".formatted(MAX_BYTE_COUNT));
@@ -69,10 +78,20 @@ public final class TransactionSize {
     heapBytes =
         rowCount * HEAP_BYTES_PER_ROW
             + byteCount * HEAP_BYTES_PER_ENCODED_BYTE
-            + oldRowBytes
+            + otherHeapBytes
             + Math.max(0, lockCount - rowCount) * HEAP_BYTES_PER_LOCK;
     if (heapBytes > Math.max(MemoryReservation.UNRESERVED_BYTES, getReservedBytes()) && !released) {
+      checkSmallestNode();
       MemoryRefusals.resizeOrRefuse(getReservation(), heapBytes);
+    }
+  }
+
+  /** A replica holds all writes to its partition, and any node may have or get one. */
+  private void checkSmallestNode() {
+    long limitBytes = MemoryClass.WRITE_BUFFERS.computeShareBytes(minBudgetBytes.getAsLong());
+    if (heapBytes > limitBytes) {
+      throw MemoryRefusals.createLimitError(MemoryClass.WRITE_BUFFERS, limitBytes)
+          .withField(SqlException.Field.DETAIL, "The node with the least memory sets this limit.");
     }
   }
 

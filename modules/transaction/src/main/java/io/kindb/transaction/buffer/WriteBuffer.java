@@ -10,6 +10,7 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.Slices;
 import io.kindb.kvclient.read.KeyRange;
 import io.kindb.runtime.EventLoop;
@@ -42,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * holds the entries of the live rows among them, for the indexes that have been searched so far.
  */
 public final class WriteBuffer {
+  private static final long HEAP_BYTES_PER_SEARCHED_ENTRY = 56;
+
   private final EventLoop loop;
   private final TransactionSize transactionSize;
   private final List<RowChange> log = new ArrayList<>();
@@ -62,13 +65,14 @@ public final class WriteBuffer {
   private int liveRowCount;
   private long rowCount;
   private long byteCount;
-  private long oldRowBytes;
+  private long decodedBytes;
+  private long searchedEntryBytes;
   private int statementCount;
   private int statementNumber;
 
-  public WriteBuffer(EventLoop loop) {
-    this.loop = loop;
-    transactionSize = new TransactionSize(loop);
+  public WriteBuffer(Gateway gateway) {
+    loop = gateway.loop();
+    transactionSize = new TransactionSize(loop, gateway.cluster()::getMinMemoryBudgetBytes);
   }
 
   public int getSize() {
@@ -164,6 +168,7 @@ public final class WriteBuffer {
     }
     searchedIndexesByTableId.clear();
     rowsByEntry.clear();
+    searchedEntryBytes = 0;
     for (RowChange change : rewrittenLog) {
       if (change.tableId() == tableId) {
         RowChange original = log.set(change.position(), change);
@@ -198,10 +203,15 @@ public final class WriteBuffer {
     checkCapacity(0, 0);
   }
 
-  /** Also counts {@code extraOldRowBytes}, the heap of stored rows that the transaction holds. */
-  public void checkCapacity(long extraRowCount, long extraByteCount, long extraOldRowBytes) {
+  /**
+   * Also counts {@code extraHeapBytes} of decoded rows and index entries. The reservation lasts
+   * until {@link #close}.
+   */
+  public void checkCapacity(long extraRowCount, long extraByteCount, long extraHeapBytes) {
     transactionSize.reserve(
-        rowCount + extraRowCount, byteCount + extraByteCount, oldRowBytes + extraOldRowBytes);
+        rowCount + extraRowCount,
+        byteCount + extraByteCount,
+        decodedBytes + searchedEntryBytes + extraHeapBytes);
   }
 
   /** See {@link TransactionSize#awaitBatchMemory}. */
@@ -488,11 +498,17 @@ public final class WriteBuffer {
 
   private void updateEntry(IndexSchema index, Row row, boolean present) {
     byte[] entryKey = index.computeEntryKey(row);
-    if (entryKey != null && present) {
+    if (entryKey == null) {
+      return;
+    }
+    int oldSize = rowsByEntry.size();
+    if (present) {
       rowsByEntry.put(entryKey, row);
-    } else if (entryKey != null) {
+    } else {
       rowsByEntry.remove(entryKey);
     }
+    searchedEntryBytes +=
+        (rowsByEntry.size() - oldSize) * (HEAP_BYTES_PER_SEARCHED_ENTRY + entryKey.length);
   }
 
   /** A primary-key update counts as one row. */
@@ -500,8 +516,9 @@ public final class WriteBuffer {
     byte[] payload = change.payload();
     rowCount += change.kind() == Kind.REMOVE && change.rekeyed() ? 0 : sign;
     byteCount += (long) sign * (change.key().length + (payload == null ? 0 : payload.length));
+    decodedBytes += sign * TransactionSize.estimateDecodedBytes(change.row(), payload);
     if (change.previous() == null) {
-      oldRowBytes += sign * TransactionSize.estimateOldRowBytes(change.base(), payload);
+      decodedBytes += sign * TransactionSize.estimateDecodedBytes(change.base(), payload);
     }
   }
 }

@@ -165,6 +165,7 @@ final class AncestorGraph {
     return Promise.repeatWhile(
             () -> {
               if (nodes.size() > MAX_RETAINED_NODE_COUNT) {
+                nodes.values().forEach(node -> reader.releaseRows(node.matches));
                 nodes.clear();
               }
               List<Node> level = unloadedNodes;

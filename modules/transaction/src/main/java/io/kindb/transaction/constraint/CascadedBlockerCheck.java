@@ -11,6 +11,7 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.buffer.RowChange;
+import io.kindb.transaction.buffer.RowReader;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.constraint.AncestorGraph.Node;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ final class CascadedBlockerCheck {
   private record EqualKeyUpdate(Edge edge, Row oldRow) {}
 
   private final WriteScope scope;
+  private final RowReader reader;
   private final List<Reference> references = new ArrayList<>(0);
   private final List<RowWrite.Delete> uncommittedDeletes = new ArrayList<>(0);
   private final List<EqualKeyUpdate> equalKeyUpdates = new ArrayList<>(0);
@@ -43,6 +45,7 @@ final class CascadedBlockerCheck {
 
   CascadedBlockerCheck(WriteScope scope) {
     this.scope = scope;
+    reader = scope.createRowReader();
   }
 
   void addRow(TableSchema table, Row row) {
@@ -127,8 +130,7 @@ final class CascadedBlockerCheck {
   private Promise<Unit> checkEqualKey(EqualKeyUpdate update) {
     Edge edge = update.edge;
     byte[] prefix = requireNonNull(edge.computeChildrenPrefix(update.oldRow.values()));
-    return scope
-        .createRowReader()
+    return reader
         .matchPrefix(edge.getChild(), edge.getReverseIndex(), prefix)
         .then(
             children ->

@@ -9,6 +9,7 @@ import io.kindb.kvclient.Gateway;
 import io.kindb.runtime.EventLoop;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.buffer.RowDelta;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,7 +42,10 @@ public final class ChainMonitor {
   private final ConstraintErrors errors;
   private final Map<Integer, Boolean> cyclicByTableId = new HashMap<>();
   private final Set<Integer> strictTableIds = new HashSet<>();
-  private @Nullable Schema cachedSchema;
+
+  /** Weak, so that an idle event loop retains no outdated catalog. */
+  private WeakReference<@Nullable Schema> cachedSchema = new WeakReference<>(null);
+
   private final Map<Integer, Integer> runningSampleCountsByTableId = new HashMap<>();
   private long nextSampleMillis = Long.MIN_VALUE;
 
@@ -95,8 +99,8 @@ public final class ChainMonitor {
   }
 
   boolean isCyclic(Schema schema, TableSchema table) {
-    if (!schema.equals(cachedSchema)) {
-      cachedSchema = schema;
+    if (!cachedSchema.refersTo(schema)) {
+      cachedSchema = new WeakReference<>(schema);
       cyclicByTableId.clear();
     }
     return cyclicByTableId.computeIfAbsent(table.getId(), _ -> Edges.isCyclic(table));

@@ -10,6 +10,7 @@ import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.buffer.KeyMatches;
 import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.TransactionSize;
 import io.kindb.transaction.buffer.WriteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,7 +98,14 @@ final class CommitPlan {
     WriteBuffer buffer = scope.buffer();
     return buffer
         .runPass(conditions, request::addCondition)
-        .then(_ -> buffer.runPass(deltas, delta -> RowConditions.addDelta(request, delta)))
+        .then(
+            _ ->
+                buffer.runPass(
+                    deltas,
+                    delta -> {
+                      RowConditions.addDelta(request, delta);
+                      buffer.checkCapacity(0, 0, TransactionSize.estimateEntryBytes(request));
+                    }))
         .map(
             _ -> {
               staleEntryKeys.forEach(key -> request.addWrite(new Write.RemoveEntry(key)));

@@ -9,6 +9,7 @@ import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.buffer.KeyMatches;
+import io.kindb.transaction.buffer.RowReader;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -23,12 +24,11 @@ final class ExpandedChildren {
    * child can be added, and it reads them again until it has locked all in their newest versions.
    */
   static Promise<Collection<Row>> findAndLock(
-      WriteScope scope, Edge edge, byte[] prefix, boolean parentDeleted) {
+      WriteScope scope, RowReader reader, Edge edge, byte[] prefix, boolean parentDeleted) {
     boolean deletes =
         parentDeleted && scope.timing().getDeleteBehavior(edge) == DeleteBehavior.CASCADE;
     Promise<Collection<Row>> children =
-        scope
-            .createRowReader()
+        reader
             .matchPrefix(edge.getChild(), edge.getReverseIndex(), prefix)
             .map(matches -> listChildren(matches, deletes));
     if (!scope.locks().isLocking()) {
@@ -42,7 +42,7 @@ final class ExpandedChildren {
                     unchanged ->
                         unchanged
                             ? Promise.of(rows)
-                            : findAndLock(scope, edge, prefix, parentDeleted)));
+                            : findAndLock(scope, reader, edge, prefix, parentDeleted)));
   }
 
   /** An expanded delete has no tombstone that could await the descendants of a deleted child. */

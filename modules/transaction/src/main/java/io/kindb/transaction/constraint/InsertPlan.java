@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The commit of a transaction that only inserts into one table, built row by row without the write
@@ -90,8 +91,11 @@ public final class InsertPlan {
     return request;
   }
 
-  /** Decodes the added rows, in the order of insertion. */
-  public List<RowWrite> listWrites() {
+  /**
+   * Decodes the added rows, in the order of insertion. {@code memoryCheck} sees each, and may
+   * throw.
+   */
+  public List<RowWrite> listWrites(Consumer<RowWrite> memoryCheck) {
     var putsByKeyHash = new Long2ObjectOpenHashMap<Write.PutRow>(rowKeyHashes.size());
     request.forEachWrite(
         write -> {
@@ -105,6 +109,7 @@ public final class InsertPlan {
       Row row =
           table.getRowCodec().decodeRow(put.key(), RowCodec.createStoredValue(0, put.payload()));
       writes.add(new RowWrite.Put(table, null, row, put.payload()));
+      memoryCheck.accept(writes.getLast());
     }
     return writes;
   }

@@ -37,6 +37,7 @@ final class RemovedKeyCheck {
       RowDelta delta, Row row, Edge edge, DeleteBehavior behavior, byte[] prefix) {}
 
   private final WriteScope scope;
+  private final RowReader reader;
   private final CheckRequest request;
   private final CommitPlan plan;
   private final List<RowDelta> deltas;
@@ -51,6 +52,7 @@ final class RemovedKeyCheck {
       BlockHistory history) {
     this.history = history;
     this.scope = scope;
+    reader = scope.createRowReader();
     this.request = request;
     this.plan = plan;
     this.deltas = deltas;
@@ -148,7 +150,7 @@ final class RemovedKeyCheck {
    * The first page is judged alone, so that a refusal does not depend on the number of children.
    */
   private Promise<Unit> checkKey(RemovedKey key) {
-    RowReader reader = scope.createRowReader();
+
     TableSchema childTable = key.edge.getChild();
     IndexSchema index = key.edge.getReverseIndex();
     return reader
@@ -156,7 +158,7 @@ final class RemovedKeyCheck {
         .then(
             firstPage ->
                 firstPage.getRemainder() == null
-                    ? Promise.of(firstPage)
+                    ? Promise.of(reader.holdRows(firstPage))
                     : checkChildren(key, firstPage.getRows())
                         .then(_ -> reader.matchPrefix(childTable, index, key.prefix)))
         .then(
@@ -170,7 +172,8 @@ final class RemovedKeyCheck {
                     RetryException.Reason.CASCADE_RUNNING, matches.getTombstoneKey());
               }
               plan.requireNoOtherEntries(key.prefix, matches);
-              return checkChildren(key, matches.getRows());
+              return checkChildren(key, matches.getRows())
+                  .andFinally(() -> reader.releaseRows(matches));
             });
   }
 

@@ -16,6 +16,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.RowReader;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -34,6 +35,7 @@ final class SubtreeLocks {
   private record Adoption(Edge edge, byte[] prefix) {}
 
   private final WriteScope scope;
+  private final RowReader reader;
 
   private final CommitPlan plan;
   private final Set<byte[]> keys = new TreeSet<>(Keys.LOGICAL_ORDER);
@@ -43,6 +45,7 @@ final class SubtreeLocks {
 
   SubtreeLocks(WriteScope scope, CommitPlan plan) {
     this.scope = scope;
+    reader = scope.createRowReader();
 
     this.plan = plan;
   }
@@ -107,8 +110,7 @@ final class SubtreeLocks {
 
   private Promise<Unit> addAdoptedRows(Adoption adoption) {
     Edge edge = adoption.edge;
-    return scope
-        .createRowReader()
+    return reader
         .matchPrefix(edge.getChild(), edge.getReverseIndex(), adoption.prefix)
         .map(
             matches -> {

@@ -14,6 +14,7 @@ import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.RowReader;
 import io.kindb.transaction.buffer.WriteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,11 +32,13 @@ final class UniqueCheck {
   private record Claim(RowDelta delta, Row row, @Nullable IndexSchema index, byte[] key) {}
 
   private final WriteScope scope;
+  private final RowReader reader;
   private final CheckRequest request;
   private final CommitPlan plan;
 
   UniqueCheck(WriteScope scope, CheckRequest request, CommitPlan plan) {
     this.scope = scope;
+    reader = scope.createRowReader();
     this.request = request;
     this.plan = plan;
   }
@@ -157,8 +160,7 @@ final class UniqueCheck {
   }
 
   private Promise<Unit> checkIndex(Claim claim, IndexSchema index) {
-    return scope
-        .createRowReader()
+    return reader
         .matchPrefix(claim.delta.table(), index, claim.key)
         .then(
             matches -> {

@@ -15,6 +15,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowChange.Kind;
 import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.RowReader;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
 import java.util.ArrayList;
@@ -296,13 +297,14 @@ public final class WriteApplier {
   /** Finds all children before changing any, so that no child is moved twice by one wave. */
   private Promise<Boolean> planNextWave(List<Action> actions) {
     var outcomes = new TreeMap<byte[], Outcome>(Bytes.ORDER);
+    RowReader reader = scope.createRowReader();
     return recordWave(actions)
         .then(
             _ ->
                 Parallel.forEach(
                     actions,
                     action ->
-                        findChildren(action)
+                        findChildren(reader, action)
                             .map(children -> addOutcomes(action, children, outcomes))))
         .map(
             _ -> {
@@ -333,11 +335,11 @@ public final class WriteApplier {
                     }));
   }
 
-  private Promise<List<Row>> findChildren(Action action) {
+  private Promise<List<Row>> findChildren(RowReader reader, Action action) {
     Promise<Collection<Row>> candidates =
         action.expanded
             ? ExpandedChildren.findAndLock(
-                scope, action.edge, action.prefix, action.newParent == null)
+                scope, reader, action.edge, action.prefix, action.newParent == null)
             : Promise.of(buffer.findChildren(action.edge, action.prefix));
     return candidates.map(
         rows ->

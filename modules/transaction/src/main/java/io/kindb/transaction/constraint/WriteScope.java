@@ -35,7 +35,7 @@ public record WriteScope(
       @Nullable Snapshot snapshot,
       ConstraintErrors errors,
       Cancellation cancellation) {
-    var buffer = new WriteBuffer(gateway.loop());
+    var buffer = new WriteBuffer(gateway);
     buffer.close();
     return new WriteScope(
         schema,

@@ -159,6 +159,7 @@ final class ConflictFinder {
         .map(
             rows -> {
               for (int index = 0; index < keys.size(); index++) {
+                reader.holdRow(rows.get(index));
                 holdersByKey.put(keys.get(index), rows.get(index));
               }
               return Unit.VALUE;

@@ -36,7 +36,7 @@ final class StatementWrites {
   private int writeCount;
   private int indexedWriteCount;
   private long byteCount;
-  private long oldRowBytes;
+  private long decodedBytes;
   private int insertCount;
   private int blindDeleteCount;
 
@@ -60,15 +60,26 @@ final class StatementWrites {
       byteCount += put.row().key().length + put.payload().length;
       insertCount += put.oldRow() == null ? 1 : 0;
     }
-    oldRowBytes +=
-        TransactionSize.estimateOldRowBytes(
-            write.getOldRow(), write instanceof RowWrite.Put put ? put.payload() : null);
+
     blindDeleteCount += write instanceof RowWrite.BlindDelete ? 1 : 0;
 
     if (!addToInsertPlan(write)) {
       getWrites().add(write);
+      decodedBytes += estimateDecodedBytes(write);
     }
-    buffer.checkCapacity(++writeCount, byteCount, oldRowBytes);
+    buffer.checkCapacity(
+        ++writeCount,
+        byteCount,
+        insertPlan == null
+            ? decodedBytes
+            : TransactionSize.estimateEntryBytes(insertPlan.getRequest()));
+  }
+
+  private static long estimateDecodedBytes(RowWrite write) {
+    return write instanceof RowWrite.Put put
+        ? TransactionSize.estimateDecodedBytes(put.oldRow(), put.payload())
+            + TransactionSize.estimateDecodedBytes(put.row(), put.payload())
+        : TransactionSize.estimateDecodedBytes(write.getOldRow(), null);
   }
 
   boolean isEmpty() {
@@ -107,7 +118,12 @@ final class StatementWrites {
 
   private void discardInsertPlan() {
     if (insertPlan != null) {
-      writes.addAll(insertPlan.listWrites());
+      writes.addAll(
+          insertPlan.listWrites(
+              write -> {
+                decodedBytes += estimateDecodedBytes(write);
+                buffer.checkCapacity(writeCount, byteCount, decodedBytes);
+              }));
       insertPlan = null;
     }
   }

@@ -65,7 +65,7 @@ final class TransactionState {
   TransactionState(LoopResources resources, IsolationLevel isolationLevel) {
     this.resources = resources;
     gateway = resources.gateway();
-    buffer = new WriteBuffer(gateway.loop());
+    buffer = new WriteBuffer(gateway);
     expander = new CascadeExpander(this, buffer);
     repeatableSnapshot =
         isolationLevel == IsolationLevel.REPEATABLE_READ ? new Snapshot(gateway, true) : null;

@@ -1,0 +1,95 @@
+package io.kindb.simulator.sql;
+
+import static io.kindb.simulator.sql.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The size of a transaction includes all that it holds, not only its encoded rows. */
+class TransactionMemoryTest extends MemoryTestBase {
+  @Test
+  void countsTheRowsThatChecksAndActionsRead() {
+    client.executeQuery(
+        """
+        CREATE TABLE workspaces (id int PRIMARY KEY);
+        CREATE TABLE projects (id int PRIMARY KEY, workspace_id int REFERENCES workspaces ON DELETE CASCADE);
+        CREATE TABLE documents (id int PRIMARY KEY, code int UNIQUE,
+          project_id int REFERENCES projects ON DELETE CASCADE, body text);
+        CREATE TABLE links (id int PRIMARY KEY, code int REFERENCES documents (code))
+        """);
+    client.executeQuery(
+        "INSERT INTO workspaces VALUES (1); INSERT INTO projects SELECT generate_series(1, 1000), 1");
+    for (int first = 1; first <= 1_000; first += 50) {
+      client.executeQuery(
+          "INSERT INTO documents SELECT g, g, g, repeat('x', 30000) FROM generate_series(%d, %d) g"
+              .formatted(first, first + 49));
+    }
+
+    assertThat(
+            List.of(
+                "INSERT INTO documents SELECT g, g, g FROM generate_series(1, 1000) g ON CONFLICT (id) DO NOTHING",
+                "INSERT INTO documents SELECT g, g, g FROM generate_series(1, 1000) g ON CONFLICT (code) DO NOTHING",
+                "INSERT INTO links SELECT g, g FROM generate_series(1, 1000) g"))
+        .allSatisfy(this::assertExceedsLimit);
+
+    // The expansion is refused before it reaches the locked child of the last parent.
+    other.executeQuery("BEGIN; SELECT id FROM documents WHERE id = 1000 FOR UPDATE");
+    assertExceedsLimit(
+        "SET lock_timeout = '1s'; BEGIN ISOLATION LEVEL REPEATABLE READ;"
+            + " DELETE FROM projects WHERE id IN ("
+            + formatList("%d", 1_000)
+            + ")");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void countsIndexEntries(String format) {
+    client.executeQuery("CREATE TABLE events (id int PRIMARY KEY, name text)");
+    client.executeQuery("CREATE INDEX ON events (repeat(name, 1000))");
+    String insert =
+        format.formatted("INSERT INTO events SELECT g, 10000 + g FROM generate_series(1, %d) g");
+
+    assertExceedsLimit(insert.formatted(2_000));
+
+    client.executeQuery(insert.formatted(200));
+    assertThat(client.queryValue("SELECT count(*) FROM events")).isEqualTo("200");
+  }
+
+  @Test
+  void countsDecodedValuesWhileItHoldsThem() {
+    client.executeQuery(
+        "CREATE TABLE answers (id int PRIMARY KEY, %s)"
+            .formatted(formatList("c%d text DEFAULT 'Y'", 100)));
+    String insert = "INSERT INTO answers SELECT generate_series(1, 6000)";
+
+    assertExceedsLimit("BEGIN; " + insert);
+    client.executeQuery("ROLLBACK");
+
+    // Outside a block the rows stay encoded, until a duplicate key has to be found among them.
+    client.executeQuery(insert);
+    assertExceedsLimit(insert);
+  }
+
+  @Test
+  void transactionMustFitTheSmallestNode() {
+    client.executeQuery("CREATE TABLE files (id int PRIMARY KEY, body text)");
+    cluster.killNode(2);
+    cluster.getMachine(2).setMemoryBudgetBytes(16 << 20);
+    cluster.startNode(2);
+    simulation.runFor(10_000);
+    String insert = "INSERT INTO files SELECT generate_series(1, %d), repeat('x', 100000)";
+
+    assertExceedsLimit(insert.formatted(30));
+
+    client.executeQuery(insert.formatted(15));
+    assertThat(client.queryValue("SELECT count(*) FROM files")).isEqualTo("15");
+  }
+
+  private void assertExceedsLimit(String sql) {
+    assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery(sql));
+  }
+}
