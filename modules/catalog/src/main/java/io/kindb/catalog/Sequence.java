@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param cacheSize how many values a node takes at a time; data of format version 1 has none
  * @param originalId the id before the first restart, which gives a sequence a new id
  * @param customNamespace null for the default namespace
+ * @param pendingBounds the narrower bounds of a block that has not committed, or null
  */
 public record Sequence(
     int id,
@@ -21,7 +22,35 @@ public record Sequence(
     long maximum,
     @Since(2) long cacheSize,
     @Since(2) int originalId,
-    @Since(3) @Nullable NamespaceKey customNamespace) {
+    @Since(3) @Nullable NamespaceKey customNamespace,
+    @Since(4) @Nullable Bounds pendingBounds) {
+  public record Bounds(long minimum, long maximum) {}
+
+  public Sequence(
+      int id,
+      String name,
+      DataType dataType,
+      long start,
+      long increment,
+      long minimum,
+      long maximum,
+      long cacheSize,
+      int originalId,
+      @Nullable NamespaceKey customNamespace) {
+    this(
+        id,
+        name,
+        dataType,
+        start,
+        increment,
+        minimum,
+        maximum,
+        cacheSize,
+        originalId,
+        customNamespace,
+        null);
+  }
+
   public Sequence {
     customNamespace = NamespaceKey.DEFAULT.equals(customNamespace) ? null : customNamespace;
     cacheSize = Math.max(cacheSize, 1);
@@ -30,5 +59,35 @@ public record Sequence(
 
   public NamespaceKey namespace() {
     return Objects.requireNonNullElse(customNamespace, NamespaceKey.DEFAULT);
+  }
+
+  public boolean isInBounds(long value) {
+    return minimum <= value && value <= maximum;
+  }
+
+  /** Returns whether {@code value} is also within the pending bounds. */
+  public boolean allowsValue(long value) {
+    return isInBounds(value)
+        && (pendingBounds == null
+            || (pendingBounds.minimum <= value && value <= pendingBounds.maximum));
+  }
+
+  public boolean isNarrowerThan(Sequence other) {
+    return minimum > other.minimum || maximum < other.maximum;
+  }
+
+  public Sequence withPendingBounds(@Nullable Bounds bounds) {
+    return new Sequence(
+        id,
+        name,
+        dataType,
+        start,
+        increment,
+        minimum,
+        maximum,
+        cacheSize,
+        originalId,
+        customNamespace,
+        bounds);
   }
 }

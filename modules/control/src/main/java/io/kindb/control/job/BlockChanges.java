@@ -158,7 +158,8 @@ final class BlockChanges implements StagedChanges {
 
   private Promise<Unit> stageChange(
       SchemaChange change, StatementSettings settings, Promise<Unit> cancellation) {
-    var stage = new StatementStage(history.getLast(), change);
+    var stage =
+        new StatementStage(history.getLast(), change, jobs.gateway().clusterVersion().getActive());
     return staging
         .expandDeletes(stage.listChangedTableIds(), settings.cancellation())
         .then(
@@ -315,7 +316,10 @@ final class BlockChanges implements StagedChanges {
       List<Step> steps =
           change.lockedTableIds().isEmpty()
               ? SchemaChangePlanner.planChange(catalog, change)
-              : new StatementStage(StagedCatalog.create(catalog), change)
+              : new StatementStage(
+                      StagedCatalog.create(catalog),
+                      change,
+                      jobs.gateway().clusterVersion().getActive())
                   .planStatement(Set.of(), renamer)
                   .batch()
                   .steps();

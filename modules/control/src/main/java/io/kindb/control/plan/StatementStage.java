@@ -51,6 +51,7 @@ public final class StatementStage {
       boolean needsNewSnapshot) {}
 
   private final StagedCatalog previous;
+  private final int clusterVersion;
   private final ViewChange change;
   private final SchemaChange schemaChange;
   private final CatalogDelta delta;
@@ -63,7 +64,8 @@ public final class StatementStage {
   private final Set<Integer> writtenTableIds = new TreeSet<>();
   private final List<Work> copies = new ArrayList<>();
 
-  public StatementStage(StagedCatalog previous, SchemaChange schemaChange) {
+  public StatementStage(StagedCatalog previous, SchemaChange schemaChange, int clusterVersion) {
+    this.clusterVersion = clusterVersion;
     this.previous = previous;
     this.schemaChange = schemaChange;
     change = ViewChange.compute(previous, schemaChange);
@@ -324,9 +326,11 @@ public final class StatementStage {
   }
 
   private Catalog createShared(Collection<Table> tables, Collection<ForeignKey> keys) {
-    return PendingLabels.addLabels(
-        Elements.withContents(previous.shared(), change.view().nextId(), tables, keys),
-        change.view());
+    Catalog shared =
+        PendingLabels.addLabels(
+            Elements.withContents(previous.shared(), change.view().nextId(), tables, keys),
+            change.view());
+    return clusterVersion >= 4 ? PendingBounds.addBounds(shared, change.view()) : shared;
   }
 
   private boolean isNew(int id) {

@@ -6,6 +6,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.SequenceValues;
 import io.kindb.partition.protocol.SequenceCounter;
 import io.kindb.runtime.Promise;
@@ -81,7 +82,7 @@ public final class SequenceGenerator {
 
   public Promise<Unit> setValue(
       Sequence sequence, long catalogVersion, long value, boolean isCalled) {
-    if (value < sequence.minimum() || value > sequence.maximum()) {
+    if (!sequence.isInBounds(value)) {
       return Promise.failed(
           new SqlException(
               SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
@@ -203,7 +204,7 @@ public final class SequenceGenerator {
                       new PartitionRequest.SetSequenceValue(sequence, call.catalogVersion, counter))
                   .handle(
                       response -> {
-                        RetryException.throwIfFenced(response);
+                        throwIfRefused(sequence, response);
                         cache.beginGeneration(sequence, counter);
                         return Promise.done();
                       },
@@ -230,9 +231,16 @@ public final class SequenceGenerator {
                 fenced && gateway.clusterVersion().getActive() >= 4))
         .map(
             response -> {
-              RetryException.throwIfFenced(response);
+              throwIfRefused(sequence, response);
               return (SequenceValues) response;
             });
+  }
+
+  private static void throwIfRefused(Sequence sequence, PartitionResponse response) {
+    if (response instanceof PartitionResponse.SenderBehind && sequence.pendingBounds() != null) {
+      throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
+    }
+    RetryException.throwIfFenced(response);
   }
 
   private static int getPartitionId(Gateway gateway, Sequence sequence) {

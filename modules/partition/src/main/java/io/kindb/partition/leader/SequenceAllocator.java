@@ -18,6 +18,7 @@ import io.kindb.runtime.Unit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Allocates the values of a partition's sequences from the leader's memory. The stored counter of a
@@ -64,13 +65,18 @@ final class SequenceAllocator {
 
   Promise<PartitionResponse> allocateValues(PartitionRequest.AllocateSequenceValues request) {
     Sequence sequence = request.sequence();
-    if (isDropped(sequence, request.catalogVersion())) {
+    Sequence newest = findNewestDefinition(sequence, request.catalogVersion());
+    if (newest == null) {
       return Promise.of(new PartitionResponse.SenderBehind(request.catalogVersion() + 1));
     }
     ActiveSequence active = activateSequence(sequence);
     long count = active.counter.countRemaining(sequence, request.count());
+    SequenceCounter advanced = active.counter.advance(sequence, count);
+    if (count > 0 && !newest.allowsValue(advanced.value())) {
+      return Promise.of(new PartitionResponse.SenderBehind(request.catalogVersion() + 1));
+    }
     var response = new PartitionResponse.SequenceValues(active.counter, count);
-    active.counter = active.counter.advance(sequence, count);
+    active.counter = advanced;
     active.reservedCount -= count;
     if (active.reservedCount < 0) {
       long recentCount = Math.max(active.currentPeriodCount, active.previousPeriodCount);
@@ -86,7 +92,8 @@ final class SequenceAllocator {
    * the second case it counts as having taken effect just before that one.
    */
   Promise<PartitionResponse> setValue(PartitionRequest.SetSequenceValue request) {
-    if (isDropped(request.sequence(), request.catalogVersion())) {
+    Sequence newest = findNewestDefinition(request.sequence(), request.catalogVersion());
+    if (newest == null || !newest.allowsValue(request.counter().value())) {
       return Promise.of(new PartitionResponse.SenderBehind(request.catalogVersion() + 1));
     }
     ActiveSequence active = activateSequence(request.sequence());
@@ -108,14 +115,18 @@ final class SequenceAllocator {
   }
 
   /**
-   * The counter of such a sequence may have been reclaimed, and would start again. A sequence that
-   * a running job creates is in no catalog either, but its requests have the newest version.
+   * Returns null if a later version has dropped the sequence. Its counter may have been reclaimed,
+   * and would start again. A sequence that a running job creates is in no catalog either, but its
+   * requests have the newest version.
    */
-  private boolean isDropped(Sequence sequence, long catalogVersion) {
+  private @Nullable Sequence findNewestDefinition(Sequence sequence, long catalogVersion) {
     Schema latest = leadership.context.schemas().findLatestSchema();
-    return latest != null
-        && catalogVersion < latest.getVersion()
-        && latest.getCatalog().sequences().stream().noneMatch(other -> other.id() == sequence.id());
+    return latest == null || catalogVersion >= latest.getVersion()
+        ? sequence
+        : latest.getCatalog().sequences().stream()
+            .filter(other -> other.id() == sequence.id())
+            .findFirst()
+            .orElse(null);
   }
 
   private ActiveSequence activateSequence(Sequence sequence) {

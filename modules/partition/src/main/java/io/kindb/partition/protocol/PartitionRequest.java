@@ -385,8 +385,9 @@ public sealed interface PartitionRequest {
 
   /**
    * Allocates up to {@code count} values, or only reads with 0. Yields {@code SequenceValues}, or
-   * {@code SenderBehind} if a version after {@code catalogVersion} lacks the sequence. If {@code
-   * fenced}, the fence must also accept that version (I13).
+   * {@code SenderBehind} if a version after {@code catalogVersion} lacks the sequence, or a value
+   * is beyond its newer or pending bounds. If {@code fenced}, the fence must also accept that
+   * version (I13).
    */
   @Tag(40)
   record AllocateSequenceValues(

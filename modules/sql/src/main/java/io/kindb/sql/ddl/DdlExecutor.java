@@ -78,7 +78,11 @@ public final class DdlExecutor {
         settings.noticeListener(),
         binder ->
             schemaChanger.changeSchema(
-                statement.sql(), binder, RenameCommands::renameColumns, settings, cancellation));
+                statement.sql(),
+                base -> SequenceBoundsCheck.requireNoNarrowing(base, binder.apply(base)),
+                RenameCommands::renameColumns,
+                settings,
+                cancellation));
   }
 
   /** As {@link #execute}, but adds the statement to the {@code changes} of a transaction block. */
@@ -88,16 +92,21 @@ public final class DdlExecutor {
       Promise<Unit> cancellation,
       StatementSettings settings,
       StagedChanges changes) {
+    var boundsCheck = new SequenceBoundsCheck(counterReader);
     return runStatement(
         statement,
         context,
         settings.noticeListener(),
         binder ->
-            changes.changeSchema(
-                statement.sql(),
-                binder.andThen(change -> checkAgainstBase(change, changes)),
-                settings,
-                cancellation));
+            changes
+                .changeSchema(
+                    statement.sql(),
+                    base ->
+                        boundsCheck.recordChange(
+                            base, checkAgainstBase(binder.apply(base), changes)),
+                    settings,
+                    cancellation)
+                .then(_ -> boundsCheck.checkCounters()));
   }
 
   /** The constraints that the block has dropped still act for other sessions. */
@@ -125,8 +134,8 @@ public final class DdlExecutor {
               new CatalogDraft(base, context.getNameScope(), notices::add),
               context);
         };
-    return new SequenceBoundsCheck(counterReader)
-        .changeSchema(changer, binder)
+    return changer
+        .apply(binder)
         .andFinally(() -> notices.forEach(noticeConsumer))
         .map(_ -> getCommandTag(statement.command()));
   }

@@ -10,75 +10,69 @@ import io.kindb.runtime.ExpectedFailure;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.function.Function;
 
 /**
- * Refuses one statement if it narrows a sequence past its counter. Binding cannot wait for a read,
- * so it is abandoned at each counter that is missing, and repeated after the read.
+ * Refuses one statement if it narrows a sequence past its counter. The counter is read after the
+ * statement has been staged, since only then no other session can pass the new bounds.
  */
-final class SequenceBoundsCheck {
-  private static final class MissingCounterException extends RuntimeException
+public final class SequenceBoundsCheck {
+  /** Ends a statement outside a block that narrows a sequence, before it has changed anything. */
+  public static final class BlockRequiredException extends RuntimeException
       implements ExpectedFailure {
     private static final long serialVersionUID = 1;
 
-    final transient Sequence sequence;
-
-    MissingCounterException(Sequence sequence) {
+    BlockRequiredException() {
       super(null, null, false, false);
-      this.sequence = sequence;
     }
   }
 
   private final Function<Sequence, Promise<SequenceCounter>> counterReader;
-  private final Map<Integer, Long> valuesBySequenceId = new HashMap<>();
+  private List<Sequence> narrowedSequences = List.of();
 
   SequenceBoundsCheck(Function<Sequence, Promise<SequenceCounter>> counterReader) {
     this.counterReader = counterReader;
   }
 
-  /** Passes {@code changer} a binder that checks the result of {@code binder}. */
-  Promise<Unit> changeSchema(
-      Function<Function<Catalog, SchemaChange>, Promise<Unit>> changer,
-      Function<Catalog, SchemaChange> binder) {
-    return changer
-        .apply(base -> checkChange(base, binder.apply(base)))
-        .recover(
-            failure ->
-                failure instanceof MissingCounterException missing
-                    ? readCounter(missing.sequence).then(_ -> changeSchema(changer, binder))
-                    : Promise.failed(failure));
-  }
-
-  private Promise<Unit> readCounter(Sequence sequence) {
-    return counterReader
-        .apply(sequence)
-        .map(
-            counter -> {
-              valuesBySequenceId.put(sequence.id(), counter.value());
-              return Unit.VALUE;
-            });
-  }
-
-  private SchemaChange checkChange(Catalog base, SchemaChange change) {
-    var oldSequencesById = new HashMap<Integer, Sequence>();
-    base.sequences().forEach(sequence -> oldSequencesById.put(sequence.id(), sequence));
-    for (Sequence sequence : change.target().sequences()) {
-      Sequence old = oldSequencesById.get(sequence.id());
-      if (old != null
-          && (sequence.minimum() > old.minimum() || sequence.maximum() < old.maximum())) {
-        Long value = valuesBySequenceId.get(sequence.id());
-        if (value == null) {
-          throw new MissingCounterException(old);
-        }
-        checkValue(sequence, value);
-      }
+  /** Returns {@code change}, or throws {@link BlockRequiredException}. */
+  static SchemaChange requireNoNarrowing(Catalog base, SchemaChange change) {
+    if (!listNarrowedSequences(base, change).isEmpty()) {
+      throw new BlockRequiredException();
     }
     return change;
   }
 
-  private static void checkValue(Sequence sequence, long value) {
-    if (value < sequence.minimum() || value > sequence.maximum()) {
+  SchemaChange recordChange(Catalog base, SchemaChange change) {
+    narrowedSequences = listNarrowedSequences(base, change);
+    return change;
+  }
+
+  /** Checks the sequences of the last {@link #recordChange}. */
+  Promise<Unit> checkCounters() {
+    return Promise.all(
+            narrowedSequences.stream()
+                .map(
+                    sequence ->
+                        counterReader
+                            .apply(sequence)
+                            .map(counter -> checkValue(sequence, counter.value())))
+                .toList())
+        .map(_ -> Unit.VALUE);
+  }
+
+  private static List<Sequence> listNarrowedSequences(Catalog base, SchemaChange change) {
+    var oldSequencesById = new HashMap<Integer, Sequence>();
+    base.sequences().forEach(sequence -> oldSequencesById.put(sequence.id(), sequence));
+    return change.target().sequences().stream()
+        .filter(
+            sequence ->
+                sequence.isNarrowerThan(oldSequencesById.getOrDefault(sequence.id(), sequence)))
+        .toList();
+  }
+
+  private static Unit checkValue(Sequence sequence, long value) {
+    if (!sequence.isInBounds(value)) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           value < sequence.minimum()
@@ -87,5 +81,6 @@ final class SequenceBoundsCheck {
               : "RESTART value (%d) cannot be greater than MAXVALUE (%d)"
                   .formatted(value, sequence.maximum()));
     }
+    return Unit.VALUE;
   }
 }

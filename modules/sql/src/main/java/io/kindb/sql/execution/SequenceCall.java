@@ -5,6 +5,7 @@ import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.expression.BoundExpression;
@@ -105,6 +106,10 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
       Frame frame, Sequence target, @Nullable Object[] operandValues) {
     frame.getSession().checkWritable("setval()");
     long value = (Long) operandValues[1];
+    // The partition would refuse the value only after the statement has given up its retries.
+    if (target.isInBounds(value) && !target.allowsValue(value)) {
+      throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
+    }
     boolean called = operandValues.length < 3 || (Boolean) operandValues[2];
     Database database = frame.getExecution().getServices().database();
     return frame

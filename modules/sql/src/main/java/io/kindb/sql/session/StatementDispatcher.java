@@ -10,6 +10,7 @@ import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.ddl.DdlExecutor;
+import io.kindb.sql.ddl.SequenceBoundsCheck;
 import io.kindb.sql.execution.SessionEvaluation;
 import io.kindb.sql.execution.SessionLocks;
 import io.kindb.transaction.StatementSettings;
@@ -103,7 +104,19 @@ final class StatementDispatcher {
                 .then(_ -> executor.execute(statement, context, cancellation, settings))
             : executor.stage(
                 statement, context, cancellation, settings, block.getStagedChanges(executor));
-    return tag.map(StatementResult::ofTag);
+    return tag.map(StatementResult::ofTag)
+        .recover(
+            failure ->
+                failure instanceof SequenceBoundsCheck.BlockRequiredException
+                    ? executeInOwnBlock(statement, interruption)
+                    : Promise.failed(failure));
+  }
+
+  private Promise<StatementResult> executeInOwnBlock(
+      DdlStatement statement, Interruption interruption) {
+    block.beginImplicit();
+    return executeDdl(statement, interruption)
+        .then(result -> commands.commitTransaction(interruption).map(_ -> result));
   }
 
   void checkAllowed(StatementProperties statement) {
