@@ -9,5 +9,6 @@ A queue of steps that more urgent work starved also kept every repetition of its
 delete is refused before its commit while they fill their share. Queues drop answered requests, and an ended leadership removes its callbacks.
 
 **Cost.** While the roots of unfinished cascades fill an eighth of the budget, as in a long outage, a small delete with children also waits, and gets 40001 after 70 s.
+On a loaded machine the six deletes now completed in 115 s. One at a time, three took 21, 17 and 13 s, against 17, 14 and 12 s before, in one run each.
 
 **Test.** `CascadeMemoryTest.tombstonesAreBounded` with 12 workspaces, and `deletesAreRefusedWhileUnfinishedRootsFillTheirMemory`.
