@@ -9,8 +9,12 @@ next tenant's workspace.
 which was the old key of the next project, whose action ran one wave later.
 
 **Fix.** `ReferenceTracker` keeps the versions that the written rows had before the statement. An action skips a row whose
-reference named another parent then. That also covers a reference to which the statement itself assigns its parent's new key,
+reference named another parent then. That also covers a
+reference that shares a column with its row's own key,
 self-references, and ON DELETE actions in the same statement.
+
+A first version let any assigned reference follow its old parent if it equalled that parent's new key. Another model tester showed
+that PostgreSQL gives it to the key's earlier holder.
 
 **Cost.** A map entry for each row of a wave that has actions. An exchange of keys on a cycle of foreign keys now succeeds, like
 other exchanges. It gave 23505 only because the second move never ended.

@@ -13,8 +13,12 @@ only if the awaited row may have got a new primary key. For that, a commit's loc
 This also showed that an exchange of primary keys did not wait for `FOR KEY SHARE`. The model lets a write take effect between a
 transaction's delete and insert of its row.
 
+A first version also skipped a row that had been renumbered and given its key back, as another model tester found. A primary-key
+update now keeps 24 bits of the creation stamp, by which the waiter recognizes its row.
+
 **Cost.** `UPDATE ... WHERE id = 1` can report no row although every committed state had one, as in PostgreSQL. Until format
-version 4 is active, a statement that is no plain lookup by primary key still runs again when its row's primary key has passed to
+version 4 is active, a statement
+still runs again when its row's primary key has passed to
 another row, because an older leader does not report moves with a granted lock.
 
 **Test.** `RowLockRecheckTest.waiterSkipsTheRowThatTookTheKeyOfADeletedRow` and `exchangeOfPrimaryKeysWaitsForAKeyShareLock`; both

@@ -42,6 +42,21 @@ public record Row(
     this(key, version, keyStamp, creationStamp, columnStamps, values, 0);
   }
 
+  /** The bits of a creation stamp that a primary-key update keeps. */
+  private static final long LINEAGE_MASK = -1L << 40;
+
+  /**
+   * Returns whether primary-key updates can lead from one of these creation stamps to the other.
+   */
+  public static boolean hasSameLineage(long creationStamp, long otherStamp) {
+    return ((creationStamp ^ otherStamp) & LINEAGE_MASK) == 0;
+  }
+
+  /** Returns the creation stamp of this row after the primary-key update that has {@code stamp}. */
+  public long computeMovedStamp(long stamp) {
+    return (creationStamp & LINEAGE_MASK) | (stamp & ~LINEAGE_MASK);
+  }
+
   /** Returns a new stamp. */
   public static long generateStamp(RandomGenerator random) {
     return random.nextLong() | 1;

@@ -2,9 +2,13 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.partition.protocol.MergedScan;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
+import io.kindb.testing.ExpectedFailure;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +39,32 @@ class ClockSkewTest {
       writer.query("UPDATE counters SET value = 1 WHERE id = " + id);
 
       assertThat(reader.query("SELECT value FROM counters WHERE id = " + id)).hasToString("[[0]]");
+      reader.query("COMMIT");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      "under clock skew, a snapshot can hold the later of two writes that overlap its start")
+  void snapshotHasNoWriteWithoutItsPredecessor() {
+    List<SimulatedConnection> writers =
+        IntStream.range(0, NODE_COUNT).mapToObj(cluster::connect).toList();
+    simulation.setCallDelay(
+        request -> request instanceof MergedScan ? simulation.getRandom().nextInt(20) : 0);
+    for (int value = 1; value <= 5_000; value++) {
+      cluster.getMachine(0).jumpClock(100);
+      var snapshot =
+          reader.execute(
+              "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM counters WHERE id = 0");
+      for (int id = 0; id <= ROW_COUNT; id++) {
+        writers
+            .get(simulation.getRandom().nextInt(NODE_COUNT))
+            .query("UPDATE counters SET value = %d WHERE id = %d".formatted(value, id));
+      }
+      simulation.await(snapshot).requireSuccess();
+
+      assertThat(reader.query("SELECT value FROM counters ORDER BY id"))
+          .isEqualTo(reader.query("SELECT value FROM counters ORDER BY value DESC"));
       reader.query("COMMIT");
     }
   }

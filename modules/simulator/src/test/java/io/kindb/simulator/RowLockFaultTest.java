@@ -2,6 +2,7 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
@@ -345,5 +346,24 @@ class RowLockFaultTest extends RowLockTestBase {
 
     assertThat(format(awaitUnblocked(update))).isEqualTo("UPDATE 1");
     assertThat(countRows("tasks WHERE project_id = 1")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK", "ROLLBACK TO start", "COMMIT"})
+  void endOfABlockWaitsForALateRelease(String statement) {
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.ReleaseLocks
+                ? 400
+                : 0);
+    for (String lastStatement : List.of("SELECT 1", "SELECT 1 / 0")) {
+      client.awaitResult("BEGIN; SAVEPOINT start; %s; %s".formatted(LOCK_ALL, lastStatement));
+      client.query(statement);
+
+      assertThat(otherClient.query("BEGIN; " + LOCK_ALL + " SKIP LOCKED")).hasSize(67);
+      otherClient.query("ROLLBACK");
+      client.query("ROLLBACK");
+    }
   }
 }

@@ -2,9 +2,11 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -132,5 +134,42 @@ class RowLockRecheckTest extends RowLockTestBase {
     client.query("COMMIT");
 
     assertThat(format(awaitUnblocked(update))).isEqualTo("UPDATE 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UPDATE projects SET id = 3 WHERE id = 4, UPDATE 1",
+    "INSERT INTO projects VALUES (3), UPDATE 0"
+  })
+  void waiterByKeyFindsAMovedRowOnlyIfItHasReturned(String statement, String expectedResult) {
+    client.query("BEGIN; UPDATE projects SET id = 4 WHERE id = 3; " + statement);
+    var update = startBlocked(otherClient, "UPDATE projects SET counter = 1 WHERE id = 3");
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(update))).isEqualTo(expectedResult);
+  }
+
+  @Test
+  void waiterSkipsAReplacementAfterAnUnrelatedSchemaChange() {
+    checkReplacementIsSkipped("CREATE TABLE unrelated_%d (id int)");
+  }
+
+  @Test
+  @ExpectedFailure("a change of the awaited row's table runs the waiter again, at a new snapshot")
+  void waiterSkipsAReplacementAfterAChangeOfItsTable() {
+    checkReplacementIsSkipped("ALTER TABLE projects ALTER counter SET DEFAULT %d");
+  }
+
+  private void checkReplacementIsSkipped(String schemaChangeFormat) {
+    for (int index = 0; index < 5; index++) {
+      client.query("BEGIN; DELETE FROM projects WHERE id = 3; INSERT INTO projects VALUES (3)");
+      var delete = startBlocked(otherClient, "BEGIN; DELETE FROM projects WHERE id = 3");
+      simulation.runFor(20L * index);
+      thirdClient.query(schemaChangeFormat.formatted(index));
+      client.query("COMMIT");
+
+      assertThat(format(awaitUnblocked(delete))).isEqualTo("DELETE 0");
+      otherClient.query("COMMIT");
+    }
   }
 }

@@ -52,4 +52,7 @@ public interface Transaction {
    * #rollbackToSavepoint}.
    */
   Promise<Unit> rollback();
+
+  /** Waits for the releases that a rollback has awaited only briefly. Never fails. */
+  Promise<Unit> awaitLockReleases();
 }

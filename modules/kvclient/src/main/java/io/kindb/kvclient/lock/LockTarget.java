@@ -52,8 +52,9 @@ public record LockTarget(
   boolean isReplacement(LockResult result) {
     return result.isLocked()
         && hasNewerValue(result)
-        && RowCodec.getCreationStamp(requireNonNull(result.value()))
-            != requireNonNull(readRow).creationStamp();
+        && !Row.hasSameLineage(
+            RowCodec.getCreationStamp(requireNonNull(result.value())),
+            requireNonNull(readRow).creationStamp());
   }
 
   private boolean hasNewerValue(LockResult result) {

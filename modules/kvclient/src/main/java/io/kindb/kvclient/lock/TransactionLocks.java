@@ -10,6 +10,7 @@ import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.KeyBatch;
 import io.kindb.kvclient.Parallel;
+import io.kindb.kvclient.PartitionRouter;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.Slices;
 import io.kindb.partition.protocol.LockRequest;
@@ -67,6 +68,7 @@ public final class TransactionLocks {
   private final HeldLockSet held = new HeldLockSet();
 
   private Promise<?> lastOperation = Promise.done();
+  private Promise<Unit> releasesDelivered = Promise.done();
   private long nextNumber;
   private long waitMillis;
   private int processId;
@@ -169,6 +171,13 @@ public final class TransactionLocks {
   /** Releases the locks that were requested after {@code mark}. Never fails. */
   public Promise<Unit> releaseLocks(long mark) {
     return runInTurn(() -> sendReleases(held.removeLocks(mark), mark, nextNumber));
+  }
+
+  /** Completes when every leader has answered the releases so far, or counts as unavailable. */
+  public Promise<Unit> awaitReleases() {
+    return limitWait(
+        lastOperation.handle(_ -> releasesDelivered, _ -> releasesDelivered),
+        PartitionRouter.REQUEST_TIMEOUT_MILLIS);
   }
 
   /** Makes {@code request} commit only if no lock has been lost (I17). */
@@ -274,12 +283,19 @@ public final class TransactionLocks {
       return Promise.done();
     }
     var request = new ReleaseLocks(owner, startNumber, endNumber);
-    var released = new Promise<Unit>();
+    Promise<Unit> delivered =
+        Parallel.forEach(
+            List.copyOf(partitionIds), partitionId -> sendRelease(partitionId, request));
+    releasesDelivered = releasesDelivered.then(_ -> delivered);
+    return limitWait(delivered, MAX_RELEASE_WAIT_MILLIS);
+  }
+
+  private Promise<Unit> limitWait(Promise<Unit> completion, long timeoutMillis) {
+    var ended = new Promise<Unit>();
     EventLoop.Timer timer =
-        gateway.loop().schedule(MAX_RELEASE_WAIT_MILLIS, () -> released.complete(Unit.VALUE));
-    Parallel.forEach(List.copyOf(partitionIds), partitionId -> sendRelease(partitionId, request))
-        .forwardTo(released);
-    return released.andFinally(timer::cancel);
+        gateway.loop().schedule(timeoutMillis, () -> ended.complete(Unit.VALUE));
+    completion.forwardTo(ended);
+    return ended.andFinally(timer::cancel);
   }
 
   /** After {@link #close}, a leader that gets no release learns of it from its own queries. */

@@ -135,7 +135,7 @@ final class SessionCommands {
 
     prepareBlockEnd();
     state.getCursors().closeDeclaredAfter(0);
-    block.rollback();
+    block.rollbackAndAwaitReleases();
   }
 
   private void prepareBlockEnd() {

@@ -60,6 +60,7 @@ final class TransactionBlock {
   private @Nullable String readOnly;
   private @Nullable StagedChanges stagedChanges;
   private Promise<Unit> reversal = Promise.done();
+  private Promise<Unit> lockReleases = Promise.done();
   private long lastSavepointNumber;
 
   TransactionBlock(
@@ -199,6 +200,12 @@ final class TransactionBlock {
     endBlock(false);
   }
 
+  /** Unlike an error, the client's ROLLBACK is answered only once slow releases have arrived. */
+  void rollbackAndAwaitReleases() {
+    rollback();
+    addReversal(lockReleases);
+  }
+
   /**
    * Completes when the row locks and schema changes of the last rollback no longer affect other
    * sessions.
@@ -232,6 +239,7 @@ final class TransactionBlock {
     }
     if (transaction != null) {
       addReversal(transaction.rollback());
+      lockReleases = transaction.awaitLockReleases();
       transaction = null;
     }
   }
@@ -313,6 +321,7 @@ final class TransactionBlock {
     Savepoint savepoint = savepoints.get(index);
     portalCloser.accept(savepoint.number);
     addReversal(getTransaction().rollbackToSavepoint(savepoint.writeMarker));
+    addReversal(getTransaction().awaitLockReleases());
     truncateSavepoints(index + 1);
     settings.restoreState(savepoint.settings);
     readOnly = savepoint.readOnly;

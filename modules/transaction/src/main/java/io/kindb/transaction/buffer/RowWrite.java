@@ -69,7 +69,7 @@ public sealed interface RowWrite {
                 && Arrays.equals(
                     oldRow.key(), keyCodec.encodePrefix(keyCodec.extractValues(values)))
             ? table.updateRow(oldRow, values, stamp)
-            : table.createRow(values, stamp);
+            : table.createRow(values, oldRow == null ? stamp : oldRow.computeMovedStamp(stamp));
     return new Put(table, oldRow, row, table.getRowCodec().encodePayload(row));
   }
 }

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
+import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.buffer.RowWrite;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -81,9 +83,11 @@ final class ReferenceTracker {
     if (reference == null) {
       return true;
     }
-    // The statement itself may have given the reference the new key of its parent.
+    // A change of the child's own key, such as its tenant, can give the reference its parent's new
+    // key.
     boolean followsParent =
         originalReference != null
+            && changesOnlyKeyColumns(edge, versions)
             && keyUpdates.contains(new KeyUpdate(edge, originalReference, reference));
     return Arrays.equals(
         followsParent ? originalReference : reference, computeOriginalKey(edge, parent));
@@ -109,6 +113,15 @@ final class ReferenceTracker {
     Row original = getVersions(parent).original;
     byte[] key = original == null ? null : Edges.computeReferencedKey(edge, original);
     return key != null ? key : requireNonNull(Edges.computeReferencedKey(edge, parent));
+  }
+
+  private static boolean changesOnlyKeyColumns(Edge edge, Versions child) {
+    return edge.getForeignKey().childColumnIds().stream()
+        .allMatch(
+            id ->
+                Objects.deepEquals(
+                        requireNonNull(child.original).values()[id], child.assigned.values()[id])
+                    || RowToLock.hasUniqueColumn(edge.getChild(), id::equals));
   }
 
   private Versions getVersions(Row row) {

@@ -107,12 +107,18 @@ final class TransactionBlock implements Transaction {
                 .execute()
             : verifyLocks(settings);
     return committed.handle(
-        _ -> state.close(), failure -> state.close().then(_ -> Promise.failed(failure)));
+        _ -> state.close().then(_ -> awaitLockReleases()),
+        failure -> state.close().then(_ -> Promise.failed(failure)));
   }
 
   @Override
   public Promise<Unit> rollback() {
     return state.close();
+  }
+
+  @Override
+  public Promise<Unit> awaitLockReleases() {
+    return state.awaitLockReleases();
   }
 
   /**

@@ -187,6 +187,10 @@ final class TransactionState {
     return releaseLocks(Math.max(mark, retainedLockMark));
   }
 
+  Promise<Unit> awaitLockReleases() {
+    return locks == null ? Promise.done() : locks.awaitReleases();
+  }
+
   Promise<Unit> releaseLocks(long mark) {
     return locks == null ? Promise.done() : locks.releaseLocks(mark);
   }
