@@ -16,6 +16,10 @@ transaction's delete and insert of its row.
 A first version also skipped a row that had been renumbered and given its key back, as another model tester found. A primary-key
 update now keeps 24 bits of the creation stamp, by which the waiter recognizes its row.
 
+That tester also showed that DDL just before the holder's commit ran the waiter again. A lookup by primary key now remembers its row
+across attempts. Other statements still act on the replacement if the DDL concerns their tables: the new version may not read the old
+snapshot (I18). `waitingScanSkipsAReplacementAfterAChangeOfItsTable` shows that open case.
+
 **Cost.** `UPDATE ... WHERE id = 1` can report no row although every committed state had one, as in PostgreSQL. Until format
 version 4 is active, a statement
 still runs again when its row's primary key has passed to

@@ -149,21 +149,29 @@ class RowLockRecheckTest extends RowLockTestBase {
     assertThat(format(awaitUnblocked(update))).isEqualTo(expectedResult);
   }
 
-  @Test
-  void waiterSkipsAReplacementAfterAnUnrelatedSchemaChange() {
-    checkReplacementIsSkipped("CREATE TABLE unrelated_%d (id int)");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    CREATE TABLE unrelated_%d (id int) | id > 2
+    BEGIN; LOCK TABLE holds; TABLE holds; COMMIT | id > 2
+    ALTER TABLE projects ADD extra_%d int | id = 3
+    """)
+  void waiterSkipsAReplacementAfterASchemaChange(String schemaChangeFormat, String condition) {
+    checkReplacementIsSkipped(schemaChangeFormat, condition);
   }
 
   @Test
   @ExpectedFailure("a change of the awaited row's table runs the waiter again, at a new snapshot")
-  void waiterSkipsAReplacementAfterAChangeOfItsTable() {
-    checkReplacementIsSkipped("ALTER TABLE projects ALTER counter SET DEFAULT %d");
+  void waitingScanSkipsAReplacementAfterAChangeOfItsTable() {
+    checkReplacementIsSkipped("ALTER TABLE projects ADD extra_%d int", "id > 2");
   }
 
-  private void checkReplacementIsSkipped(String schemaChangeFormat) {
+  private void checkReplacementIsSkipped(String schemaChangeFormat, String condition) {
     for (int index = 0; index < 5; index++) {
       client.query("BEGIN; DELETE FROM projects WHERE id = 3; INSERT INTO projects VALUES (3)");
-      var delete = startBlocked(otherClient, "BEGIN; DELETE FROM projects WHERE id = 3");
+      var delete = startBlocked(otherClient, "BEGIN; DELETE FROM projects WHERE " + condition);
       simulation.runFor(20L * index);
       thirdClient.query(schemaChangeFormat.formatted(index));
       client.query("COMMIT");

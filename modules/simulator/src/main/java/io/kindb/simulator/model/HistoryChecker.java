@@ -120,14 +120,19 @@ public final class HistoryChecker {
 
   /**
    * As in PostgreSQL, a write whose row a transaction deletes does not act on the row that the same
-   * transaction inserts. It takes effect between the two, when the key has no row.
+   * transaction inserts. It takes effect between the two, when the key has no row. A recorded
+   * transaction has only inserts that added their row.
    */
   private static boolean skipsReplacement(Call waiter, Call holder) {
     return waiter.outcome() instanceof Outcome.NoRow
         && waiter.operation() instanceof Operation.Write write
         && !isInsert(write)
         && holder.operation() instanceof Operation.Transaction(List<Operation.Write> writes)
-        && writes.stream().anyMatch(other -> isInsert(other) && other.row() == write.row());
+        && writes.stream()
+            .dropWhile(
+                other ->
+                    !(other instanceof Operation.Delete || other instanceof Operation.DeleteRows))
+            .anyMatch(other -> isInsert(other) && other.row() == write.row());
   }
 
   private static boolean isInsert(Operation.Write write) {

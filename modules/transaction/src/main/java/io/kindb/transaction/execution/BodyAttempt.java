@@ -280,7 +280,10 @@ final class BodyAttempt implements RowAccess {
                               keys.recordConfirmation();
                               byte[] value = result.value();
                               return Collections.singletonList(
-                                  value == null ? null : table.getRowCodec().decodeRow(key, value));
+                                  value == null
+                                      ? null
+                                      : state.skipReplacement(
+                                          table.getRowCodec().decodeRow(key, value)));
                             }));
   }
 

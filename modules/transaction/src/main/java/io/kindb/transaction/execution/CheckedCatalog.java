@@ -1,6 +1,7 @@
 package io.kindb.transaction.execution;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Schema;
 import io.kindb.runtime.Codec;
@@ -35,15 +36,22 @@ final class CheckedCatalog {
     addReachableTables(catalog, ForeignKey::parentTableId, ForeignKey::childTableId, tableIds);
     addReachableTables(catalog, ForeignKey::childTableId, ForeignKey::parentTableId, tableIds);
     tableIds.addAll(lockedRelationIds);
-    return new Catalog(
-        0,
-        0,
-        catalog.tables().stream().filter(table -> tableIds.contains(table.id())).toList(),
-        catalog.foreignKeys().stream()
-            .filter(key -> tableIds.contains(key.childTableId()))
-            .toList(),
-        List.of(),
-        catalog.objects());
+    var mark =
+        new CopyMark(
+            0,
+            CopyMark.getMark(catalog).tableEpochs().stream()
+                .filter(entry -> tableIds.contains(entry.tableId()))
+                .toList());
+    return mark.applyTo(
+        new Catalog(
+            0,
+            0,
+            catalog.tables().stream().filter(table -> tableIds.contains(table.id())).toList(),
+            catalog.foreignKeys().stream()
+                .filter(key -> tableIds.contains(key.childTableId()))
+                .toList(),
+            List.of(),
+            catalog.objects()));
   }
 
   private static void addReachableTables(

@@ -1,5 +1,6 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -30,6 +31,7 @@ import io.kindb.transaction.constraint.RepeatableView;
 import io.kindb.transaction.constraint.WriteScope;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +53,7 @@ final class TransactionState {
   private LockSettings lockSettings = LockSettings.DEFAULT;
   private ZoneId timeZone = ZoneOffset.UTC;
   private @Nullable Set<byte[]> awaitedRowKeys;
+  private @Nullable Row lookedUpRow;
   private boolean locking;
   private boolean restartable;
 
@@ -173,11 +176,24 @@ final class TransactionState {
     awaitedRowKeys.add(key);
   }
 
+  /**
+   * Returns {@code row}, which the statement has looked up in order to lock it, or null if an
+   * earlier attempt found another row at that key.
+   */
+  @Nullable Row skipReplacement(Row row) {
+    if (lookedUpRow == null
+        || !Arrays.equals(lookedUpRow.key(), row.key())
+        || gateway.clusterVersion().getActive() < 4) {
+      lookedUpRow = row;
+    }
+    return Row.hasSameLineage(lookedUpRow.creationStamp(), row.creationStamp()) ? row : null;
+  }
+
   /** Keeps the locks so far until the transaction ends or rolls back to a savepoint. */
   void retainLocks() {
     if (locks != null) {
-
       awaitedRowKeys = null;
+      lookedUpRow = null;
       retainedLockMark = locks.getMark();
     }
   }
