@@ -17,7 +17,8 @@ public class SqlException extends RuntimeException implements ExpectedFailure {
     TABLE,
     COLUMN,
     CONSTRAINT,
-    ROUTINE
+    ROUTINE,
+    SCHEMA
   }
 
   private final SqlState sqlState;
@@ -37,6 +38,12 @@ public class SqlException extends RuntimeException implements ExpectedFailure {
   public SqlException withField(Field field, String text) {
     fields.put(field, text);
     return this;
+  }
+
+  /** Sets the fields that name {@code table}, and returns this exception. */
+  public SqlException withTable(Table table) {
+    return withField(Field.SCHEMA, table.namespace().schemaName())
+        .withField(Field.TABLE, table.name());
   }
 
   public SqlState getSqlState() {

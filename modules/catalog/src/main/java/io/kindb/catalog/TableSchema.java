@@ -207,9 +207,7 @@ public final class TableSchema {
   public SqlException attributeError(SqlException error, String elementName, ElementState state) {
     return state == ElementState.PUBLIC
         ? error
-        : error
-            .withField(SqlException.Field.TABLE, table.name())
-            .withField(SqlException.Field.CONSTRAINT, elementName);
+        : error.withTable(table).withField(SqlException.Field.CONSTRAINT, elementName);
   }
 
   private boolean mayExceedKeySize(@Nullable Object[] values) {

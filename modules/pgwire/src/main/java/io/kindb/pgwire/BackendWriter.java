@@ -161,9 +161,6 @@ record BackendWriter(OutputBuffer output) {
     writeField(message, 'C', report.getSqlState().getCode());
     writeField(message, 'M', String.valueOf(report.getMessage()));
     report.getFields().forEach((field, text) -> writeField(message, getFieldCode(field), text));
-    if (report.getFields().containsKey(SqlException.Field.TABLE)) {
-      writeField(message, 's', "public");
-    }
     message.writeByte(0);
     output.endMessage();
   }
@@ -179,6 +176,7 @@ record BackendWriter(OutputBuffer output) {
       case HINT -> 'H';
       case POSITION -> 'P';
       case CONTEXT -> 'W';
+      case SCHEMA -> 's';
       case TABLE -> 't';
       case COLUMN -> 'c';
       case CONSTRAINT -> 'n';

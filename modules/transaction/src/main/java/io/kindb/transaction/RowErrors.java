@@ -45,7 +45,7 @@ public record RowErrors(
   public SqlException createViolation(SqlState sqlState, String message) {
     return new SqlException(sqlState, message)
         .withField(Field.DETAIL, formatFailingRow())
-        .withField(Field.TABLE, table.name());
+        .withTable(table);
   }
 
   public String formatFailingRow() {

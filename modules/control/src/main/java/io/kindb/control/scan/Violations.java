@@ -69,9 +69,7 @@ record Violations(Table table, RowEvaluator evaluator) {
   }
 
   private SqlException createError(SqlState sqlState, String message, String detail) {
-    return new SqlException(sqlState, message)
-        .withField(Field.DETAIL, detail)
-        .withField(Field.TABLE, table.name());
+    return new SqlException(sqlState, message).withField(Field.DETAIL, detail).withTable(table);
   }
 
   private RowErrors createRowErrors(Row row) {

@@ -161,7 +161,7 @@ public final class ConstraintErrors {
       SqlState state, String message, String detail, Table table, String constraintName) {
     return new SqlException(state, message)
         .withField(Field.DETAIL, detail)
-        .withField(Field.TABLE, table.name())
+        .withTable(table)
         .withField(Field.CONSTRAINT, constraintName);
   }
 }

@@ -18,7 +18,7 @@ public final class PendingConstraints {
   /** Returns whether {@code error}, which arose under {@code schema}, names such a constraint. */
   public static boolean isViolation(Schema schema, SqlException error) {
     String tableName = error.getFields().get(SqlException.Field.TABLE);
-    // The error names no namespace. A match in another one only delays its report.
+    // A match in another namespace only delays the report of the error.
     return tableName != null
         && schema.getTables().stream()
             .anyMatch(
