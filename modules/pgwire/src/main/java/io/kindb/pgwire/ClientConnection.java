@@ -107,6 +107,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     long byteCount = channel.isWritable() ? 0 : BYTES_PER_UNSENT_BYTE * timer.countUnsentBytes();
     exceedsOutputMemory = !outputMemory.tryResize(byteCount);
     outputMemory.forceResize(byteCount);
+    if (channel.isActive()) {
+      applyUserTimeout();
+    }
     updateTimeout();
   }
 
@@ -231,11 +234,23 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   private void applyKeepAlive() {
-    new KeepAlive(
-            settings.keepAliveIdleSeconds(),
-            settings.keepAliveIntervalSeconds(),
-            settings.keepAliveProbeCount())
-        .applyTo(channel);
+    createKeepAlive().applyTo(channel);
+    applyUserTimeout();
+  }
+
+  /** A client that only reads slowly is left to {@code client_stall_timeout}. */
+  private void applyUserTimeout() {
+    KeepAlive keepAlive = createKeepAlive();
+    keepAlive.setUserTimeout(
+        channel,
+        channel.isWritable() && !settings.allowsStallBeyond(keepAlive.computeTimeoutMillis()));
+  }
+
+  private KeepAlive createKeepAlive() {
+    return new KeepAlive(
+        settings.keepAliveIdleSeconds(),
+        settings.keepAliveIntervalSeconds(),
+        settings.keepAliveProbeCount());
   }
 
   @Override

@@ -9,9 +9,11 @@ import io.kindb.pgwire.BackendWriter.AuthenticationStep;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.session.CancelKey;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.sql.session.TransactionStatus;
+import io.kindb.sql.text.Utf8;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -181,6 +183,10 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
     }
     parameters.merge("database", getUserName(), (given, user) -> given.isEmpty() ? user : given);
+    for (String key : List.of("user", "database")) {
+      parameters.computeIfPresent(
+          key, (_, name) -> Utf8.truncateText(name, Identifiers.MAX_LENGTH_BYTES));
+    }
     String replication = parameters.remove("replication");
     if (replication != null && !replication.matches("(?i)f(alse)?|no?|off|0")) {
       throw SqlException.createUnsupported("a replication connection");

@@ -87,6 +87,13 @@ class StartupProtocolTest {
   }
 
   @Test
+  void truncatesUserAndDatabaseLikeIdentifiers() {
+    client.send(encodeUntyped(3 << 16, "user", "u".repeat(70), "database", "d".repeat(70), ""));
+    assertThat(client.session.startupParameters)
+        .isEqualTo(Map.of("user", "u".repeat(63), "database", "d".repeat(63)));
+  }
+
+  @Test
   void defaultsEmptyDatabaseToUserAndDropsDisabledReplication() {
     client.send(encodeUntyped(3 << 16, "user", "app", "database", "", "replication", "false", ""));
     assertThat(client.session.startupParameters)
