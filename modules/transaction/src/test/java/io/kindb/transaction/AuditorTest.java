@@ -98,11 +98,11 @@ class AuditorTest {
           }
         });
     var auditor = new ClusterAuditor(client.gateway);
-    cluster.simulation.await(auditor.audit());
+    cluster.simulation.await(auditor.audit(() -> {}));
     assertThat(secondPassIds).isEmpty();
 
     plantRow("projects", false, 12, 1);
-    cluster.simulation.await(auditor.audit());
+    cluster.simulation.await(auditor.audit(() -> {}));
     assertThat(secondPassIds).hasSize(1);
   }
 
@@ -117,13 +117,13 @@ class AuditorTest {
         client.gateway.loop(), new Auditor(client.gateway, TestClient.EVALUATOR));
     var auditor = new ClusterAuditor(client.gateway);
 
-    assertThat(cluster.simulation.await(auditor.audit()))
+    assertThat(cluster.simulation.await(auditor.audit(() -> {})))
         .usingRecursiveComparison()
         .ignoringCollectionOrder()
         .isEqualTo(expected);
 
     cluster.getNode(3).crash();
-    assertThat(cluster.simulation.await(auditor.audit()).findings())
+    assertThat(cluster.simulation.await(auditor.audit(() -> {})).findings())
         .containsExactlyInAnyOrderElementsOf(expected.findings())
         .hasSizeGreaterThan(20);
   }

@@ -394,6 +394,11 @@ public final class Frame extends SessionEvaluation {
   }
 
   @Override
+  public void throwIfCancelled() {
+    execution.checkRunning();
+  }
+
+  @Override
   public void recordWork(long characterCount) {
     execution.recordWork(characterCount);
     if (rowWork != NO_ROW) {

@@ -69,6 +69,9 @@ public interface EvaluationContext {
   /** Acts as SET, or as SET LOCAL if {@code isLocal}. */
   void changeSetting(String name, @Nullable String value, boolean isLocal);
 
+  /** Throws if the statement has been cancelled or has ended. */
+  default void throwIfCancelled() {}
+
   /** Warns the client, if there is one. */
   default void sendWarning(SqlException warning) {}
 

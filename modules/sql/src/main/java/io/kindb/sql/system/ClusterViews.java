@@ -104,7 +104,8 @@ final class ClusterViews {
     return new RelationDefinition<Finding>(
             Namespace.KINDB,
             "check",
-            (sources, _) -> sources.auditor().get().map(ClusterViews::listCheckRows))
+            (sources, context) ->
+                sources.auditor().apply(context::throwIfCancelled).map(ClusterViews::listCheckRows))
         .addColumn("kind", TEXT, finding -> finding.kind().name().toLowerCase(Locale.ROOT))
         .addColumn("table_name", TEXT, Finding::tableName)
         .addColumn("constraint_name", TEXT, Finding::constraintName)

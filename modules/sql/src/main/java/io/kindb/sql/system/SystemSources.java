@@ -14,12 +14,13 @@ import java.util.function.Supplier;
 /**
  * Where system relations obtain what the catalog does not hold. It belongs to one event loop.
  *
+ * @param auditor takes a check that throws once the statement is cancelled
  * @param settingNames the session parameters that {@code pg_settings} lists
  */
 public record SystemSources(
     ClusterInspector inspector,
     Supplier<Promise<List<RunningCascade>>> cascadeLister,
-    Supplier<Promise<AuditReport>> auditor,
+    Function<Runnable, Promise<AuditReport>> auditor,
     Function<Sequence, Promise<SequenceCounter>> sequenceReader,
     Supplier<Promise<ActivityCollector.SessionList>> sessionLister,
     List<String> settingNames) {}

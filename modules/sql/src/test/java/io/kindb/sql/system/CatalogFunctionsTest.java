@@ -102,7 +102,7 @@ class CatalogFunctionsTest {
         new SystemSources(
             new IdleInspector(),
             () -> Promise.of(List.of()),
-            () -> Promise.of(new AuditReport(0, 0, 1, 0, List.of(), 0)),
+            _ -> Promise.of(new AuditReport(0, 0, 1, 0, List.of(), 0)),
             _ -> Promise.of(new SequenceCounter(1, true, 0)),
             () -> Promise.of(new ActivityCollector.SessionList(List.of(), new TreeSet<>(), true)),
             List.of());

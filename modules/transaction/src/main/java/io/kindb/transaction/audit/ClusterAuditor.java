@@ -25,18 +25,21 @@ public final class ClusterAuditor {
     this.gateway = gateway;
   }
 
-  /** Fails with SQLSTATE 40001 if a partition is unavailable or no snapshot lasts long enough. */
-  public Promise<AuditReport> audit() {
+  /**
+   * Fails with SQLSTATE 40001 if a partition is unavailable or no snapshot lasts long enough. Once
+   * {@code cancellationCheck} throws, the slices are no longer polled, and so their nodes cancel
+   * them.
+   */
+  public Promise<AuditReport> audit(Runnable cancellationCheck) {
     return Promise.start(
         () ->
             AuditPass.runBothPasses(
-                gateway.getLatestSchema().getPartitionCount(), this::runSlices));
-  }
-
-  private Promise<List<SliceResult>> runSlices(
-      List<Integer> partitionIds, @Nullable EntryDigest mismatches) {
-    return Promise.all(
-        assignSlices(partitionIds, mismatches).stream().map(this::runSlice).toList());
+                gateway.getLatestSchema().getPartitionCount(),
+                (partitionIds, mismatches) ->
+                    Promise.all(
+                        assignSlices(partitionIds, mismatches).stream()
+                            .map(assignment -> runSlice(assignment, cancellationCheck))
+                            .toList())));
   }
 
   private List<Assignment> assignSlices(
@@ -62,12 +65,13 @@ public final class ClusterAuditor {
   }
 
   /** A slice whose node does not answer starts again on this node. */
-  private Promise<SliceResult> runSlice(Assignment assignment) {
-    return awaitSlice(assignment.nodeId(), assignment.slice())
+  private Promise<SliceResult> runSlice(Assignment assignment, Runnable cancellationCheck) {
+    return awaitSlice(assignment.nodeId(), assignment.slice(), cancellationCheck)
         .recover(
             failure ->
                 failure instanceof UnreachableException
-                    ? awaitSlice(gateway.network().getLocalNodeId(), assignment.slice())
+                    ? awaitSlice(
+                        gateway.network().getLocalNodeId(), assignment.slice(), cancellationCheck)
                     : Promise.failed(failure))
         .reportDefect(gateway.loop(), "the coordination of an audit")
         .recover(
@@ -77,15 +81,20 @@ public final class ClusterAuditor {
                         SqlState.SERIALIZATION_FAILURE, String.valueOf(failure.getMessage()))));
   }
 
-  private Promise<SliceResult> awaitSlice(int nodeId, AuditWorker.Slice slice) {
+  private Promise<SliceResult> awaitSlice(
+      int nodeId, AuditWorker.Slice slice, Runnable cancellationCheck) {
     var results = new ArrayList<SliceResult>(1);
     int shard = slice.partitionIds().getFirst();
     return Promise.repeatWhile(
             () ->
                 gateway
-                    .loop()
-                    .getMessenger()
-                    .call(AuditWorker.SERVICE, nodeId, shard, slice, CALL_TIMEOUT_MILLIS)
+                    .router()
+                    .interruptOnCancel(
+                        gateway
+                            .loop()
+                            .getMessenger()
+                            .call(AuditWorker.SERVICE, nodeId, shard, slice, CALL_TIMEOUT_MILLIS),
+                        cancellationCheck)
                     .map(
                         status -> {
                           if (status.error() != null) {

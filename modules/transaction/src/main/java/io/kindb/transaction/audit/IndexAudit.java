@@ -67,17 +67,31 @@ record IndexAudit(
       }
       parentIndexes[position] = parentKeys.size() - 1;
     }
-    return reader
-        .getRows(parentKeys)
+    return testExistence(parentKeys)
         .map(
-            parents -> {
+            parentExists -> {
               var selectedKeys = new ArrayList<byte[]>(parentIndexes.length);
               for (int position = 0; position < parentIndexes.length; position++) {
-                if (parents.get(parentIndexes[position]).value() != null) {
+                if (parentExists.get(parentIndexes[position])) {
                   selectedKeys.add(entryKeys.get(position));
                 }
               }
               return selectedKeys;
             });
+  }
+
+  /** Holds only one round of rows at a time, since all of them may exceed the memory for scans. */
+  private Promise<List<Boolean>> testExistence(List<byte[]> rowKeys) {
+    var results = new ArrayList<Boolean>(rowKeys.size());
+    return Promise.repeatWhile(
+            () ->
+                reader
+                    .getFirstRows(rowKeys.subList(results.size(), rowKeys.size()))
+                    .map(
+                        rows -> {
+                          rows.forEach(row -> results.add(row.value() != null));
+                          return results.size() < rowKeys.size();
+                        }))
+        .map(_ -> results);
   }
 }
