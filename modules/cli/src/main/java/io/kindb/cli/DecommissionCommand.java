@@ -51,6 +51,10 @@ final class DecommissionCommand extends HostCommand {
         instanceof AdminResponse.Decommissioning(int remainingCount)) {
       if (!Objects.equals(replicaCountsByNodeId.put(nodeId, remainingCount), remainingCount)) {
         printLine("Node %d has %d replicas left.", nodeId, remainingCount);
+        if (remainingCount == 0) {
+          printLine(
+              "Waiting for any dumps and transactions that read snapshots on node %d.", nodeId);
+        }
       }
     } else {
       replicaCountsByNodeId.remove(nodeId);

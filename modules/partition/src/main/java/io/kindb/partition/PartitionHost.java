@@ -137,6 +137,11 @@ public final class PartitionHost implements StateMachine.Factory {
     return partitionReplica;
   }
 
+  /** Returns whether this loop holds part of a pinned snapshot. Thread-safe. */
+  public boolean hasPins() {
+    return context.pins().hasPins();
+  }
+
   public Backlog computeBacklog() {
     List<PartitionState> states =
         replicasById.values().stream().map(PartitionReplica::getState).toList();

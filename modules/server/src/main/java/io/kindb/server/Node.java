@@ -80,6 +80,7 @@ public final class Node implements AutoCloseable {
       partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));
       engines.add(sql.createEngine(gateway));
     }
+    control.setPinCheck(() -> partitionHosts.stream().anyMatch(PartitionHost::hasPins));
   }
 
   /**

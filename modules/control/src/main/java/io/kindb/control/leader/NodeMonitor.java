@@ -18,7 +18,7 @@ final class NodeMonitor {
   /** The silence after which no move to a node is started. */
   private static final long LIVENESS_TIMEOUT_MILLIS = 2 * MetadataRequest.MAX_WAIT_MILLIS + 1_000;
 
-  private record Heartbeat(NodeDescriptor descriptor, long timeMillis) {}
+  private record Heartbeat(NodeDescriptor descriptor, boolean servesReads, long timeMillis) {}
 
   private final LongSupplier clock;
   private final long startMillis;
@@ -30,8 +30,8 @@ final class NodeMonitor {
     startMillis = clock.getAsLong();
   }
 
-  void recordHeartbeat(int nodeId, NodeDescriptor descriptor) {
-    heartbeats.put(nodeId, new Heartbeat(descriptor, clock.getAsLong()));
+  void recordHeartbeat(int nodeId, NodeDescriptor descriptor, boolean servesReads) {
+    heartbeats.put(nodeId, new Heartbeat(descriptor, servesReads, clock.getAsLong()));
   }
 
   /** Disregards a node's past heartbeats, because another node has taken its address. */
@@ -102,11 +102,19 @@ final class NodeMonitor {
   }
 
   /** A dead node stays a member, so that it can return, unless a newer one has its address. */
-  private static boolean isUnneeded(Member member, List<Member> successors) {
+  private boolean isUnneeded(Member member, List<Member> successors) {
     return switch (member.state()) {
       case ACTIVE -> false;
-      case LEAVING -> true;
+      case LEAVING -> !mayServeReads(member.nodeId());
       case DEAD -> !successors.isEmpty();
     };
+  }
+
+  /** Pinned snapshots do not move with their replicas. A silent node's pins count as lost. */
+  private boolean mayServeReads(int nodeId) {
+    Heartbeat heartbeat = heartbeats.get(nodeId);
+    return heartbeat == null
+        ? clock.getAsLong() - startMillis < LIVENESS_TIMEOUT_MILLIS
+        : heartbeat.servesReads() && isLive(nodeId);
   }
 }

@@ -51,9 +51,9 @@ final class TopologyManager {
                 topology.getActiveVersion(), /* hasVersion1Cascades= */ false));
   }
 
-  void recordHeartbeat(int nodeId, NodeDescriptor descriptor) {
+  void recordHeartbeat(int nodeId, NodeDescriptor descriptor, boolean servesReads) {
     if (getTopology().members().containsKey(nodeId)) {
-      monitor.recordHeartbeat(nodeId, descriptor);
+      monitor.recordHeartbeat(nodeId, descriptor, servesReads);
     }
   }
 
@@ -73,7 +73,7 @@ final class TopologyManager {
           if (topology.findMemberByStoreId(node.storeId()) == null
               && node.maxClusterVersion() >= topology.getActiveVersion()) {
             change.members().add(new Member(topology.nextNodeId(), node, Member.State.ACTIVE));
-            monitor.recordHeartbeat(topology.nextNodeId(), node);
+            monitor.recordHeartbeat(topology.nextNodeId(), node, false);
             for (Member member : topology.members().values()) {
               if (member.state() == Member.State.ACTIVE
                   && member.descriptor().address().equals(node.address())) {

@@ -6,6 +6,7 @@ import io.kindb.control.plan.Step;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.List;
 
@@ -24,9 +25,12 @@ public sealed interface MetadataRequest {
    * A node's heartbeat. Yields {@code Update}; with {@code awaitChange}, not before the image
    * passes {@code revision} or the wait ends. So each change is pushed to every node as it is
    * applied.
+   *
+   * @param servesReads whether the sender has pinned snapshots, or replicas that can still pin one
    */
   @Tag(1)
-  record Watch(NodeDescriptor sender, long revision, boolean awaitChange)
+  record Watch(
+      NodeDescriptor sender, long revision, boolean awaitChange, @Since(4) boolean servesReads)
       implements MetadataRequest {}
 
   /** Adds a member for a store that has none. Yields {@code Update} with the whole image. */

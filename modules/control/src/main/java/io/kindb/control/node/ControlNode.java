@@ -38,6 +38,7 @@ import io.kindb.transaction.RowEvaluator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -131,6 +132,11 @@ public final class ControlNode {
    */
   public Promise<Unit> getRemoval() {
     return removal;
+  }
+
+  /** A decommission does not end while the thread-safe {@code check} reports a pinned snapshot. */
+  public void setPinCheck(BooleanSupplier check) {
+    watcher.setPinCheck(check);
   }
 
   /**

@@ -2,13 +2,16 @@ package io.kindb.control.node;
 
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.ImageUpdate;
+import io.kindb.control.image.Member;
 import io.kindb.control.image.NodeDescriptor;
+import io.kindb.control.image.Topology;
 import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps one {@code Watch} request open at the metadata leader. It delivers each revision as soon as
@@ -23,11 +26,16 @@ final class ImageWatcher {
   private final Promise<Unit> firstUpdate = new Promise<>();
   private volatile long freshUntilMillis = Long.MIN_VALUE;
   private boolean connected;
+  private BooleanSupplier pinCheck = () -> false;
 
   ImageWatcher(EventLoop loop, ImageStore store, MetadataClient client) {
     this.loop = loop;
     this.store = store;
     this.client = client;
+  }
+
+  void setPinCheck(BooleanSupplier check) {
+    pinCheck = check;
   }
 
   /** Starts watching. The result completes when the leader has first answered. */
@@ -47,7 +55,9 @@ final class ImageWatcher {
             loop.getMemoryBudget().getCapacityBytes(), store.getTopology().clusterVersion());
     long startMillis = loop.getMonotonicMillis();
     return client
-        .sendOnce(new MetadataRequest.Watch(descriptor, store.getImage().revision(), connected))
+        .sendOnce(
+            new MetadataRequest.Watch(
+                descriptor, store.getImage().revision(), connected, servesReads(identity)))
         .map(
             response -> {
               connected = response.isPresent();
@@ -58,5 +68,15 @@ final class ImageWatcher {
               }
               return true;
             });
+  }
+
+  private boolean servesReads(NodeDescriptor identity) {
+    Topology topology = store.getTopology();
+    Member self = topology.findMemberByStoreId(identity.storeId());
+    return topology.clusterVersion() >= 4
+        && self != null
+        && (self.state() != Member.State.LEAVING
+            || topology.countAssignments(self.nodeId()) > 0
+            || pinCheck.getAsBoolean());
   }
 }

@@ -13,6 +13,7 @@ import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.UnreachableException;
 import java.util.List;
 import java.util.Optional;
 
@@ -23,6 +24,7 @@ import java.util.Optional;
 final class ReadSender {
   private static final int CONFIRMATION_CANDIDATE_COUNT = 8;
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 500;
+  private static final long RETRY_INTERVAL_MILLIS = 500;
 
   private final Gateway gateway;
   private final FenceTag tag;
@@ -104,12 +106,33 @@ final class ReadSender {
             });
   }
 
-  /** Sends {@code request} to the replica on {@code nodeId}, which need not be the leader. */
-  Promise<PartitionResponse> sendToNode(int nodeId, int partitionId, PartitionRequest request) {
+  /**
+   * Sends {@code request} to the replica on {@code nodeId}, which need not be the leader. Repeats
+   * it for {@code retryMillis} while that node is an unreachable member.
+   */
+  Promise<PartitionResponse> sendToNode(
+      int nodeId, int partitionId, PartitionRequest request, long retryMillis) {
     cancellationCheck.run();
-    return gateway
-        .router()
-        .sendToNode(nodeId, partitionId, request, PartitionRouter.REQUEST_TIMEOUT_MILLIS);
+    EventLoop loop = gateway.loop();
+    long deadlineMillis = loop.getMonotonicMillis() + retryMillis;
+    return interruptOnCancel(
+            gateway
+                .router()
+                .sendToNode(nodeId, partitionId, request, PartitionRouter.REQUEST_TIMEOUT_MILLIS))
+        .recover(
+            failure ->
+                failure instanceof UnreachableException
+                        && loop.getMonotonicMillis() < deadlineMillis
+                        && !gateway.cluster().isNodeDeadOrRemoved(nodeId)
+                    ? loop.sleep(RETRY_INTERVAL_MILLIS)
+                        .then(
+                            _ ->
+                                sendToNode(
+                                    nodeId,
+                                    partitionId,
+                                    request,
+                                    deadlineMillis - loop.getMonotonicMillis()))
+                    : Promise.failed(failure));
   }
 
   /** Only the first restart of an attempt changes the snapshot, which the next attempt may use. */

@@ -1,5 +1,7 @@
 package io.kindb.kvclient.read;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.kvclient.Parallel;
@@ -8,6 +10,7 @@ import io.kindb.kvclient.RetryException.Reason;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.read.PinRegistry;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -22,6 +25,12 @@ import org.jspecify.annotations.Nullable;
  * Snapshot}. Without a snapshot, each read sees the newest state of its partition.
  */
 final class SnapshotReader {
+  /**
+   * The time for which a dump waits for the node that holds its pin, and for which that node keeps
+   * an unused pin. Other readers restart or fail at once, because they can be repeated.
+   */
+  private static final long PIN_HOLDER_RETRY_MILLIS = PinRegistry.IDLE_TIMEOUT_MILLIS;
+
   private final ReadSender sender;
   private final @Nullable Snapshot snapshot;
 
@@ -55,10 +64,13 @@ final class SnapshotReader {
                     snapshot.isRepeatable() || snapshot.retainsCatalog()
                         ? excludeLaterWrites(timestamp)
                         : Promise.of(timestamp))
-            .map(
+            .then(
                 timestamp -> {
                   snapshot.becomeCertain(timestamp, sender.getPartitionCount());
-                  return Unit.VALUE;
+                  // The rows of a dropped table have no versions, so only a pin keeps them.
+                  return snapshot.retainsCatalog()
+                      ? requireNonNull(snapshot.getPin()).acquire()
+                      : Promise.done();
                 });
     snapshot.setPendingTimestamp(observation);
     return observation;
@@ -154,10 +166,18 @@ final class SnapshotReader {
   /** If the pin is lost, the leader may still have the timestamp. */
   private Promise<PartitionResponse> readPinned(
       SnapshotPin pin, int partitionId, Function<ReadTime, PartitionRequest.Read> requestFactory) {
+    long retryMillis = requireNonNull(snapshot).retainsCatalog() ? PIN_HOLDER_RETRY_MILLIS : 0;
     return sender
         .sendToNode(
-            pin.getNodeId(partitionId), partitionId, requestFactory.apply(pin.getReadTime()))
-        .recover(_ -> Promise.of(new PartitionResponse.SnapshotUnavailable()))
+            pin.getNodeId(partitionId),
+            partitionId,
+            requestFactory.apply(pin.getReadTime()),
+            retryMillis)
+        .recover(
+            _ -> {
+              sender.throwIfCancelled();
+              return Promise.of(new PartitionResponse.SnapshotUnavailable());
+            })
         .then(
             response -> {
               if (response instanceof PartitionResponse.SnapshotUnavailable

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  * reads, which bypass the memory tier, run one at a time on a worker thread.
  */
 public final class PinRegistry {
-  private static final long IDLE_TIMEOUT_MILLIS = 60_000;
+  public static final long IDLE_TIMEOUT_MILLIS = 60_000;
   private static final int MAX_PIN_COUNT = 1024;
 
   private static final class Pin {
@@ -30,6 +30,7 @@ public final class PinRegistry {
   private final MemoryReservation memory;
   private final Map<Long, Pin> pinsById = new HashMap<>();
   private long pinnedBytes;
+  private volatile boolean hasPins;
 
   /** Completes, without a failure, when all reads so far have ended. */
   private Promise<Unit> readsEnded = Promise.done();
@@ -62,7 +63,13 @@ public final class PinRegistry {
     }
     pinnedBytes += state.getSizeBytes();
     pin.statesByPartitionId.put(partitionId, state);
+    hasPins = true;
     return true;
+  }
+
+  /** Thread-safe. It turns false at the next {@link #removeIdlePins} after the last release. */
+  public boolean hasPins() {
+    return hasPins;
   }
 
   public void removePin(long pinId, int partitionId) {
@@ -84,6 +91,7 @@ public final class PinRegistry {
         pins.remove();
       }
     }
+    hasPins = !pinsById.isEmpty();
   }
 
   public Promise<PartitionResponse> answerRead(

@@ -1,0 +1,107 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.control.AdminRequest;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.testing.ExpectedFailure;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The events that the snapshot of a dump must survive from its first statement on. */
+class DumpSnapshotTest {
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 4, 8);
+  private final SimulatedConnection writer = cluster.connect(0);
+  private final SimulatedConnection reader = cluster.connect(0);
+
+  @BeforeEach
+  void takeSnapshot() {
+    writer.query("CREATE TABLE tasks (id int PRIMARY KEY)");
+    writer.query("INSERT INTO tasks SELECT generate_series(1, 100)");
+    cluster.getSimulation().runFor(30_000);
+    reader.query("SET retain_catalog = on; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    reader.query("SELECT 1");
+  }
+
+  @Test
+  void survivesImmediateDropTable() {
+    writer.query("DROP TABLE tasks");
+    cluster.getSimulation().runFor(5_000);
+    assertSnapshotIsReadable();
+  }
+
+  @Test
+  void survivesPauseThatExceedsTheRequestTimeout() {
+    writer.query("DELETE FROM tasks");
+    cluster.getSimulation().runFor(5_000);
+    cluster.getMachine(1).pause();
+    var count = reader.execute("SELECT count(*) FROM tasks");
+    cluster.getSimulation().runFor(25_000);
+    cluster.getMachine(1).resume();
+    cluster.getSimulation().await(count);
+    assertSnapshotIsReadable();
+  }
+
+  @Test
+  void delaysTheEndOfADecommission() {
+    startDecommission();
+    assertSnapshotIsReadable();
+
+    reader.query("COMMIT");
+    cluster.getSimulation().runFor(10_000);
+    assertThat(cluster.isRemoved(3)).isTrue();
+  }
+
+  @Test
+  void doesNotDelayTheDecommissionOfAStoppedNode() {
+    startDecommission();
+    cluster.killNode(3);
+    cluster.getSimulation().runFor(10_000);
+    assertThat(writer.query("SELECT node_id FROM kindb.nodes")).hasSize(3);
+  }
+
+  @Test
+  void failsAfterTheLossOfANode() {
+    writer.query("DELETE FROM tasks");
+    cluster.getSimulation().runFor(5_000);
+    cluster.killNode(1);
+    var count = reader.execute("SELECT count(*) FROM tasks");
+    cluster.getSimulation().runFor(90_000);
+    assertThat(count.getValue().getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  @ExpectedFailure("a scan fails with 40001 instead of waiting for memory")
+  void survivesBriefShortageOfScanMemory() {
+    writer.query("CREATE TABLE files (id int PRIMARY KEY, body text)");
+    for (int id = 0; id < 4; id++) {
+      writer.query("INSERT INTO files VALUES (%d, repeat('x', 3000000))".formatted(id));
+    }
+    reader.query("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    List<SimulatedConnection> others = Stream.generate(() -> cluster.connect(0)).limit(12).toList();
+    others.forEach(other -> other.awaitResult("BEGIN; DECLARE c CURSOR FOR TABLE files; FETCH c"));
+
+    var result = reader.execute("TABLE files");
+    cluster.getSimulation().runFor(1_000);
+    others.forEach(SimulatedConnection::close);
+
+    assertThat(cluster.getSimulation().await(result).error()).isNull();
+  }
+
+  private void startDecommission() {
+    writer.query("DELETE FROM tasks");
+    cluster.getSimulation().runFor(5_000);
+    cluster
+        .getSimulation()
+        .await(cluster.callAdmin(new AdminRequest.Decommission(cluster.getNodeId(3))));
+    cluster.getSimulation().runFor(90_000);
+  }
+
+  private void assertSnapshotIsReadable() {
+    assertThat(reader.query("SELECT count(*) FROM tasks")).containsExactly(List.of(100L));
+  }
+}
