@@ -84,3 +84,4 @@ and the restore failed if such a row also had a validated NO ACTION reference to
 | Survey the orphans, wait for the running cascades, and dump a later snapshot | Chosen. The key accepts no new dangling row, so each new orphan is a step |
 
 The second snapshot is taken only if the survey finds an orphan. A doomed row is still kept if its parent's key was also absent at the survey, and was inserted and deleted again in between.
+Later changes replaced [this survey](bug-dump-keeps-doomed-rows.md) and [the hashes](bug-hash-collision-hides-orphan.md).

@@ -22,10 +22,17 @@ final class CredentialOptions {
       description = "File with the cluster secret. Default: the variable KINDB_CLUSTER_SECRET.")
   @Nullable Path clusterSecretFile;
 
-  Credentials readCredentials() {
-    return new Credentials(
-        readSecret(passwordFile, "KINDB_PASSWORD"),
-        readSecret(clusterSecretFile, "KINDB_CLUSTER_SECRET"));
+  private @Nullable Credentials credentials;
+
+  /** Reads each file only once, because it may be a pipe. */
+  synchronized Credentials readCredentials() {
+    if (credentials == null) {
+      credentials =
+          new Credentials(
+              readSecret(passwordFile, "KINDB_PASSWORD"),
+              readSecret(clusterSecretFile, "KINDB_CLUSTER_SECRET"));
+    }
+    return credentials;
   }
 
   private static Secret readSecret(@Nullable Path file, String variableName) {

@@ -4,6 +4,7 @@ import io.kindb.cli.client.CommandException;
 import io.kindb.runtime.UnknownFormatException;
 import io.kindb.server.process.UsageException;
 import java.io.UncheckedIOException;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -44,6 +45,8 @@ public final class Main {
   }
 
   public static CommandLine createCommandLine(Class<?>... additionalCommands) {
+    // Numbers are formatted into SQL, file names and metrics, which need ASCII digits.
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     var root = new CommandLine(new Main());
     for (Class<?> command : additionalCommands) {
       root.addSubcommand(command);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.kindb.cli.backup.Dump;
 import io.kindb.runtime.NodeAddress;
+import io.kindb.testing.ExpectedFailure;
 import io.kindb.testing.PostgresServer;
 import java.io.StringWriter;
 import java.io.Writer;
@@ -209,6 +210,36 @@ class BackupTest {
     assertThat(runSql(kindb, query))
         .isEqualTo(runSql(postgres, query))
         .isEqualTo("2\n1|nextval('x')\n1|a||1\n");
+  }
+
+  @Test
+  void postgresLoadsIdentityWhoseSequenceHasAnotherType() throws Exception {
+    assertPostgresLoadsDump(
+        "CREATE TABLE altered (a integer GENERATED ALWAYS AS IDENTITY (INCREMENT -1)); ALTER SEQUENCE altered_a_seq AS bigint;");
+  }
+
+  @Test
+  @ExpectedFailure("the check compares arrays of two types, for which PostgreSQL has no operator")
+  void postgresLoadsCheckOfAnArrayWhoseTypeHasChanged() throws Exception {
+    assertPostgresLoadsDump(
+        "CREATE TABLE altered (a varchar[] CHECK (a <> '{}')); ALTER TABLE altered ALTER a TYPE text[];");
+  }
+
+  @Test
+  @ExpectedFailure("a regclass literal is stored without its schema")
+  void postgresLoadsRegclassDefaultOfAnotherSearchPath() throws Exception {
+    assertPostgresLoadsDump(
+        """
+        CREATE SCHEMA "Old data"; SET search_path = "Old data"; CREATE TABLE p (id integer);
+        CREATE TABLE public.altered (a text DEFAULT 'p'::regclass::text);
+        """);
+  }
+
+  private void assertPostgresLoadsDump(String definitions) throws Exception {
+    runSql(kindb, definitions + "INSERT INTO public.altered DEFAULT VALUES;");
+    runBackupCommand("dump");
+    loadDumpWithPsql(postgres);
+    assertThat(runSql(postgres, "TABLE altered")).isEqualTo(runSql(kindb, "TABLE altered"));
   }
 
   /** Each link is nulled by its older key, so its newer one deletes neither it nor its leaves. */

@@ -1,8 +1,5 @@
 package io.kindb.cli.backup;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -13,16 +10,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The references without a parent that NOT VALID foreign keys allow, and that no cascade removes.
  *
  * <p>One snapshot cannot tell them from unfinished cascade steps. But a NOT VALID key accepts no
- * new ones. So they are surveyed at one snapshot, and the dump uses a later one, at which the
- * cascades of the first have ended. A reference that has lost its parent in between is a step.
+ * new ones, so a key that has no orphans at one snapshot is dangling at no later one. The other
+ * keys are <i>candidates</i>. The dump keeps their rows if they still have orphans after the
+ * running cascades have ended, and otherwise takes a new snapshot, with fewer candidates.
  */
 final class DanglingReferences {
-  private static final Hasher64 HASHER = Hashing.komihash5_0();
+  /** One confirmation is wrong if the parent was created and deleted again just before it. */
+  private static final int CONFIRMATION_COUNT = 3;
+
   private static final long POLL_MILLIS = 200;
 
   /** A rewrite, which can add dangling references, gives its table a new OID. */
@@ -34,8 +35,7 @@ final class DanglingReferences {
 
   private final ConnectionSource source;
   private final Progress progress;
-  private final Map<SurveyId, LongOpenHashSet> keyHashesById = new HashMap<>();
-  private boolean mayIncludeSteps;
+  private final Map<SurveyId, Set<String>> candidatesById = new HashMap<>();
 
   DanglingReferences(ConnectionSource source, Progress progress) {
     this.source = source;
@@ -43,50 +43,62 @@ final class DanglingReferences {
   }
 
   /**
-   * Surveys those of {@code references} that are NOT VALID, once each. Fails with SQLSTATE 40001 if
-   * it finds a row without a parent, since the dump then needs a later snapshot.
+   * Returns the candidates among {@code orphanKeys}, which are all keys of {@code reference}
+   * without a parent at the newest snapshot. No other key is a candidate afterwards.
    */
-  void surveyReferences(List<DumpReference> references, OrphanFinder finder)
-      throws SQLException, IOException {
-    for (DumpReference reference : references) {
-      var id = new SurveyId(reference);
-      if (!reference.validated() && !keyHashesById.containsKey(id)) {
-        var keyHashes = new LongOpenHashSet();
-        finder.findOrphans(reference, key -> keyHashes.add(HASHER.hashCharsToLong(key)));
-        keyHashesById.put(id, keyHashes);
-        mayIncludeSteps |= !keyHashes.isEmpty();
+  Set<String> selectCandidates(DumpReference reference, Set<String> orphanKeys) {
+    var id = new SurveyId(reference);
+    var candidates = new HashSet<>(reference.validated() ? Set.<String>of() : orphanKeys);
+    candidates.retainAll(candidatesById.getOrDefault(id, orphanKeys));
+    candidatesById.put(id, candidates);
+    return candidates;
+  }
+
+  /**
+   * Fails with SQLSTATE 40001 unless later snapshots confirm all candidates of {@code references}.
+   */
+  void confirmCandidates(List<DumpReference> references)
+      throws SQLException, IOException, InterruptedException {
+    var expectedKeysById = new HashMap<>(candidatesById);
+    expectedKeysById
+        .keySet()
+        .retainAll(references.stream().map(SurveyId::new).collect(Collectors.toSet()));
+    expectedKeysById.values().removeIf(Set::isEmpty);
+    for (int index = 0; index < CONFIRMATION_COUNT && !expectedKeysById.isEmpty(); index++) {
+      if (!surveyLaterSnapshot(expectedKeysById.keySet()).equals(expectedKeysById)) {
+        throw new SQLException(
+            "rows without a parent under a NOT VALID key have changed since the snapshot", "40001");
       }
-    }
-    if (mayIncludeSteps) {
-      throw new SQLException(
-          "rows without a parent under a NOT VALID key must be compared with a later snapshot",
-          "40001");
     }
   }
 
-  /** Waits for the cascades whose steps a survey may have found. Precedes each snapshot. */
-  void awaitEarlierCascades() throws SQLException, InterruptedException {
-    if (!mayIncludeSteps) {
-      return;
-    }
+  private Map<SurveyId, Set<String>> surveyLaterSnapshot(Set<SurveyId> ids)
+      throws SQLException, IOException, InterruptedException {
     try (Connection connection = source.openConnection()) {
-      Set<String> cascades = listCascades(connection);
-      if (!cascades.isEmpty()) {
-        progress.printStep("Waiting for the running cascades");
+      awaitRunningCascades(connection);
+      var snapshot = new SnapshotReader(connection);
+      var finder = new OrphanFinder(snapshot, progress);
+      var keysById = new HashMap<SurveyId, Set<String>>();
+      for (DumpReference reference : new SchemaReader(snapshot).listReferences()) {
+        var id = new SurveyId(reference);
+        if (ids.contains(id)) {
+          keysById.put(id, selectCandidates(reference, finder.findOrphans(reference)));
+        }
       }
-      while (!cascades.isEmpty()) {
-        Thread.sleep(POLL_MILLIS);
-        cascades.retainAll(listCascades(connection));
-      }
+      return keysById;
     }
-    mayIncludeSteps = false;
   }
 
-  boolean containsKey(DumpReference reference, String key) {
-    LongOpenHashSet keyHashes = keyHashesById.get(new SurveyId(reference));
-    return !reference.validated()
-        && keyHashes != null
-        && keyHashes.contains(HASHER.hashCharsToLong(key));
+  private void awaitRunningCascades(Connection connection)
+      throws SQLException, InterruptedException {
+    Set<String> cascades = listCascades(connection);
+    if (!cascades.isEmpty()) {
+      progress.printStep("Waiting for the running cascades");
+    }
+    while (!cascades.isEmpty()) {
+      Thread.sleep(POLL_MILLIS);
+      cascades.retainAll(listCascades(connection));
+    }
   }
 
   /** Omits a cascade with a failing step, which must not prevent a backup. */

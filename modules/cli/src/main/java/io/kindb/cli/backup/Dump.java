@@ -39,7 +39,7 @@ public final class Dump {
       Connection connection,
       DanglingReferences dangling,
       Progress progress)
-      throws SQLException, IOException {
+      throws SQLException, IOException, InterruptedException {
     this.progress = progress;
     snapshot = new SnapshotReader(connection);
     sequenceStatements = SequenceValues.listStatements(snapshot, source);
@@ -64,7 +64,6 @@ public final class Dump {
       DanglingReferences dangling,
       Progress progress)
       throws SQLException, IOException, InterruptedException {
-    dangling.awaitEarlierCascades();
     try {
       return new Dump(source, connection, dangling, progress);
     } catch (SQLException exception) {

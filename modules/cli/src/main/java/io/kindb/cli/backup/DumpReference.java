@@ -31,6 +31,11 @@ record DumpReference(
         .allMatch(column -> CANONICAL_TYPE.matcher(column.type()).matches());
   }
 
+  DumpReference withValidated(boolean isValidated) {
+    return new DumpReference(
+        oid, child, childColumns, parent, parentColumns, nulledColumns, isValidated);
+  }
+
   boolean isCascade() {
     return nulledColumns.isEmpty();
   }

@@ -1,40 +1,39 @@
 package io.kindb.cli.backup;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Set;
 
 /**
  * Finds the references whose parent is absent at the snapshot. It scans both tables and compares
- * 64-bit hashes of the keys, which is several times faster than looking up each parent. The server
- * looks them up if the hashes do not fit in memory, or if equal keys can have different texts.
+ * the texts of the keys, which is several times faster than looking up each parent. The server
+ * looks them up if the parents' keys do not fit in memory, or if equal keys can have different
+ * texts.
  */
 final class OrphanFinder {
-  private static final Hasher64 HASHER = Hashing.komihash5_0();
+  /** A string's headers, and its node and slots in a set that is growing. */
+  private static final int KEY_OVERHEAD_BYTES = 88;
 
-  /** The set takes up to 32 bytes for each hash while it grows. */
-  private static final long MAX_HASH_COUNT =
-      Math.min(Runtime.getRuntime().maxMemory() / 64, 1 << 29);
+  private static final long MAX_KEY_SET_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 4, 1L << 34);
 
   private final SnapshotReader snapshot;
   private final Progress progress;
 
   private String loadedQuery = "";
-  private LongOpenHashSet parentHashes = new LongOpenHashSet();
-  private long parentCount;
+  private Set<String> parentKeys = Set.of();
+  private long keySetBytes;
 
   OrphanFinder(SnapshotReader snapshot, Progress progress) {
     this.snapshot = snapshot;
     this.progress = progress;
   }
 
-  /** Reports the key of each such reference. Consecutive calls for one parent share its scan. */
-  void findOrphans(DumpReference reference, Consumer<String> keyConsumer)
-      throws SQLException, IOException {
+  /** Returns the key of each such reference. Consecutive calls for one parent share its scan. */
+  Set<String> findOrphans(DumpReference reference) throws SQLException, IOException {
+    var orphanKeys = new HashSet<String>();
     String activity =
         "Checking %s for cascades from %s"
             .formatted(reference.child().name(), reference.parent().name());
@@ -43,12 +42,12 @@ final class OrphanFinder {
     String source =
         "SELECT %s FROM %s c".formatted(String.join(", ", columns), reference.child().name());
     String condition = String.join(" IS NOT NULL AND ", columns) + " IS NOT NULL";
-    if (reference.hasCanonicalText() && loadParentHashes(reference)) {
+    if (reference.hasCanonicalText() && loadParentKeys(reference)) {
       snapshot.streamLines(
           "(%s WHERE %s)".formatted(source, condition),
           key -> {
-            if (!parentHashes.contains(HASHER.hashCharsToLong(key))) {
-              keyConsumer.accept(key);
+            if (!parentKeys.contains(key)) {
+              orphanKeys.add(key);
             }
             progress.addRows(activity, 1);
           });
@@ -61,12 +60,13 @@ final class OrphanFinder {
                   reference.formatJoinCondition(),
                   condition,
                   reference.listParentColumns().getFirst().name()),
-          keyConsumer::accept);
+          orphanKeys::add);
     }
+    return orphanKeys;
   }
 
-  /** Returns whether the hashes of all parents are in memory. */
-  private boolean loadParentHashes(DumpReference reference) throws SQLException, IOException {
+  /** Returns whether the keys of all parents are in memory. */
+  private boolean loadParentKeys(DumpReference reference) throws SQLException, IOException {
     List<String> columns =
         reference.listParentColumns().stream().map(DumpTable.DumpColumn::name).toList();
     String query =
@@ -75,20 +75,22 @@ final class OrphanFinder {
                 String.join(", ", columns),
                 reference.parent().name(),
                 String.join(" IS NOT NULL AND ", columns),
-                MAX_HASH_COUNT);
+                MAX_KEY_SET_BYTES / KEY_OVERHEAD_BYTES + 1);
     if (!query.equals(loadedQuery)) {
       loadedQuery = query;
-      parentHashes = new LongOpenHashSet();
+      parentKeys = new HashSet<>();
       String activity = "Reading the keys of " + reference.parent().name();
-      parentCount = 0;
+      keySetBytes = 0;
       snapshot.streamLines(
           query,
           key -> {
-            parentHashes.add(HASHER.hashCharsToLong(key));
-            parentCount++;
+            keySetBytes += KEY_OVERHEAD_BYTES + (long) Character.BYTES * key.length();
+            if (keySetBytes <= MAX_KEY_SET_BYTES) {
+              parentKeys.add(key);
+            }
             progress.addRows(activity, 1);
           });
     }
-    return parentCount < MAX_HASH_COUNT;
+    return keySetBytes <= MAX_KEY_SET_BYTES;
   }
 }

@@ -56,19 +56,15 @@ final class PendingDeletes {
       List<DumpReference> references,
       DanglingReferences dangling,
       Progress progress)
-      throws SQLException, IOException {
+      throws SQLException, IOException, InterruptedException {
     var deletes = new PendingDeletes(snapshot, references, progress);
     var finder = new OrphanFinder(snapshot, progress);
-    dangling.surveyReferences(references, finder);
     for (RemovedKeys foreignKey : deletes.foreignKeys) {
-      finder.findOrphans(
-          foreignKey.reference(),
-          key -> {
-            if (!dangling.containsKey(foreignKey.reference(), key)) {
-              foreignKey.addKey(key);
-            }
-          });
+      Set<String> orphanKeys = finder.findOrphans(foreignKey.reference());
+      orphanKeys.removeAll(dangling.selectCandidates(foreignKey.reference(), orphanKeys));
+      orphanKeys.forEach(foreignKey::addKey);
     }
+    dangling.confirmCandidates(references);
     while (deletes.foreignKeys.stream().anyMatch(key -> !key.unvisited().isEmpty())) {
       for (RemovedKeys foreignKey : deletes.foreignKeys) {
         while (!foreignKey.unvisited().isEmpty()) {

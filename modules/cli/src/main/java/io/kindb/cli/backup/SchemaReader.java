@@ -5,124 +5,99 @@ import static java.util.Objects.requireNonNull;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Reads the schema from pg_catalog, and formats it as statements that PostgreSQL also accepts. */
+/**
+ * Reads the schema from pg_catalog, and formats it as statements that PostgreSQL also accepts. No
+ * query joins, groups or sorts, because a catalog can exceed a node's memory for such rows.
+ */
 final class SchemaReader {
   private static final String TABLES_QUERY =
-      """
-      SELECT oid, oid::regclass::text AS name FROM pg_catalog.pg_class WHERE relkind = 'r' ORDER BY 2""";
+      "SELECT oid, oid::regclass::text FROM pg_catalog.pg_class WHERE relkind = 'r'";
 
-  /** Each database starts with the schema {@code public}. */
   private static final String SCHEMAS_QUERY =
       """
-      SELECT 'CREATE SCHEMA ' || quote_ident(nspname) FROM pg_catalog.pg_namespace
-      WHERE nspname NOT IN ('public', 'pg_catalog', 'information_schema', 'kindb') ORDER BY 1""";
+      SELECT quote_ident(nspname) FROM pg_catalog.pg_namespace
+      WHERE nspname NOT IN ('pg_catalog', 'information_schema', 'kindb')""";
 
-  private static final String SEQUENCE_OPTIONS =
-      """
-      ' START WITH ' || s.seqstart || ' INCREMENT BY ' || s.seqincrement
-        || ' MINVALUE ' || s.seqmin || ' MAXVALUE ' || s.seqmax || ' CACHE ' || s.seqcache""";
-
-  /** A default that calls nextval is set later, because the sequence may be another table's. */
   private static final String COLUMNS_QUERY =
       """
-      SELECT a.attrelid, a.attnum, quote_ident(a.attname) AS name,
-        format_type(a.atttypid, a.atttypmod) AS type,
-        CASE WHEN a.attnotnull THEN ' NOT NULL' ELSE '' END || CASE
-          WHEN a.attidentity <> '' THEN ' GENERATED '
-            || CASE a.attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END
-            || ' AS IDENTITY (SEQUENCE NAME ' || q.oid::regclass::text || %s || ')'
-          WHEN strpos(d.adbin, 'nextval(') = 0 THEN ' DEFAULT ' || d.adbin
-          ELSE '' END AS clauses
-      FROM pg_catalog.pg_attribute a
-      LEFT JOIN pg_catalog.pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
-      LEFT JOIN pg_catalog.pg_depend o ON o.refobjid = a.attrelid AND o.refobjsubid = a.attnum
-      LEFT JOIN pg_catalog.pg_sequence s ON s.seqrelid = o.objid
-      LEFT JOIN pg_catalog.pg_class q ON q.oid = o.objid
-      WHERE a.attnum > 0 ORDER BY a.attnum"""
-          .formatted(SEQUENCE_OPTIONS);
+      SELECT attrelid, attnum, quote_ident(attname) AS name, format_type(atttypid, atttypmod) AS type,
+        attnotnull, attidentity
+      FROM pg_catalog.pg_attribute WHERE attnum > 0""";
 
-  private static final String ENUMS_QUERY =
+  private static final String CONSTRAINTS_QUERY =
       """
-      SELECT 'CREATE TYPE public.' || quote_ident(t.typname) || ' AS ENUM ('
-        || coalesce(string_agg(quote_literal(e.enumlabel), ', ' ORDER BY e.enumsortorder), '') || ')'
-      FROM pg_catalog.pg_type t LEFT JOIN pg_catalog.pg_enum e ON e.enumtypid = t.oid
-      WHERE t.typtype = 'e' GROUP BY t.typname ORDER BY t.typname""";
+      SELECT oid, conrelid, conindid, contype, convalidated,
+        'CONSTRAINT ' || quote_ident(conname) || ' ' || pg_get_constraintdef(oid)
+      FROM pg_catalog.pg_constraint""";
 
-  private static final String SEQUENCES_QUERY =
-      """
-      SELECT 'CREATE SEQUENCE ' || q.oid::regclass::text
-        || ' AS ' || format_type(s.seqtypid, NULL) || %s
-      FROM pg_catalog.pg_sequence s JOIN pg_catalog.pg_class q ON q.oid = s.seqrelid
-      WHERE q.oid NOT IN (SELECT objid FROM pg_catalog.pg_depend WHERE deptype = 'i')
-      ORDER BY q.relname"""
-          .formatted(SEQUENCE_OPTIONS);
-
-  private static final String SEQUENCE_OWNERS_QUERY =
-      """
-      SELECT 'ALTER SEQUENCE ' || q.oid::regclass::text
-        || ' OWNED BY ' || t.oid::regclass::text || '.' || quote_ident(a.attname)
-      FROM pg_catalog.pg_depend o
-      JOIN pg_catalog.pg_class q ON q.oid = o.objid
-      JOIN pg_catalog.pg_class t ON t.oid = o.refobjid
-      JOIN pg_catalog.pg_attribute a ON a.attrelid = t.oid AND a.attnum = o.refobjsubid
-      WHERE o.deptype = 'a' ORDER BY 1""";
-
-  private static final String SEQUENCE_DEFAULTS_QUERY =
-      """
-      SELECT 'ALTER TABLE ' || t.oid::regclass::text
-        || ' ALTER COLUMN ' || quote_ident(a.attname) || ' SET DEFAULT ' || d.adbin
-      FROM pg_catalog.pg_attrdef d
-      JOIN pg_catalog.pg_class t ON t.oid = d.adrelid
-      JOIN pg_catalog.pg_attribute a ON a.attrelid = t.oid AND a.attnum = d.adnum
-      WHERE a.attidentity = '' AND strpos(d.adbin, 'nextval(') > 0 ORDER BY 1""";
-
-  private static final String INDEXES_QUERY =
-      """
-      SELECT pg_get_indexdef(indexrelid) FROM pg_catalog.pg_index
-      WHERE indisunique = %s AND indexrelid NOT IN
-        (SELECT conindid FROM pg_catalog.pg_constraint WHERE contype IN ('p', 'u'))
-      ORDER BY 1""";
-
-  /**
-   * Of the keys with the same columns and parent the oldest acts, and one validated key vouches for
-   * all.
-   */
   private static final String REFERENCES_QUERY =
       """
-      SELECT oid, conrelid, conkey, confrelid, confkey, confdeltype, confdelsetcols, validated
-      FROM (SELECT *, row_number() OVER (PARTITION BY conrelid, conkey::text, confrelid, confkey::text ORDER BY oid) AS position,
-          bool_or(convalidated) OVER (PARTITION BY conrelid, conkey::text, confrelid, confkey::text) AS validated
-        FROM pg_catalog.pg_constraint WHERE contype = 'f') k
-      WHERE position = 1 AND confdeltype IN ('c', 'n') ORDER BY oid""";
+      SELECT oid, conrelid, conkey, confrelid, confkey, confdeltype, confdelsetcols, convalidated,
+        concat_ws(' ', conrelid, conkey, confrelid, confkey) AS edge
+      FROM pg_catalog.pg_constraint WHERE contype = 'f'""";
 
-  private record TableConstraint(long tableOid, String definition) {}
+  private record TableConstraint(
+      long oid, long tableOid, long indexOid, String type, boolean validated, String definition) {
+    boolean precedesRows() {
+      return type.equals("p") || (type.equals("c") && validated);
+    }
+
+    boolean isForeignKey() {
+      return type.equals("f");
+    }
+  }
+
+  private record EnumLabel(long typeOid, double sortOrder, String literal) {}
+
+  /** {@code edge} is equal for the keys with the same columns and parent. */
+  private record ForeignKey(String edge, String action, DumpReference reference) {}
 
   private final SnapshotReader snapshot;
+  private final SequenceDefinitions sequences;
+  private final Map<ColumnId, String> defaultsByColumn;
+  private final List<TableConstraint> constraints;
   private final SequencedMap<Long, DumpTable> tablesByOid = new LinkedHashMap<>();
 
   SchemaReader(SnapshotReader snapshot) throws SQLException {
     this.snapshot = snapshot;
+    sequences = new SequenceDefinitions(snapshot);
+    defaultsByColumn =
+        snapshot.queryMap(
+            "SELECT adrelid, adnum, adbin FROM pg_catalog.pg_attrdef",
+            ColumnId::readFrom,
+            row -> row.getString(3));
+    constraints = snapshot.queryRows(CONSTRAINTS_QUERY, SchemaReader::readConstraint);
+    constraints.sort(Comparator.comparingLong(TableConstraint::oid));
     var columnsByOid = new HashMap<Long, List<DumpTable.DumpColumn>>();
-    for (var entry :
-        snapshot.queryRows(COLUMNS_QUERY, row -> Map.entry(row.getLong(1), readColumn(row)))) {
-      columnsByOid.computeIfAbsent(entry.getKey(), _ -> new ArrayList<>()).add(entry.getValue());
-    }
+    snapshot.queryRows(COLUMNS_QUERY, row -> Map.entry(row.getLong(1), readColumn(row))).stream()
+        .sorted(Comparator.comparingInt(entry -> entry.getValue().number()))
+        .forEach(
+            entry ->
+                columnsByOid
+                    .computeIfAbsent(entry.getKey(), _ -> new ArrayList<>())
+                    .add(entry.getValue()));
     snapshot
         .queryRows(
             TABLES_QUERY,
             row ->
                 new DumpTable(
-                    row.getLong("oid"),
-                    row.getString("name"),
-                    columnsByOid.getOrDefault(row.getLong("oid"), List.of())))
+                    row.getLong(1),
+                    row.getString(2),
+                    columnsByOid.getOrDefault(row.getLong(1), List.of())))
+        .stream()
+        .sorted(Comparator.comparing(DumpTable::name))
         .forEach(table -> tablesByOid.put(table.oid(), table));
   }
 
@@ -130,20 +105,55 @@ final class SchemaReader {
     return List.copyOf(tablesByOid.values());
   }
 
+  /**
+   * Of the keys with the same columns and parent the oldest acts, and one validated key vouches for
+   * all.
+   */
   List<DumpReference> listReferences() throws SQLException {
-    return snapshot.queryRows(REFERENCES_QUERY, this::readReference);
+    List<ForeignKey> keys =
+        snapshot.queryRows(
+            REFERENCES_QUERY,
+            row ->
+                new ForeignKey(
+                    row.getString("edge"), row.getString("confdeltype"), readReference(row)));
+    keys.sort(Comparator.comparingLong(key -> key.reference().oid()));
+    var oldestKeysByEdge = new LinkedHashMap<String, ForeignKey>();
+    var validatedEdges = new HashSet<String>();
+    for (ForeignKey key : keys) {
+      oldestKeysByEdge.putIfAbsent(key.edge(), key);
+      if (key.reference().validated()) {
+        validatedEdges.add(key.edge());
+      }
+    }
+    return oldestKeysByEdge.values().stream()
+        .filter(key -> key.action().equals("c") || key.action().equals("n"))
+        .map(key -> key.reference().withValidated(validatedEdges.contains(key.edge())))
+        .toList();
   }
 
   /** Includes the primary keys, because they decide where KinDB stores a row. */
   List<String> listStatementsBeforeRows() throws SQLException {
-    var statements = new ArrayList<>(snapshot.queryStrings(SCHEMAS_QUERY));
-    statements.addAll(snapshot.queryStrings(ENUMS_QUERY));
-    statements.addAll(snapshot.queryStrings(SEQUENCES_QUERY));
-    List<TableConstraint> constraints =
-        listConstraints("contype = 'p' OR (contype = 'c' AND convalidated)");
-    tablesByOid.values().forEach(table -> statements.add(formatTable(table, constraints)));
-    statements.addAll(snapshot.queryStrings(SEQUENCE_OWNERS_QUERY));
-    statements.addAll(snapshot.queryStrings(SEQUENCE_DEFAULTS_QUERY));
+    var statements = new ArrayList<>(formatSchemas());
+    statements.addAll(formatEnums());
+    statements.addAll(sequences.formatCreations());
+    Map<Long, List<TableConstraint>> constraintsByOid =
+        constraints.stream()
+            .filter(TableConstraint::precedesRows)
+            .collect(Collectors.groupingBy(TableConstraint::tableOid));
+    for (DumpTable table : tablesByOid.values()) {
+      statements.add(formatTable(table, constraintsByOid.getOrDefault(table.oid(), List.of())));
+    }
+    for (DumpTable table : tablesByOid.values()) {
+      for (DumpTable.DumpColumn column : table.columns()) {
+        sequences.formatAlteration(table, column).ifPresent(statements::add);
+        String expression = defaultsByColumn.get(new ColumnId(table.oid(), column.number()));
+        if (expression != null && usesSequence(expression)) {
+          statements.add(
+              "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s"
+                  .formatted(table.name(), column.name(), expression));
+        }
+      }
+    }
     return statements;
   }
 
@@ -153,21 +163,95 @@ final class SchemaReader {
    */
   List<String> listStatementsAfterRows() throws SQLException {
     var statements =
-        new ArrayList<>(formatAdditions("contype = 'u' OR (contype = 'c' AND NOT convalidated)"));
-    statements.addAll(snapshot.queryStrings(INDEXES_QUERY.formatted(true)));
-    statements.addAll(formatAdditions("contype = 'f'"));
-    snapshot.queryStrings(INDEXES_QUERY.formatted(false)).stream()
-        .map(DumpFormat::hideLocalClause)
-        .forEach(statements::add);
+        new ArrayList<>(
+            formatAdditions(
+                constraint -> !constraint.precedesRows() && !constraint.isForeignKey()));
+    statements.addAll(formatIndexes(true));
+    statements.addAll(formatAdditions(TableConstraint::isForeignKey));
+    formatIndexes(false).stream().map(DumpFormat::hideLocalClause).forEach(statements::add);
     return statements;
   }
 
-  private static DumpTable.DumpColumn readColumn(ResultSet row) throws SQLException {
-    return new DumpTable.DumpColumn(
-        row.getInt("attnum"),
-        row.getString("name"),
-        row.getString("type"),
-        row.getString("clauses"));
+  /** Each database starts with the schema {@code public}. */
+  private List<String> formatSchemas() throws SQLException {
+    var names = new TreeSet<>(snapshot.queryStrings(SCHEMAS_QUERY));
+    var statements = new ArrayList<String>();
+    if (!names.remove("public")) {
+      statements.add("DROP SCHEMA IF EXISTS public");
+    }
+    names.forEach(name -> statements.add("CREATE SCHEMA " + name));
+    return statements;
+  }
+
+  private List<String> formatEnums() throws SQLException {
+    Map<Long, String> labelsByOid =
+        snapshot
+            .queryRows(
+                "SELECT enumtypid, enumsortorder, quote_literal(enumlabel) FROM pg_catalog.pg_enum",
+                row -> new EnumLabel(row.getLong(1), row.getDouble(2), row.getString(3)))
+            .stream()
+            .sorted(Comparator.comparingDouble(EnumLabel::sortOrder))
+            .collect(
+                Collectors.groupingBy(
+                    EnumLabel::typeOid,
+                    Collectors.mapping(EnumLabel::literal, Collectors.joining(", "))));
+    return snapshot
+        .queryRows(
+            "SELECT oid, quote_ident(typname) FROM pg_catalog.pg_type WHERE typtype = 'e'",
+            row ->
+                "CREATE TYPE public.%s AS ENUM (%s)"
+                    .formatted(row.getString(2), labelsByOid.getOrDefault(row.getLong(1), "")))
+        .stream()
+        .sorted()
+        .toList();
+  }
+
+  /** Omits the indexes that constraints create. */
+  private List<String> formatIndexes(boolean unique) throws SQLException {
+    Map<Long, String> definitionsByOid =
+        snapshot.queryMap(
+            "SELECT indexrelid, pg_get_indexdef(indexrelid) FROM pg_catalog.pg_index WHERE indisunique = "
+                + unique,
+            row -> row.getLong(1),
+            row -> row.getString(2));
+    constraints.stream()
+        .filter(constraint -> !constraint.isForeignKey())
+        .forEach(constraint -> definitionsByOid.remove(constraint.indexOid()));
+    return definitionsByOid.values().stream().sorted().toList();
+  }
+
+  /** Such a default is set after all tables exist, because the sequence may be another table's. */
+  private static boolean usesSequence(String expression) {
+    return expression.contains("nextval(");
+  }
+
+  private DumpTable.DumpColumn readColumn(ResultSet row) throws SQLException {
+    ColumnId id = ColumnId.readFrom(row);
+    String type = row.getString("type");
+    String identity = row.getString("attidentity");
+    String expression = defaultsByColumn.get(id);
+    String clauses = row.getBoolean("attnotnull") ? " NOT NULL" : "";
+    if (!identity.isEmpty()) {
+      defaultsByColumn.remove(id);
+      clauses +=
+          " GENERATED %s AS IDENTITY (%s)"
+              .formatted(
+                  identity.equals("a") ? "ALWAYS" : "BY DEFAULT",
+                  sequences.formatIdentityOptions(id, type));
+    } else if (expression != null && !usesSequence(expression)) {
+      clauses += " DEFAULT " + expression;
+    }
+    return new DumpTable.DumpColumn(id.number(), row.getString("name"), type, clauses);
+  }
+
+  private static TableConstraint readConstraint(ResultSet row) throws SQLException {
+    return new TableConstraint(
+        row.getLong(1),
+        row.getLong(2),
+        row.getLong(3),
+        row.getString(4),
+        row.getBoolean(5),
+        row.getString(6));
   }
 
   private DumpReference readReference(ResultSet row) throws SQLException {
@@ -183,7 +267,7 @@ final class SchemaReader {
         row.getString("confdeltype").equals("c")
             ? List.of()
             : readColumnIndexes(row, nulledLabel, child),
-        row.getBoolean("validated"));
+        row.getBoolean("convalidated"));
   }
 
   private static List<Integer> readColumnIndexes(ResultSet row, String label, DumpTable table)
@@ -192,17 +276,9 @@ final class SchemaReader {
         Stream.of((Number[]) row.getArray(label).getArray()).map(Number::intValue));
   }
 
-  private List<TableConstraint> listConstraints(String condition) throws SQLException {
-    return snapshot.queryRows(
-        """
-      SELECT 'CONSTRAINT ' || quote_ident(conname) || ' ' || pg_get_constraintdef(oid) AS definition, conrelid
-      FROM pg_catalog.pg_constraint WHERE %s ORDER BY oid"""
-            .formatted(condition),
-        row -> new TableConstraint(row.getLong("conrelid"), row.getString("definition")));
-  }
-
-  private List<String> formatAdditions(String condition) throws SQLException {
-    return listConstraints(condition).stream()
+  private List<String> formatAdditions(Predicate<TableConstraint> filter) {
+    return constraints.stream()
+        .filter(filter)
         .map(
             constraint ->
                 "ALTER TABLE %s ADD %s"
@@ -214,9 +290,7 @@ final class SchemaReader {
     return Stream.concat(
             table.columns().stream()
                 .map(column -> column.name() + " " + column.type() + column.clauses()),
-            constraints.stream()
-                .filter(constraint -> constraint.tableOid() == table.oid())
-                .map(TableConstraint::definition))
+            constraints.stream().map(TableConstraint::definition))
         .collect(Collectors.joining(",\n  ", "CREATE TABLE " + table.name() + " (\n  ", "\n)"));
   }
 

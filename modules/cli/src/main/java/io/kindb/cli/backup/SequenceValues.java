@@ -1,5 +1,8 @@
 package io.kindb.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.sql.parser.SqlFormatter;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -13,16 +16,27 @@ import java.util.Set;
  * Reads the values of a dump's sequences. They are the newest ones, since no snapshot holds them.
  */
 final class SequenceValues {
-  /** A narrower type may have left a value beyond its bounds. That sequence is exhausted. */
+  private static final String BOUNDS_QUERY =
+      "SELECT seqrelid, seqrelid::regclass::text, seqmin, seqmax FROM pg_catalog.pg_sequence";
+
   private static final String VALUES_QUERY =
       """
-      SELECT q.oid, 'SELECT pg_catalog.setval(' || quote_literal(q.oid::regclass::text)
-        || ', ' || least(greatest(v.last_value, s.seqmin), s.seqmax)
-        || ', ' || (v.is_called OR v.last_value NOT BETWEEN s.seqmin AND s.seqmax)::text || ')'
-      FROM kindb.sequences v
-      JOIN pg_catalog.pg_class q ON q.relname = v.sequence_name AND q.relkind = 'S'
-      JOIN pg_catalog.pg_namespace n ON n.oid = q.relnamespace AND n.nspname = v.schema_name
-      JOIN pg_catalog.pg_sequence s ON s.seqrelid = q.oid ORDER BY 2""";
+      SELECT quote_ident(schema_name) || '.' || quote_ident(sequence_name), last_value, is_called
+      FROM kindb.sequences""";
+
+  private record Counter(long value, boolean isCalled) {}
+
+  private record Sequence(long oid, String name, long minValue, long maxValue) {
+    /** A narrower type may have left a value beyond its bounds. That sequence is exhausted. */
+    String formatSetval(Counter counter) {
+      long value = Math.clamp(counter.value(), minValue, maxValue);
+      return "SELECT pg_catalog.setval(%s, %s, %s)"
+          .formatted(
+              SqlFormatter.quoteString(name),
+              value,
+              counter.isCalled() || value != counter.value());
+    }
+  }
 
   private SequenceValues() {}
 
@@ -32,13 +46,25 @@ final class SequenceValues {
    */
   static List<String> listStatements(SnapshotReader snapshot, ConnectionSource source)
       throws SQLException {
-    List<Map.Entry<Long, String>> statementsByOid =
-        snapshot.queryRows(VALUES_QUERY, row -> Map.entry(row.getLong(1), row.getString(2)));
-    if (!listCurrentOids(source)
-        .containsAll(statementsByOid.stream().map(Map.Entry::getKey).toList())) {
+    List<Sequence> sequences =
+        snapshot.queryRows(
+            BOUNDS_QUERY,
+            row -> new Sequence(row.getLong(1), row.getString(2), row.getLong(3), row.getLong(4)));
+    Map<String, Counter> countersByName =
+        snapshot.queryMap(
+            VALUES_QUERY,
+            row -> row.getString(1),
+            row -> new Counter(row.getLong(2), row.getBoolean(3)));
+    if (!listCurrentOids(source).containsAll(sequences.stream().map(Sequence::oid).toList())) {
       throw new SQLException("a sequence was dropped while the snapshot was taken", "40001");
     }
-    return statementsByOid.stream().map(Map.Entry::getValue).toList();
+    return sequences.stream()
+        .map(
+            sequence ->
+                sequence.formatSetval(
+                    requireNonNull(countersByName.get(sequence.name()), sequence.name())))
+        .sorted()
+        .toList();
   }
 
   private static Set<Long> listCurrentOids(ConnectionSource source) throws SQLException {

@@ -7,7 +7,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
@@ -21,17 +23,10 @@ final class SnapshotReader {
     void acceptLine(String line) throws IOException;
   }
 
-  /**
-   * A result that is large enough to be streamed has the snapshot pinned at once. By the usual
-   * time, a second later, a giant cascade may have evicted the row versions that it needs.
-   */
-  private static final String STREAMED_QUERY =
-      "(SELECT repeat(' ', 1024) FROM generate_series(1, 2048))";
-
   private final Connection connection;
 
   /** Ends any transaction that is open on {@code connection}. */
-  SnapshotReader(Connection connection) throws SQLException, IOException {
+  SnapshotReader(Connection connection) throws SQLException {
     this.connection = connection;
     try (Statement statement = connection.createStatement()) {
       statement.execute("ROLLBACK");
@@ -40,8 +35,9 @@ final class SnapshotReader {
       statement.execute("SET search_path = ''");
       statement.execute("SET retain_catalog = on");
       statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+      // The first query takes and pins the snapshot.
+      statement.execute("SELECT 1");
     }
-    streamLines(STREAMED_QUERY, _ -> {});
   }
 
   /** Runs a query whose result fits in memory. */
@@ -54,6 +50,14 @@ final class SnapshotReader {
       }
       return results;
     }
+  }
+
+  <K, V> Map<K, V> queryMap(String query, RowMapper<K> keyMapper, RowMapper<V> valueMapper)
+      throws SQLException {
+    var results = new HashMap<K, V>();
+    queryRows(query, row -> Map.entry(keyMapper.mapRow(row), valueMapper.mapRow(row)))
+        .forEach(entry -> results.put(entry.getKey(), entry.getValue()));
+    return results;
   }
 
   List<String> queryStrings(String query) throws SQLException {

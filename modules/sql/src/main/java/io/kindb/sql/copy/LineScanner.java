@@ -1,5 +1,6 @@
 package io.kindb.sql.copy;
 
+import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 
@@ -11,7 +12,8 @@ import io.kindb.catalog.SqlState;
  * marker {@code \.} ends the data. Each byte is scanned once.
  */
 final class LineScanner {
-  static final int MAX_LINE_BYTES = 16 << 20;
+  /** An array element's backslash is escaped twice, and so takes four bytes. */
+  static final int MAX_LINE_BYTES = 4 * RowCodec.MAX_PAYLOAD_LENGTH;
 
   /** The longest sequence that one step inspects: the end marker with CRLF. */
   private static final int LOOKAHEAD_BYTES = 4;

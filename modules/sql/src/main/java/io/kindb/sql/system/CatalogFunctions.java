@@ -138,13 +138,12 @@ public final class CatalogFunctions {
       return null;
     }
     SqlType type = findType(arguments);
-    if (type == SqlType.CHAR && arguments.findValue(1) != null && arguments.getInt(1) < 0) {
-      return type.getInternalName(); // In a statement, "character" would mean character(1).
+    if (type == null) {
+      return "???";
     }
-    return type == null
-        ? "???"
-        : new ModifiedType(type, arguments.findValue(1) == null ? -1 : arguments.getInt(1))
-            .formatName();
+    return arguments.findValue(1) == null
+        ? type.getSqlName()
+        : new ModifiedType(type, arguments.getInt(1)).formatDeclaration();
   }
 
   private static @Nullable String formatConstraint(Arguments arguments, boolean pretty) {

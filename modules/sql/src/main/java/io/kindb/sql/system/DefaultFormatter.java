@@ -70,8 +70,6 @@ final class DefaultFormatter {
     if (!needsCast) {
       return value instanceof Boolean ? value.toString() : text;
     }
-    String typeName =
-        type.type() == SqlType.CHAR && type.modifier() < 0 ? "bpchar" : type.formatName();
-    return SqlFormatter.quoteString(text) + "::" + typeName;
+    return SqlFormatter.quoteString(text) + "::" + type.formatDeclaration();
   }
 }

@@ -78,6 +78,14 @@ public record ModifiedType(SqlType type, int modifier) {
     };
   }
 
+  /** As {@link #formatName}, for a statement, in which "character" would mean character(1). */
+  public String formatDeclaration() {
+    if (modifier < 0 && type.getScalarType() == SqlType.CHAR) {
+      return type.isArray() ? "bpchar[]" : "bpchar";
+    }
+    return formatName();
+  }
+
   /**
    * Rounds or pads {@code value} to this type's modifier, or throws if it does not fit.
    *

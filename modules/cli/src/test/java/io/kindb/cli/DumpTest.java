@@ -1,0 +1,248 @@
+package io.kindb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import io.kindb.cli.backup.Dump;
+import io.kindb.testing.ExpectedFailure;
+import java.io.StringWriter;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Dumps of unusual databases, and under unusual conditions, from real nodes. */
+@Timeout(600)
+class DumpTest {
+  private static final String LINKS =
+      """
+      CREATE TABLE roots (id integer PRIMARY KEY);
+      CREATE TABLE links (id integer PRIMARY KEY, root_id integer);
+      INSERT INTO links VALUES (-1, 7), (-2, 99);
+      ALTER TABLE links ADD FOREIGN KEY (root_id) REFERENCES roots ON DELETE CASCADE NOT VALID""";
+
+  private static final String START_CASCADE =
+      """
+      INSERT INTO roots VALUES (99);
+      INSERT INTO links SELECT i, 99 FROM generate_series(1, 10000) i;
+      INSERT INTO links SELECT i, 99 FROM generate_series(10001, 20000) i;
+      INSERT INTO links SELECT i, 99 FROM generate_series(20001, 30000) i;
+      SET cascade_wait = 0;
+      DELETE FROM roots""";
+
+  @TempDir private static Path directory;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = new TestCluster(directory.resolve("kindb"));
+    cluster.start();
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.stop();
+  }
+
+  @AfterEach
+  void dropTables() throws Exception {
+    runSql("DROP SCHEMA IF EXISTS public CASCADE;\nCREATE SCHEMA public");
+  }
+
+  @Test
+  void restoresArrayOfUnboundedCharacterType() throws Exception {
+    runSql("CREATE TABLE t (a bpchar[] DEFAULT '{de}');\nINSERT INTO t VALUES (ARRAY['abc'])");
+    assertSameAfterRestore("TABLE t");
+    assertThat(queryValue("INSERT INTO t DEFAULT VALUES RETURNING a")).isEqualTo("{de}");
+  }
+
+  @Test
+  void restoresIdentityWhoseSequenceHasAnotherType() throws Exception {
+    runSql(
+        """
+        CREATE TABLE t (id integer GENERATED ALWAYS AS IDENTITY (MINVALUE 5));
+        ALTER SEQUENCE t_id_seq AS bigint""");
+    assertSameAfterRestore("SELECT concat_ws(' ', seqtypid, seqmin, seqmax) FROM pg_sequence");
+  }
+
+  @Test
+  void restoresDatabaseWithoutPublicSchema() throws Exception {
+    runSql("DROP SCHEMA public");
+    assertSameAfterRestore("SELECT count(*) FROM pg_namespace WHERE nspname = 'public'");
+  }
+
+  @Test
+  void restoresRowWhoseTextIsFourTimesItsSize() throws Exception {
+    runSql("CREATE TABLE t (a text[]);\nINSERT INTO t VALUES (ARRAY[repeat('\\', 4300000)])");
+    assertSameAfterRestore("SELECT md5(a[1]) FROM t");
+  }
+
+  @Test
+  @ExpectedFailure(
+      "the row limit counts a default when the row is loaded, but not when it is added")
+  void restoresRowThatAnAddedDefaultTakesPastTheRowLimit() throws Exception {
+    runSql(
+        """
+        CREATE TABLE t (a text);
+        INSERT INTO t VALUES (repeat('a', 8388000));
+        ALTER TABLE t ADD b text DEFAULT repeat('b', 2000)""");
+    assertSameAfterRestore("SELECT md5(a) || md5(b) FROM t");
+  }
+
+  @Test
+  void dumpsMoreColumnsThanTheServerCanSort() throws Exception {
+    String columns =
+        IntStream.range(0, 1_500)
+            .mapToObj("column%d text DEFAULT ''"::formatted)
+            .collect(Collectors.joining(", "));
+    for (int index = 0; index < 24; index++) {
+      runSql("CREATE TABLE t%d (%s)".formatted(index, columns));
+    }
+    assertThat(createDump().lines().filter(line -> line.contains(" text DEFAULT ")).count())
+        .isEqualTo(36_000);
+  }
+
+  @Test
+  void omitsDoomedRowsOfAKeyWhoseParentIsAbsentAtTwoSnapshots() throws Exception {
+    runSql(LINKS);
+    assertThat(countLinksDumpedDuringCascades(2)).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure("a key whose parent is absent at every snapshot is taken for a dangling one")
+  void omitsDoomedRowsOfAKeyThatIsCreatedAndDeletedBeforeEverySnapshot() throws Exception {
+    runSql(LINKS);
+    for (int index = 0; index < 5; index++) {
+      assertThat(countLinksDumpedDuringCascades(Integer.MAX_VALUE)).isEqualTo(1);
+    }
+  }
+
+  /** The two keys have the same 64-bit komihash. */
+  @Test
+  void omitsDoomedRowsWhoseKeyHasTheHashOfAnotherParent() throws Exception {
+    runSql(
+        """
+        CREATE TABLE roots (id text PRIMARY KEY);
+        CREATE TABLE links (id integer PRIMARY KEY, root_id text REFERENCES roots ON DELETE CASCADE);
+        INSERT INTO roots VALUES ('gbgbiehbaiihkegk'), ('lhccfkgnnikmlnbl');
+        INSERT INTO links SELECT i, 'gbgbiehbaiihkegk' FROM generate_series(1, 10000) i;
+        INSERT INTO links SELECT i, 'gbgbiehbaiihkegk' FROM generate_series(10001, 20000) i""");
+    assertThat(
+            createDumpAfterScript("SET cascade_wait = 0;\nDELETE FROM roots WHERE id < 'h'", 1)
+                .lines()
+                .filter(line -> line.contains("gbgbiehbaiihkegk"))
+                .count())
+        .isZero();
+  }
+
+  @Test
+  void readsPasswordFromAPipe() throws Exception {
+    assertThat(runDumpProcess("en", "--password-file <(echo secret)")).contains("Dumped 0 rows");
+  }
+
+  @Test
+  void dumpsInALocaleWithOtherDigits() throws Exception {
+    runSql("CREATE TABLE t (id integer PRIMARY KEY, a integer REFERENCES t ON DELETE CASCADE)");
+    assertThat(runDumpProcess("fa", "")).contains("Dumped 0 rows");
+  }
+
+  private static String runDumpProcess(String language, String options) throws Exception {
+    return Programs.runProgram(
+        List.of(
+            "bash",
+            "-c",
+            "\"$0/bin/java\" -cp \"$1\" -Duser.language=%s %s dump --host %s %s"
+                .formatted(language, Main.class.getName(), cluster.getAddress(0), options),
+            System.getProperty("java.home"),
+            System.getProperty("java.class.path")));
+  }
+
+  /** Starts a cascade just before each of the first {@code cascadeCount} snapshots. */
+  private static long countLinksDumpedDuringCascades(int cascadeCount) throws Exception {
+    return createDumpAfterScript(START_CASCADE, cascadeCount)
+        .lines()
+        .filter(line -> line.contains("\t"))
+        .count();
+  }
+
+  /** Runs {@code script} just before each of the dump's first {@code runCount} snapshots. */
+  private static String createDumpAfterScript(String script, int runCount) throws Exception {
+    var remainingCount = new AtomicInteger(runCount);
+    Runnable beforeSnapshot =
+        () -> {
+          if (remainingCount.getAndDecrement() > 0) {
+            assertThatNoException().isThrownBy(() -> runSql(script));
+          }
+        };
+    var output = new StringWriter();
+    Dump.writeDump(
+        () -> interceptBegin(Connection.class, cluster.connect(0), beforeSnapshot),
+        output,
+        _ -> {});
+    return output.toString();
+  }
+
+  /** Returns a proxy of a connection or statement that runs {@code action} before each BEGIN. */
+  private static <T> T interceptBegin(Class<T> type, T target, Runnable action) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("execute") && arguments[0].toString().startsWith("BEGIN")) {
+            action.run();
+          }
+          Object result = method.invoke(target, arguments);
+          return result instanceof Statement statement
+              ? interceptBegin(Statement.class, statement, action)
+              : result;
+        };
+    return type.cast(
+        Proxy.newProxyInstance(DumpTest.class.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  private static String createDump() throws Exception {
+    var output = new StringWriter();
+    Dump.writeDump(() -> cluster.connect(0), output, _ -> {});
+    return output.toString();
+  }
+
+  private void assertSameAfterRestore(String query) throws Exception {
+    String expected = queryValue(query);
+    Path file = Files.writeString(directory.resolve("dump.sql"), createDump());
+    dropTables();
+    TestCluster.Result result =
+        TestCluster.runCommand("restore", "--host", cluster.getAddress(0), "--file", file);
+    assertThat(result.exitStatus()).as(result.output()).isZero();
+    assertThat(queryValue(query)).isEqualTo(expected);
+  }
+
+  private static String queryValue(String query) throws SQLException {
+    try (Connection connection = cluster.connect(0);
+        ResultSet rows = connection.createStatement().executeQuery(query)) {
+      assertThat(rows.next()).isTrue();
+      return rows.getString(1);
+    }
+  }
+
+  /** Runs each statement of {@code script} in its own transaction. */
+  private static void runSql(String script) throws SQLException {
+    try (Connection connection = cluster.connect(0);
+        Statement statement = connection.createStatement()) {
+      for (String sql : script.split(";\n", -1)) {
+        statement.execute(sql);
+      }
+    }
+  }
+}
