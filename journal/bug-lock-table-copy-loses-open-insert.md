@@ -18,11 +18,11 @@ Each table has an *epoch* in the catalog (`CopyMark`). A block raises it for eve
 
 Waiting for the open transactions, as PostgreSQL does, would let one idle session stop a table's writers and all DDL. It was not built.
 
-A second tester found four faults in the first version, each now a case of `MigrationLockTest`. A buffered delete ignored the epochs of the tables that its cascade reaches. The epoch also rose for an additive block that widened a column, and for a table whose DDL was rolled back. And the shared epoch of version 3 failed the writers of every table.
+A second tester found four faults in the first version, each of which now has a test. A buffered delete ignored the epochs of the tables that its cascade reaches. The epoch also rose for an additive block that widened a column, and for a table whose DDL was rolled back. And the shared epoch of version 3 failed the writers of every table.
 
 ## Cost
 
-Open transactions that wrote such a table get 40001, even if their columns were not copied. The epochs are a field of cluster version 4. Until that is active all tables share one epoch, which counts only for a table whose definition has changed too. Sessions on nodes of the earlier release keep its behavior.
+Open transactions that wrote such a table get 40001, even if their columns were not copied. The epochs are a field of cluster version 4. Until that is active all tables share one epoch, which counts only for a table whose definition has changed too. So `LOCK TABLE` without DDL then lets an open transaction commit after the block (`MigrationDuringUpgradeTest`). Sessions on nodes of the earlier release keep its behavior.
 
 ## Test
 

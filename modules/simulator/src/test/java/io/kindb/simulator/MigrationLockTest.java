@@ -183,23 +183,6 @@ class MigrationLockTest {
   }
 
   @Test
-  void sharedEpochOfClusterVersion3FailsOnlyTheWritersOfAlteredTables() {
-    SimulatedCluster older = SimulatedCluster.startInVersion(1, 3, 8, 3);
-    SimulatedConnection block = older.connect(0);
-    SimulatedConnection writer = older.connect(1);
-    SimulatedConnection unrelated = older.connect(2);
-    block.query("CREATE TABLE prices (amount int); CREATE TABLE notes (id int)");
-    writer.query("BEGIN; INSERT INTO prices VALUES (7)");
-    unrelated.query("BEGIN; INSERT INTO notes VALUES (1)");
-    block.query(
-        "BEGIN; LOCK TABLE prices; UPDATE prices SET amount = amount * 100; ALTER TABLE prices RENAME amount TO cents; COMMIT");
-
-    assertThat(writer.awaitResult("COMMIT").getSqlState())
-        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
-    assertThat(unrelated.awaitResult("COMMIT").error()).isNull();
-  }
-
-  @Test
   void bufferedReinsertOfACopiedValueFails() {
     assertWriteFails(
         REPLACE_COLUMN,

@@ -1,0 +1,60 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.testing.ExpectedFailure;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Migrations at cluster version 3, whose formats have no table epochs and no time zone of a job.
+ */
+class MigrationDuringUpgradeTest {
+  private final SimulatedCluster cluster = SimulatedCluster.startInVersion(1, 3, 8, 3);
+  private final SimulatedConnection migration = cluster.connect(0);
+  private final SimulatedConnection writer = cluster.connect(1);
+
+  @BeforeEach
+  void createTables() {
+    migration.query("CREATE TABLE prices (amount int); CREATE TABLE events (due_at timestamptz)");
+  }
+
+  @Test
+  void sharedEpochFailsOnlyTheWritersOfAlteredTables() {
+    SimulatedConnection unrelated = cluster.connect(2);
+    writer.query("BEGIN; INSERT INTO prices VALUES (7)");
+    unrelated.query("BEGIN; INSERT INTO events VALUES (now())");
+    migration.query(
+        "BEGIN; LOCK TABLE prices; UPDATE prices SET amount = amount * 100; ALTER TABLE prices RENAME amount TO cents; COMMIT");
+
+    assertThat(writer.awaitResult("COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(unrelated.awaitResult("COMMIT").error()).isNull();
+  }
+
+  @Test
+  @ExpectedFailure("LOCK TABLE without DDL does not cover open transactions at cluster version 3")
+  void lockCoversABufferedInsertIntoAnUnalteredTable() {
+    writer.query("BEGIN; INSERT INTO prices VALUES (7)");
+    migration.query("BEGIN; LOCK TABLE prices; UPDATE prices SET amount = amount * 100; COMMIT");
+
+    assertThat(writer.awaitResult("COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  @ExpectedFailure("a job validates a CHECK in UTC at cluster version 3")
+  void checkIsValidatedInTheTimeZoneOfTheSession() {
+    migration.query(
+        "SET TimeZone = 'America/New_York'; INSERT INTO events VALUES ('2020-01-01 22:00')");
+
+    assertThat(
+            migration
+                .awaitResult("ALTER TABLE events ADD CHECK (due_at::date = '2020-01-01')")
+                .error())
+        .isNull();
+  }
+}
