@@ -69,6 +69,15 @@ class CopyMigrationTest {
   }
 
   @Test
+  void duplicateThatAConcurrentInsertCausesCanBeRetried() {
+    migration.query("BEGIN; ALTER TABLE tasks ADD score int; DELETE FROM tasks WHERE id < 2");
+    other.query("INSERT INTO tasks VALUES (0)");
+
+    assertThat(migration.awaitResult("INSERT INTO tasks VALUES (0), (1)").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
   void deleteOfRowThatOnlyALaterStatementCopiedIsDetected() {
     migration.query("BEGIN; %s; SELECT count(*) FROM old".formatted(CREATE_COPY));
     other.query("INSERT INTO tasks VALUES (0, 0, 1)");

@@ -198,7 +198,13 @@ final class StatementRun<T> {
     if (state.getTransactionSchema().awaitsConstraint(schema, error)) {
       return Promise.failed(new RetryException(Reason.SCHEMA_CHANGING));
     }
-    return confirmVersion().then(_ -> Promise.failed(failure));
+    TransactionSchema staging = state.getTransactionSchema();
+    Promise<Unit> checked =
+        error.getSqlState() == SqlState.UNIQUE_VIOLATION && staging.isStaging()
+            ? staging.checkInsertTargets(
+                requireNonNull(bodyAttempt).getWrites().getWrites(), settings.cancellation())
+            : Promise.done();
+    return checked.then(_ -> confirmVersion()).then(_ -> Promise.failed(failure));
   }
 
   private static boolean isIndependentOfCatalog(SqlState sqlState) {

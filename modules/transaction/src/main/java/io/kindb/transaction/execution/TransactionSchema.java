@@ -11,6 +11,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
+import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetrySchedule;
 import io.kindb.kvclient.read.KeyReader;
@@ -26,6 +27,7 @@ import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.buffer.BufferConverter;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.EarlierReferences;
 import io.kindb.transaction.constraint.OrphanSearch;
@@ -182,6 +184,23 @@ final class TransactionSchema implements SchemaStaging {
   /** Returns whether the next statement needs a certain snapshot, for {@link CopySources}. */
   boolean hasUnreadCopySource() {
     return copySources != null && copySources.hasUnreadTable();
+  }
+
+  /**
+   * Fails with SQLSTATE 40001 if {@code writes} insert into a copy source that another session has
+   * written. The commit would fail then, and a duplicate key may be a mere consequence.
+   */
+  Promise<Unit> checkInsertTargets(List<RowWrite> writes, Cancellation cancellation) {
+    List<Integer> tableIds =
+        writes.stream()
+            .filter(write -> write.getOldRow() == null)
+            .map(write -> write.table().getId())
+            .distinct()
+            .filter(this::isCopySource)
+            .map(getCopySources()::getBaseId)
+            .filter(getCopySources().listSourceIds()::contains)
+            .toList();
+    return Parallel.forEach(tableIds, tableId -> checkCopySource(tableId, cancellation));
   }
 
   void close() {
@@ -383,7 +402,7 @@ final class TransactionSchema implements SchemaStaging {
         snapshot ->
             new KeyReader(
                 state.getGateway(),
-                requireNonNull(commitSchema),
+                selectSchema(StatementKind.IN_BLOCK),
                 snapshot,
                 state.createCancellationCheck(cancellation));
     return retryReads(() -> getCopySources().checkTable(table, readerFactory), cancellation);
