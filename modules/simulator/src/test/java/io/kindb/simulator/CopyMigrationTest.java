@@ -8,6 +8,7 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
+import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -75,6 +76,27 @@ class CopyMigrationTest {
 
     assertThat(migration.awaitResult("INSERT INTO tasks VALUES (0), (1)").getSqlState())
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void rowThatTheCopyMissedIsNotMarkedAsCopied() {
+    migration.query(
+        "BEGIN; ALTER TABLE tasks ADD is_copied bool; CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks");
+    other.query("INSERT INTO tasks VALUES (0)");
+    migration.query("UPDATE tasks SET is_copied = true");
+
+    assertCommitIsRefused();
+  }
+
+  @Test
+  @ExpectedFailure("the second fill of an additive block sees a write that the first has missed")
+  void fillsOfOneBlockReadTheSameValues() {
+    migration.query(
+        "BEGIN; ALTER TABLE tasks ADD first int, ADD second int; UPDATE tasks SET first = points");
+    other.query("UPDATE tasks SET points = 2 WHERE id = 1");
+    migration.query("UPDATE tasks SET second = points; COMMIT");
+
+    assertThat(other.query("SELECT id FROM tasks WHERE first <> second")).isEmpty();
   }
 
   @Test

@@ -44,6 +44,9 @@ final class CopySources {
    */
   private final Set<Integer> exportedTableIds = new TreeSet<>();
 
+  /** Those of {@link #exportedTableIds} whose first read was such a read. */
+  private final Set<Integer> firstExportedTableIds = new TreeSet<>();
+
   private Map<Integer, Integer> baseIdsByTableId = Map.of();
 
   CopySources(long fillStamp) {
@@ -90,6 +93,11 @@ final class CopySources {
     return getTableIds().stream().filter(this::isTracked).toList();
   }
 
+  /** Returns whether the first read may have copied the table, and a later one saw a newer row. */
+  boolean hasOutdatedExport(int tableId) {
+    return firstExportedTableIds.contains(tableId) && writtenTableIds.contains(tableId);
+  }
+
   boolean hasUnreadTable() {
     return !getTableIds().containsAll(baseIdsByTableId.values());
   }
@@ -101,6 +109,9 @@ final class CopySources {
    */
   void recordRead(int viewedId, Snapshot snapshot, boolean isInPlace) {
     int tableId = getBaseId(viewedId);
+    if (!isInPlace && !firstSnapshotsByTableId.containsKey(tableId)) {
+      firstExportedTableIds.add(tableId);
+    }
     firstSnapshotsByTableId.computeIfAbsent(tableId, _ -> snapshot.createCopy());
     if (!isInPlace) {
       exportedTableIds.add(tableId);

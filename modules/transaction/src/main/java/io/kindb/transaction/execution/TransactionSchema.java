@@ -380,7 +380,11 @@ final class TransactionSchema implements SchemaStaging {
   @Override
   public SortedMap<Integer, SourceChange> describeCopySources() {
     var changesByTableId = new TreeMap<Integer, SourceChange>();
-    getCopySources().listSourceIds().forEach(id -> changesByTableId.put(id, SourceChange.NONE));
+    boolean createsTable = !changedTableIds.stream().allMatch(getCopySources()::isTracked);
+    for (int tableId : getCopySources().listSourceIds()) {
+      boolean hasOutdatedCopy = createsTable && getCopySources().hasOutdatedExport(tableId);
+      changesByTableId.put(tableId, hasOutdatedCopy ? SourceChange.INSERTS : SourceChange.NONE);
+    }
     if (changesByTableId.isEmpty()) {
       return changesByTableId;
     }
