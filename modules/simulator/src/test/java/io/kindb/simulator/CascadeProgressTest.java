@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
@@ -135,6 +136,26 @@ class CascadeProgressTest {
     }
 
     assertThat(state).isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+  }
+
+  @Test
+  void sampleReadsACycleOfAncestorsOnce() {
+    connection.query(
+        "CREATE TABLE revisions (id int PRIMARY KEY, previous_id int REFERENCES revisions ON DELETE CASCADE)");
+    connection.query(
+        "INSERT INTO revisions SELECT n, n % 1500 + 1 FROM generate_series(1, 1500) n");
+    simulation.runFor(10_000);
+    AtomicInteger readCount = new AtomicInteger();
+    simulation.addCallObserver(
+        (_, _, request, _) ->
+            readCount.addAndGet(
+                request instanceof ReadBatch || isRequestOf(PartitionRequest.Read.class, request)
+                    ? 1
+                    : 0));
+
+    simulation.runFor(1_000);
+
+    assertThat(readCount.get()).isLessThan(20);
   }
 
   /** The new entry of a nulled task is in another partition than its row. */

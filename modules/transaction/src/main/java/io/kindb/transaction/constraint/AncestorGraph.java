@@ -3,6 +3,7 @@ package io.kindb.transaction.constraint;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.Parallel;
@@ -14,6 +15,7 @@ import io.kindb.transaction.buffer.KeyMatches;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowReader;
 import io.kindb.transaction.buffer.TransactionSize;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -70,6 +72,7 @@ final class AncestorGraph {
 
   private static final KeyMatches NOT_LOADED = new KeyMatches();
   private static final int MAX_RETAINED_NODE_COUNT = 1_024;
+  private static final int MAX_RETAINED_HASH_COUNT = 90_000;
 
   private final WriteScope scope;
   private final RowReader reader;
@@ -157,17 +160,23 @@ final class AncestorGraph {
 
   /**
    * In place of {@link #load}, yields whether one of the first {@code maxNodeCount} nodes has a
-   * tombstone. It forgets the nodes that it has passed, so a deep chain takes little memory.
+   * tombstone. Of the nodes that it has passed it keeps only hashes, so a deep chain takes little
+   * memory, and diamonds and cycles are not read again.
    */
   Promise<Boolean> searchTombstone(int maxNodeCount) {
     int[] nodeCount = {0};
     boolean[] found = {false};
+    var visitedHashes = new LongOpenHashSet();
     return Promise.repeatWhile(
             () -> {
               if (nodes.size() > MAX_RETAINED_NODE_COUNT) {
                 nodes.values().forEach(node -> reader.releaseRows(node.matches));
                 nodes.clear();
               }
+              if (visitedHashes.size() > MAX_RETAINED_HASH_COUNT) {
+                visitedHashes.clear();
+              }
+              unloadedNodes.removeIf(node -> !visitedHashes.add(Keys.computeHash(node.key)));
               List<Node> level = unloadedNodes;
               nodeCount[0] += level.size();
               return readLevel()
