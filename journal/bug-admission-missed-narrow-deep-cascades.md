@@ -6,9 +6,8 @@
 
 **Fix.** It is also large once its depth times its width reaches 32,768.
 
-**Still open.** Deletes with few children that arrive together, after a small one in their table, are all admitted: none has shown its size yet. Counting them all would delay
-ordinary small deletes. The limit is also for each loop, and does not see the cascades whose roots are elsewhere. Memory [no longer depends on it](bug-concurrent-deletes-exhausted-every-heap.md).
+Deletes that arrive together needed [a further fix](bug-concurrent-large-deletes-were-all-admitted.md).
 
 **Cost.** Two such cascades delay further large deletes on their loop.
 
-**Test.** `CascadeAdmissionTest.narrowAndDeepCascadesKeepCounting`. `CascadeDeadlineTest.burstOfDeletesWithManyGrandchildrenIsDelayed` is expected to fail.
+**Test.** `CascadeAdmissionTest.narrowAndDeepCascadesKeepCounting`.

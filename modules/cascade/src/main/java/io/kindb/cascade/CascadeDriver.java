@@ -1,5 +1,6 @@
 package io.kindb.cascade;
 
+import io.kindb.catalog.Schema;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.TombstoneHandle;
@@ -13,6 +14,7 @@ import io.kindb.runtime.WorkClass;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** Drives the tombstones of the partitions that one event loop leads. */
 public final class CascadeDriver implements CascadeExecutor {
@@ -50,6 +52,31 @@ public final class CascadeDriver implements CascadeExecutor {
   @Override
   public Promise<List<CascadeAddress>> awaitSpilledSteps(TransactionId cascadeId) {
     return overlaps.awaitSpilledSteps(cascadeId);
+  }
+
+  @Override
+  public Promise<Unit> acquirePermit(
+      TransactionId age,
+      List<Tombstone> tombstones,
+      int partitionCount,
+      BooleanSupplier isReleased) {
+    Schema schema =
+        gateway.cluster().getSchemas().findSchema(tombstones.getFirst().catalogVersion());
+    if (schema == null) {
+      return Promise.done();
+    }
+    return new CascadeSizeEstimator(gateway, schema)
+        .isCascadeLarge(tombstones, partitionCount)
+        .then(
+            large ->
+                large
+                    ? new CascadePermitClient(gateway, age).acquirePermit(isReleased)
+                    : Promise.done());
+  }
+
+  @Override
+  public boolean isLeaderMissing(int partitionId) {
+    return gateway.router().isLeaderMissing(partitionId);
   }
 
   @Override

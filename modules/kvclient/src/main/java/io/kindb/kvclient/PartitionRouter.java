@@ -338,6 +338,11 @@ public final class PartitionRouter {
         leaderlessIds, partitionId -> sendOrRefuse(partitionId, PartitionRoute.PING));
   }
 
+  /** Returns whether the last request to {@code partitionId} found no leader. */
+  public boolean isLeaderMissing(int partitionId) {
+    return getRoute(partitionId).isLeaderMissing();
+  }
+
   /** Returns the node that last answered for the partition, or else its preferred leader. */
   public int getLeaderNodeId(int partitionId) {
     return getRoute(partitionId).getLeaderNodeId();

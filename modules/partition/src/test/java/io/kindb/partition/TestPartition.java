@@ -18,6 +18,7 @@ import io.kindb.partition.leader.TransactionResolver;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
@@ -32,6 +33,7 @@ import io.kindb.storage.StorageSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -244,6 +246,20 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   @Override
   public Promise<List<CascadeAddress>> awaitSpilledSteps(TransactionId cascadeId) {
     throw new AssertionError("cascadeId=%s has spilled tombstones".formatted(cascadeId));
+  }
+
+  @Override
+  public Promise<Unit> acquirePermit(
+      TransactionId age,
+      List<Tombstone> tombstones,
+      int partitionCount,
+      BooleanSupplier isReleased) {
+    return Promise.done();
+  }
+
+  @Override
+  public boolean isLeaderMissing(int partitionId) {
+    return false;
   }
 
   @Override

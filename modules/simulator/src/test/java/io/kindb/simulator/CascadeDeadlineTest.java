@@ -85,7 +85,6 @@ class CascadeDeadlineTest {
   }
 
   @Test
-  @ExpectedFailure("deletes that arrive together are admitted before any has shown its size")
   void burstOfDeletesWithManyGrandchildrenIsDelayed() {
     int parentCount = 60;
     connection.query(

@@ -12,6 +12,7 @@ import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +119,49 @@ class CascadeMemoryTest {
     }
 
     assertThat(state).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void stalledRootsDoNotBlockDeletesInAvailablePartitions() {
+    cluster = SimulatedCluster.startInVersion(0, NODE_COUNT, 12, ClusterVersion.LATEST);
+    simulation = cluster.getSimulation();
+    restartNodes(ClusterVersion.LATEST);
+    SimulatedConnection connection = cluster.connect(0);
+    connection.query(
+        """
+        CREATE TABLE parents (shard int, id int, PRIMARY KEY (shard, id));
+        CREATE TABLE children (shard int, id int, parent_shard int, PRIMARY KEY (shard, id),
+          FOREIGN KEY (parent_shard, id) REFERENCES parents ON DELETE CASCADE)""");
+    connection.query("INSERT INTO parents SELECT 0, generate_series(0, 1200)");
+    connection.query("INSERT INTO children SELECT 1, generate_series(1, 1200), 0");
+    connection.query("INSERT INTO children VALUES (2, 0, 0)");
+    var unavailablePartitionId = new AtomicInteger();
+    simulation.addCallObserver(
+        (_, _, request, _) -> {
+          if (request instanceof PartitionRequest.Envelope envelope
+              && envelope.request() instanceof PartitionRequest.Prepare) {
+            unavailablePartitionId.compareAndSet(0, envelope.partitionId());
+          }
+        });
+    connection.query("INSERT INTO children VALUES (1, -1)");
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.partitionId() == unavailablePartitionId.get()
+                ? 600_000
+                : 0);
+    connection.query("SET cascade_wait = 0; SET statement_timeout = 1000");
+    String delete = "DELETE FROM parents WHERE shard = 0 AND id = ";
+    connection.query(delete + 1);
+    simulation.runFor(10_000);
+    SqlState state = SqlState.SUCCESSFUL_COMPLETION;
+    for (int id = 2; id <= 1_200 && state == SqlState.SUCCESSFUL_COMPLETION; id++) {
+      state = connection.awaitResult(delete + id).getSqlState();
+    }
+    assertThat(state).isEqualTo(SqlState.QUERY_CANCELED);
+
+    assertThat(connection.awaitResult(delete + 0).getSqlState())
+        .isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
   }
 
   private void loadComments(

@@ -16,6 +16,7 @@ import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.replication.ReplicationNode;
 import io.kindb.replication.ReplicationOptions;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -227,6 +229,20 @@ final class TestCluster {
       @Override
       public Promise<List<CascadeAddress>> awaitSpilledSteps(TransactionId cascadeId) {
         return driver.awaitSpilledSteps(cascadeId);
+      }
+
+      @Override
+      public Promise<Unit> acquirePermit(
+          TransactionId age,
+          List<Tombstone> tombstones,
+          int partitionCount,
+          BooleanSupplier isReleased) {
+        return driver.acquirePermit(age, tombstones, partitionCount, isReleased);
+      }
+
+      @Override
+      public boolean isLeaderMissing(int partitionId) {
+        return driver.isLeaderMissing(partitionId);
       }
 
       @Override

@@ -9,10 +9,12 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the large cascades that have a root on one event loop, so that the backlog of the cluster
@@ -20,7 +22,8 @@ import java.util.function.LongSupplier;
  * and its gateway retries it. A small delete is never refused.
  *
  * <p>A delete is large if its rows have many children. If they have few, which may have children of
- * their own, it is presumed large unless the last such cascade of its table was small. A running
+ * their own, it is presumed large unless the last such cascade of its table was small. Even then, a
+ * burst of them starts with two, and the others follow when one has turned out small. A running
  * cascade shows its size by the width and depth of the steps that it sends to this loop.
  */
 public final class CascadeAdmission {
@@ -34,6 +37,9 @@ public final class CascadeAdmission {
 
   /** A cascade that has not shown a large level after this long is small, or blocked. */
   static final long PRESUMPTION_MILLIS = 2_000;
+
+  /** A table's burst of small deletes ends after this long without two concurrent ones. */
+  private static final long BURST_TIMEOUT_MILLIS = 10_000;
 
   /** A cascade of narrow levels is large once its depth times its width reaches this. */
   private static final long MIN_DEEP_STEP_COUNT = 32_768;
@@ -52,7 +58,8 @@ public final class CascadeAdmission {
    */
   record Roots(int tableId, Size size, int width) {}
 
-  private static final class Cascade {
+  /** A cascade that has a yes vote or a root on this loop. */
+  static final class Cascade {
     final Roots roots;
     final long startMillis;
 
@@ -60,6 +67,7 @@ public final class CascadeAdmission {
     final Set<BooleanSupplier> holders = new HashSet<>(2);
 
     boolean large;
+    boolean committed;
 
     Cascade(Roots roots, long startMillis) {
       this.roots = roots;
@@ -68,7 +76,17 @@ public final class CascadeAdmission {
     }
   }
 
+  /** The concurrent deletes of unknown size in one table. */
+  private static final class Burst {
+    /** The running cascades that have not shown their size. */
+    final Set<Cascade> cascades = new LinkedHashSet<>(2);
+
+    /** Until then, any number of them may run. */
+    long endMillis = Long.MIN_VALUE;
+  }
+
   private final LongSupplier monotonicMillis;
+  private final Map<Integer, Burst> burstsByTableId = new HashMap<>();
   private final Map<TransactionId, Cascade> cascadesById = new HashMap<>();
 
   /** The cascades that are large or presumed to be. */
@@ -88,6 +106,18 @@ public final class CascadeAdmission {
     }
     cascadesById.values().removeIf(cascade -> cascade.holders.isEmpty());
     long nowMillis = monotonicMillis.getAsLong();
+    for (Burst burst : burstsByTableId.values()) {
+      burst.cascades.removeIf(cascade -> cascade.holders.isEmpty());
+      for (Cascade cascade : List.copyOf(burst.cascades)) {
+        if (nowMillis - cascade.startMillis > PRESUMPTION_MILLIS) {
+          extendBurstIfSmall(cascade);
+          burst.cascades.remove(cascade);
+        }
+      }
+    }
+    burstsByTableId
+        .values()
+        .removeIf(burst -> burst.cascades.isEmpty() && nowMillis >= burst.endMillis);
     countedCascades.removeIf(
         cascade ->
             cascade.holders.isEmpty()
@@ -104,7 +134,17 @@ public final class CascadeAdmission {
     if (counted && !countedCascades.contains(cascade) && countedCascades.size() >= computeLimit()) {
       return false;
     }
+    Burst burst = roots.size == Size.UNKNOWN ? getBurst(roots.tableId) : null;
+    if (burst != null
+        && cascade == null
+        && burst.cascades.size() >= MIN_LIMIT
+        && monotonicMillis.getAsLong() >= burst.endMillis) {
+      return false;
+    }
     cascade = addHolder(id, roots, isLeader);
+    if (burst != null) {
+      burst.cascades.add(cascade);
+    }
     cascade.large |= roots.size == Size.LARGE;
     if (counted) {
       countedCascades.add(cascade);
@@ -114,9 +154,14 @@ public final class CascadeAdmission {
     return true;
   }
 
+  @Nullable Cascade findCascade(TransactionId id) {
+    return cascadesById.get(id);
+  }
+
   /** Counts a root tombstone until {@code completed}. Returns the width of its cascade's roots. */
   int addRoot(TransactionId id, int tableId, BooleanSupplier isLeader, Promise<Unit> completed) {
     Cascade cascade = addHolder(id, new Roots(tableId, Size.UNKNOWN, 1), isLeader);
+    cascade.committed = true;
     completed.onValue(
         _ -> {
           recordCompletion(cascade);
@@ -155,10 +200,23 @@ public final class CascadeAdmission {
     if (cascade.holders.remove(isLeader) && cascade.holders.isEmpty()) {
       cascadesById.remove(id);
       countedCascades.remove(cascade);
+      getBurst(cascade.roots.tableId).cascades.remove(cascade);
+    }
+  }
+
+  private Burst getBurst(int tableId) {
+    return burstsByTableId.computeIfAbsent(tableId, _ -> new Burst());
+  }
+
+  private void extendBurstIfSmall(Cascade cascade) {
+    Burst burst = getBurst(cascade.roots.tableId);
+    if (!cascade.large && burst.cascades.contains(cascade) && burst.cascades.size() >= MIN_LIMIT) {
+      burst.endMillis = monotonicMillis.getAsLong() + BURST_TIMEOUT_MILLIS;
     }
   }
 
   private void recordCompletion(Cascade cascade) {
+    extendBurstIfSmall(cascade);
     int tableId = cascade.roots.tableId;
     if (cascade.large) {
       lastDurationMillis = monotonicMillis.getAsLong() - cascade.startMillis;

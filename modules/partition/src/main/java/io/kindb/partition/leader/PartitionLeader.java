@@ -39,6 +39,7 @@ public final class PartitionLeader {
   private final ReadHandler reads;
   private final RowLockHandler rowLocks;
   private final TombstoneTracker tombstones;
+  private final CascadePermitTable cascadePermits = new CascadePermitTable();
   private final OutcomeSweeper sweeper;
   private final Participant participant;
   private final StepHandler steps;
@@ -181,6 +182,11 @@ public final class PartitionLeader {
       case PartitionRequest.AwaitRows await -> tombstones.awaitRows(await);
       case PartitionRequest.ListTombstones _ ->
           participant.awaitPreparedDeletes().then(_ -> tombstones.listRunningRoots());
+      case PartitionRequest.UpdateCascadePermit update ->
+          Promise.of(
+              cascadePermits.updatePermit(update, leadership.getMonotonicMillis())
+                  ? PartitionResponse.DONE
+                  : new PartitionResponse.TimedOut());
       case PartitionRequest.AcquireLocks acquire ->
           dispatchAfterLoading(
               storage -> rowLocks.readLockedKeys(storage, acquire),

@@ -103,19 +103,43 @@ final class PrepareEvaluator {
         && request.writes().stream().anyMatch(this::mayQueueStaleEntry);
   }
 
-  private boolean admitCascade(
-      PartitionRequest.Prepare request, CascadeAdmission.Size size, PendingMutation pending) {
+  /** Returns the reason why the cascade of {@code deleter} may not start yet, or null. */
+  private @Nullable AbortReason admitCascade(
+      PartitionRequest.Prepare request, RowDeleter deleter, PendingMutation pending) {
+    LoopContext context = leadership.context;
     List<Tombstone> tombstones = pending.getMutation().tombstones();
+    int participantCount = ParticipantLists.getParticipantCount(request.participantIds());
     var roots =
         new CascadeAdmission.Roots(
             Keys.getRelationId(tombstones.getLast().rowKey()),
-            size,
-            tombstones.size() * ParticipantLists.getParticipantCount(request.participantIds()));
-    return leadership.context.tombstoneBudget().admitsRoots(roots.width())
-        && leadership
-            .context
-            .cascadeAdmission()
-            .tryAdmit(request.id(), roots, leadership::isActive, pending.awaitRelease());
+            deleter.estimateCascadeSize(),
+            tombstones.size() * participantCount);
+    if (!context.tombstoneBudget().admitsRoots(roots.width(), deleter::hasUnavailableChild)) {
+      return AbortReason.CASCADE_BACKLOG;
+    }
+    CascadePermits.Permit permit = null;
+    if (deleter.needsSizeEstimate()
+        && context.runtime().getClusterVersion().getActive()
+            >= CascadePermits.MIN_CLUSTER_VERSION) {
+      // The other participants of a single delete hold only its entries, or other writes.
+      permit =
+          context
+              .cascadePermits()
+              .requestPermit(
+                  request.age(), tombstones, tombstones.size() > 1 ? participantCount : 1);
+      if (!permit.granted) {
+        return AbortReason.CASCADE_PERMIT_PENDING;
+      }
+    }
+    if (!context
+        .cascadeAdmission()
+        .tryAdmit(request.id(), roots, leadership::isActive, pending.awaitRelease())) {
+      return AbortReason.CASCADE_BACKLOG;
+    }
+    if (permit != null) {
+      permit.cascade = context.cascadeAdmission().findCascade(request.id());
+    }
+    return null;
   }
 
   private boolean mayQueueStaleEntry(Write write) {
@@ -205,12 +229,14 @@ final class PrepareEvaluator {
       return new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1);
     }
     if (!deletedKeys.isEmpty()) {
-      CascadeAdmission.Size size = addDeletes(request, deletedKeys, schema, pending);
+      RowDeleter deleter = addDeletes(request, deletedKeys, schema, pending);
       if (pending.hasMisses()) {
         return null;
       }
-      if (pending.getMutation().startsCascade() && !admitCascade(request, size, pending)) {
-        return new PartitionResponse.Aborted(AbortReason.CASCADE_BACKLOG, -1);
+      AbortReason refusal =
+          pending.getMutation().startsCascade() ? admitCascade(request, deleter, pending) : null;
+      if (refusal != null) {
+        return new PartitionResponse.Aborted(refusal, -1);
       }
     }
     if (request.participantIds().length == 1) {
@@ -253,7 +279,7 @@ final class PrepareEvaluator {
         .orElseThrow();
   }
 
-  private CascadeAdmission.Size addDeletes(
+  private RowDeleter addDeletes(
       PartitionRequest.Prepare request,
       List<byte[]> deletedKeys,
       Schema schema,
@@ -278,7 +304,7 @@ final class PrepareEvaluator {
     }
   }
 
-  private CascadeAdmission.Size deleteRows(
+  private RowDeleter deleteRows(
       PartitionRequest.Prepare request,
       List<byte[]> deletedKeys,
       Schema schema,
@@ -294,7 +320,7 @@ final class PrepareEvaluator {
           table, table.getRowCodec().decodeRow(key, storedValue), RowDeleter.NO_CREATOR, 0);
     }
     writes.finishMutation();
-    return deleter.estimateCascadeSize();
+    return deleter;
   }
 
   private static RowDeleter.RangeAccess selectRangeAccess(PartitionRequest.Prepare request) {

@@ -16,6 +16,8 @@ import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -38,6 +40,9 @@ final class RowDeleter {
   private static final int FIRST_PAGE_SIZE = 16;
 
   private static final int LOCAL_PAGE_SIZE = 64;
+
+  /** With fewer children, a size estimate would be a large part of a delete's cost. */
+  private static final int MIN_ESTIMATED_CHILD_COUNT = 64;
 
   /** What the deleter may do with the child ranges in its partition. */
   enum RangeAccess {
@@ -67,6 +72,9 @@ final class RowDeleter {
 
   /** Whether a tombstone of the mutation may have a child that the mutation does not remove. */
   private boolean leavesWork;
+
+  /** The partitions of the roots' child ranges, and of the children that have been read. */
+  private final IntSet childPartitionIds = new IntOpenHashSet(0);
 
   private int nestingDepth;
   private int localCost;
@@ -102,6 +110,19 @@ final class RowDeleter {
       return CascadeAdmission.Size.LARGE;
     }
     return mayHaveUnseenSteps ? CascadeAdmission.Size.UNKNOWN : CascadeAdmission.Size.SMALL;
+  }
+
+  /** Returns whether the cascade may be large enough to need one of the cluster's permits. */
+  boolean needsSizeEstimate() {
+    return rootEntryCount >= MIN_ESTIMATED_CHILD_COUNT
+        && estimateCascadeSize() != CascadeAdmission.Size.SMALL;
+  }
+
+  /** Returns whether a root is known to wait for a partition without a leader. */
+  boolean hasUnavailableChild() {
+    return childPartitionIds
+        .intStream()
+        .anyMatch(leadership.context.cascadeExecutor()::isLeaderMissing);
   }
 
   /**
@@ -161,6 +182,10 @@ final class RowDeleter {
         if (page.hasMore() || !page.entryKeys().isEmpty()) {
           childRanges.add(new Tombstone.ChildRange(edge.getForeignKey().id(), prefix));
           firstPages.add(page);
+          if (depth == 0) {
+            childPartitionIds.add(Keys.getPartitionId(prefix));
+            page.entryKeys().forEach(key -> childPartitionIds.add(Keys.getRowPartitionId(key)));
+          }
           leavesWork |= page.hasMore() || !leadsOnlyToRemovedRows(edge, page);
           mayHaveUnseenSteps |= page.hasMore() || Step.mayCreateTombstone(edge);
         }

@@ -370,6 +370,28 @@ public sealed interface PartitionRequest {
   record ListTombstones() implements PartitionRequest {}
 
   /**
+   * Changes the lease of the transaction {@code age} on one of the cluster's {@code permitCount}
+   * permits for large cascades. Yields {@code Done} if it then holds one, or else {@code TimedOut}.
+   */
+  @Tag(61)
+  @Since(4)
+  record UpdateCascadePermit(TransactionId age, Action action, int permitCount)
+      implements PartitionRequest {
+    /** The partition whose leader grants the permits. */
+    public static final int PARTITION_ID = 1;
+
+    /** A renewal always succeeds, since its cascade may be running. */
+    public enum Action {
+      @Tag(1)
+      ACQUIRE,
+      @Tag(2)
+      RENEW,
+      @Tag(3)
+      RELEASE
+    }
+  }
+
+  /**
    * Makes every replica hash its state at one log index. {@code checksumId} is a hybrid timestamp
    * that follows the start of every replica's node. Yields {@code Done}.
    */

@@ -16,6 +16,7 @@ import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.StatementSettings;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** One attempt to buffer a statement's writes, check them and, if the transaction ends, commit. */
 final class WriteAttempt {
   private static final int NOT_APPLIED = -1;
+  private static final long MAX_PERMIT_DELAY_MILLIS = 250;
   private static final String INTEGRITY_VIOLATION_CLASS = "23";
 
   private final TransactionState state;
@@ -153,10 +155,53 @@ final class WriteAttempt {
   }
 
   private Promise<Unit> commit(CommitRequest request, List<RowDelta> deltas) {
-    Gateway gateway = state.getGateway();
     state.addLockTokens(request);
     settings.commitGuard().listConditions().forEach(request::addCondition);
     request.setCascadeAwaited(CascadeWait.canBeginWithCommit(settings, deltas));
+    return sendCommit(request)
+        .then(
+            outcome ->
+                switch (outcome) {
+                  case CommitOutcome.Committed result -> finishCommit(deltas, result);
+                  case CommitOutcome.Aborted aborted -> Promise.failed(createRetry(aborted));
+                  case CommitOutcome.Unknown _ ->
+                      Promise.failed(
+                          new SqlException(
+                                  SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                  "the outcome of the transaction is unknown because a partition did not answer")
+                              .withField(
+                                  SqlException.Field.HINT,
+                                  "It either commits entirely or not at all."));
+                });
+  }
+
+  /**
+   * Sends {@code request} until its cascade has a permit. The checks are not repeated meanwhile:
+   * the request's conditions and locks keep them valid.
+   */
+  private Promise<CommitOutcome> sendCommit(CommitRequest request) {
+    var result = new Promise<CommitOutcome>();
+    EventLoop loop = state.getGateway().loop();
+    long startMillis = loop.getMonotonicMillis();
+    return Promise.repeatWhile(
+            () ->
+                sendAttempt(request)
+                    .then(
+                        outcome -> {
+                          if (outcome instanceof CommitOutcome.Aborted aborted
+                              && aborted.reason() == AbortReason.CASCADE_PERMIT_PENDING) {
+                            long delayMillis = (loop.getMonotonicMillis() - startMillis) / 2;
+                            return loop.sleep(Math.clamp(delayMillis, 1, MAX_PERMIT_DELAY_MILLIS))
+                                .map(_ -> true);
+                          }
+                          result.complete(outcome);
+                          return Promise.of(false);
+                        }))
+        .then(_ -> result);
+  }
+
+  private Promise<CommitOutcome> sendAttempt(CommitRequest request) {
+    Gateway gateway = state.getGateway();
     return gateway
         .committer()
         .runInTurn(
@@ -172,21 +217,7 @@ final class WriteAttempt {
                         _ -> {
                           settings.cancellation().throwIfCancelled();
                           return gateway.committer().commit(request, state.getAge());
-                        }))
-        .then(
-            outcome ->
-                switch (outcome) {
-                  case CommitOutcome.Committed result -> finishCommit(deltas, result);
-                  case CommitOutcome.Aborted aborted -> Promise.failed(createRetry(aborted));
-                  case CommitOutcome.Unknown _ ->
-                      Promise.failed(
-                          new SqlException(
-                                  SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                                  "the outcome of the transaction is unknown because a partition did not answer")
-                              .withField(
-                                  SqlException.Field.HINT,
-                                  "It either commits entirely or not at all."));
-                });
+                        }));
   }
 
   private Promise<Unit> finishCommit(List<RowDelta> deltas, CommitOutcome.Committed result) {

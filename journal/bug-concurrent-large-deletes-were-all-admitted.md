@@ -1,0 +1,19 @@
+# Large deletes that arrived together were all admitted
+
+**Found by** an independent model tester of scale, and by a model reviewer of the journal. Six concurrent deletes of 500,000 rows took 115 s on a loaded machine.
+
+**Cause.** Admission counted the cascades of one event loop, but every large cascade uses all nodes. It also saw only a row's children, so a workspace with 100 projects looked small.
+After one small delete in a table, it admitted any number of such deletes at once.
+
+**Fix.** A delete with many children gets a size estimate from a sample, and a large one waits for one of [the cluster's permits](../docs/internals/scheduling.md#the-clusters-permits).
+A burst of deletes of unknown size starts with two for each loop and table.
+Counting the cascades whose steps a loop sees would need no request, but misses deletes that commit in the same instant. The existing retry was not used for the wait,
+since it repeats the statement's checks, and ends with 40001 after 70 s.
+
+**Cost.** A delete with at least 64 children that may have children pays at least one refused commit, and a round of reads for each level. A large delete keeps its locks while it waits,
+and only `statement_timeout` limits that. Each permit is free again after at most 60 s. At the start of a burst, a loop's third delete in a table waits for one of the first two, for about 2 s at most.
+Version 4 has one more request and abort reason.
+
+**Still open.** A large tree below fewer than 64 children gets no estimate, and the sample can miss a single large branch. Those deletes have only the limit of their loop.
+
+**Test.** `CascadePermitTest`, `CascadePermitTableTest` and `CascadeDeadlineTest.burstOfDeletesWithManyGrandchildrenIsDelayed`.

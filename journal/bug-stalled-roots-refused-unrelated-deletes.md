@@ -1,0 +1,11 @@
+# Stalled cascades made unrelated deletes fail
+
+**Found by** an independent model tester of the cascade fixes, before their release. While 24,000 small cascades waited for partitions without a majority, deletes that needed only available partitions got 40001.
+
+**Cause.** The [limit on the memory of roots](bug-concurrent-deletes-exhausted-every-heap.md) did not distinguish a root that will stall from one that is gone after milliseconds.
+
+**Fix.** Half as much again as the limit is reserved for small deletes without a known child in a partition whose leader is missing.
+
+**Cost.** Up to a sixteenth of the memory budget. A cascade that stalls only at a deeper level is not recognized, so enough of those also fill the reserve.
+
+**Test.** `CascadeMemoryTest.stalledRootsDoNotBlockDeletesInAvailablePartitions`.

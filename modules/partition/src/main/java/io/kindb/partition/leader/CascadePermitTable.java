@@ -1,0 +1,51 @@
+package io.kindb.partition.leader;
+
+import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
+import io.kindb.partition.protocol.TransactionId;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The cluster's semaphore for large cascades, on the leader of one partition. The oldest
+ * transaction is served first. It is not replicated: a new leader learns it from the next renewals.
+ */
+final class CascadePermitTable {
+  private static final long LEASE_MILLIS = 10_000;
+
+  /** A stalled cascade stops counting after this long, so every wait for a permit ends. */
+  private static final long MAX_HOLD_MILLIS = 60_000;
+
+  private static final class Lease {
+    boolean granted;
+    long grantMillis;
+    long renewalMillis;
+  }
+
+  private final SortedMap<TransactionId, Lease> leasesByAge = new TreeMap<>();
+
+  /** Returns whether the transaction of {@code request} holds a permit afterwards. */
+  boolean updatePermit(UpdateCascadePermit request, long nowMillis) {
+    leasesByAge.values().removeIf(lease -> nowMillis - lease.renewalMillis > LEASE_MILLIS);
+    if (request.action() == UpdateCascadePermit.Action.RELEASE) {
+      leasesByAge.remove(request.age());
+      return false;
+    }
+    Lease lease = leasesByAge.computeIfAbsent(request.age(), _ -> new Lease());
+    lease.renewalMillis = nowMillis;
+    if (!lease.granted
+        && (request.action() == UpdateCascadePermit.Action.RENEW
+            || countPredecessors(request.age(), nowMillis) < request.permitCount())) {
+      lease.granted = true;
+      lease.grantMillis = nowMillis;
+    }
+    return lease.granted;
+  }
+
+  /** Counts the holders, and the waiters that are older than {@code age}. */
+  private long countPredecessors(TransactionId age, long nowMillis) {
+    return leasesByAge.values().stream()
+            .filter(lease -> lease.granted && nowMillis - lease.grantMillis < MAX_HOLD_MILLIS)
+            .count()
+        + leasesByAge.headMap(age).values().stream().filter(lease -> !lease.granted).count();
+  }
+}

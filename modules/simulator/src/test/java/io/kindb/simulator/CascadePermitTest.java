@@ -1,0 +1,80 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The limit on large cascades holds for the whole cluster, wherever their roots are (I11). */
+class CascadePermitTest {
+  private static final int NODE_COUNT = 5;
+  private static final int LARGE_WORKSPACE_COUNT = 4;
+
+  private final SimulatedCluster cluster = SimulatedCluster.startWithOneLoop(0, NODE_COUNT, 10);
+  private final Simulation simulation = cluster.getSimulation();
+  private final SimulatedConnection connection = cluster.connect(0);
+
+  @Test
+  void largeDeletesRunTwoAtATimeAndSmallOnesPassThem() {
+    connection.query(
+        """
+        CREATE TABLE workspaces (id int PRIMARY KEY);
+        CREATE TABLE projects (id int PRIMARY KEY, workspace_id int REFERENCES workspaces ON DELETE CASCADE);
+        CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE)""");
+    IntStream.range(0, LARGE_WORKSPACE_COUNT).forEach(id -> createWorkspace(id, 34_000));
+    createWorkspace(LARGE_WORKSPACE_COUNT, 2_000);
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.ApplySteps
+                ? 600_000
+                : 0);
+
+    List<Promise<SqlResult>> deletes =
+        IntStream.range(0, 3).mapToObj(id -> startDelete(id, 0)).toList();
+    simulation.runFor(30_000);
+
+    assertThat(deletes).filteredOn(Promise::isDone).hasSize(2);
+    simulation.await(startDelete(LARGE_WORKSPACE_COUNT, 100)).requireSuccess();
+    assertThat(simulation.await(startDelete(3, 1_000)).getSqlState())
+        .isEqualTo(SqlState.QUERY_CANCELED);
+
+    // Stalled cascades stop counting 60 s after their commits.
+    simulation.runUntil(() -> deletes.stream().allMatch(Promise::isDone), 31_000);
+    deletes.forEach(delete -> delete.getValue().requireSuccess());
+    simulation.setCallDelay(_ -> 0);
+    simulation.await(startDelete(3, 1_000)).requireSuccess();
+    simulation.runUntil(
+        () -> cluster.listBacklogs().stream().allMatch(backlog -> backlog.tombstoneCount() == 0),
+        60_000);
+    assertThat(connection.query("SELECT id FROM tasks")).isEmpty();
+  }
+
+  private void createWorkspace(int workspaceId, int taskCount) {
+    connection.query("INSERT INTO workspaces VALUES (%d)".formatted(workspaceId));
+    connection.query(
+        "INSERT INTO projects SELECT %d * 100 + n, %<d FROM generate_series(0, 99) n"
+            .formatted(workspaceId));
+    for (int firstId = 0; firstId < taskCount; firstId += 2_000) {
+      connection.query(
+          "INSERT INTO tasks SELECT %d * 100000 + n, %<d * 100 + n %% 100 FROM generate_series(%d, %<d + 1999) n"
+              .formatted(workspaceId, firstId));
+    }
+  }
+
+  /** The delete is acknowledged at its commit. */
+  private Promise<SqlResult> startDelete(int workspaceId, int timeoutMillis) {
+    SimulatedConnection client = cluster.connect(workspaceId % NODE_COUNT);
+    return client
+        .execute("SET cascade_wait = 0; SET statement_timeout = " + timeoutMillis)
+        .then(_ -> client.execute("DELETE FROM workspaces WHERE id = " + workspaceId));
+  }
+}
