@@ -17,3 +17,5 @@ know their version.
 
 **Test.** `ActionRaceTest` commits the reassignment at each millisecond of the actions. All three forms gave 100 or NULL before
 the fix.
+The simulator's `ReassignmentWorkload` catches the mutation `action-version` within 60 seeds. The interleaving test now draws two
+references to one parent: 4 of 5,000 seeds gave the released code a false 40001 there, and the fixed code none.

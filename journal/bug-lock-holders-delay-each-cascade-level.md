@@ -8,7 +8,7 @@
 
 **Fix.** A holder loses its locks once both its transaction and the cascade are 5 s old, which is the same instant at every level.
 A single deadline from the commit would make a large cascade break every short transaction that it meets. So that new holders
-cannot add up either, a cascade older than 20 s waits only for transactions younger than 200 ms.
+cannot add up either, a cascade older than 45 s waits only for transactions younger than 200 ms.
 
 **Cost.** A transaction older than 5 s gets no further wait from a cascade of that age, even if it has just locked the row.
 

@@ -6,6 +6,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -292,12 +293,22 @@ class RowLockFaultTest extends RowLockTestBase {
     createChain();
     client.query("BEGIN; SELECT FROM chain WHERE id = 1 FOR UPDATE");
     var delete = otherClient.execute("DELETE FROM chain WHERE id = 0");
-    for (int id = 2; id <= 7; id++) {
+    for (int id = 2; id <= 13; id++) {
       simulation.runFor(4_000);
       cluster.connect(0).query("BEGIN; SELECT FROM chain WHERE id = %d FOR UPDATE".formatted(id));
     }
 
     assertThat(format(awaitUnblocked(delete))).isEqualTo("DELETE 1");
+  }
+
+  @Test
+  @ExpectedFailure("a cascade breaks the locks of a healthy transaction after 5 s")
+  void cascadeWaitsForAHealthyHolder() {
+    client.query("BEGIN; UPDATE tasks SET state = 1 WHERE id = 11");
+    startBlocked(otherClient, "DELETE FROM projects WHERE id = 1");
+    simulation.runFor(6_000);
+
+    assertThat(format(client.awaitResult("COMMIT"))).isEqualTo("COMMIT");
   }
 
   private void createChain() {

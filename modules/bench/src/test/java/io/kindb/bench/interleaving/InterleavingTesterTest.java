@@ -42,7 +42,7 @@ class InterleavingTesterTest {
   @Test
   void failureInsteadOfReevaluationIsReported() throws Exception {
     InterleavingTester.Summary summary =
-        runCases(List.of("SET default_transaction_isolation = 'repeatable read'"), 8, 0);
+        runCases(List.of("SET default_transaction_isolation = 'repeatable read'"), 60, 0);
 
     assertThat(summary.findings())
         .extracting(Finding::signature)

@@ -45,7 +45,7 @@ final class RowLockHandler {
   /**
    * From this age on, a cascade waits only for holders younger than {@link #MIN_HOLDER_AGE_MILLIS}.
    */
-  private static final long CASCADE_DEADLINE_MILLIS = 20_000;
+  private static final long CASCADE_DEADLINE_MILLIS = 45_000;
 
   private static final long MIN_HOLDER_AGE_MILLIS = 200;
 
