@@ -182,6 +182,23 @@ class MigrationLockTest {
     assertThat(holder.awaitResult("COMMIT").error()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; DELETE FROM tasks WHERE id = 1",
+        "BEGIN; UPDATE tasks SET points = 2 WHERE id < 2",
+        "UPDATE tasks SET points = 2 WHERE id < 2"
+      })
+  void writeThatWaitsForALockedTableFindsAReinsertedRow(String write) {
+    awaitTableEpochs();
+    migration.query("BEGIN; LOCK TABLE tasks; DELETE FROM tasks; INSERT INTO tasks VALUES (1)");
+    Promise<SqlResult> blocked = holder.execute(write);
+    simulation.runFor(1_000);
+    migration.query("COMMIT");
+
+    assertThat(simulation.await(blocked).requireSuccess().getRowCount()).isEqualTo(1);
+  }
+
   @Test
   void bufferedReinsertOfACopiedValueFails() {
     assertWriteFails(

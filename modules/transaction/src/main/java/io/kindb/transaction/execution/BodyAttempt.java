@@ -243,6 +243,7 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy) {
+    rows.forEach(row -> state.checkLockable(row.table()));
     List<RowToLock> targets =
         sharesPatchLock()
             ? rows.stream()
@@ -266,6 +267,7 @@ final class BodyAttempt implements RowAccess {
     if (key == null) {
       return getRows(table, List.<Object[]>of(keyValues));
     }
+    state.checkLockable(table);
     RowLockMode triedMode = sharesPatchLock() ? RowLockMode.PATCH : mode;
     var target = new LockTarget(key, triedMode);
     return prepareRead(table)

@@ -1,5 +1,6 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -187,6 +188,17 @@ final class TransactionState {
       lookedUpRow = row;
     }
     return Row.hasSameLineage(lookedUpRow.creationStamp(), row.creationStamp()) ? row : null;
+  }
+
+  /**
+   * Makes a statement wait for a read-only table before it locks rows. It must then act on the rows
+   * that the table's holder leaves, and not skip them as replacements.
+   */
+  void checkLockable(TableSchema table) {
+    if (table.getTable().state() != ElementState.PUBLIC) {
+      lookedUpRow = null;
+      throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
+    }
   }
 
   /** Keeps the locks so far until the transaction ends or rolls back to a savepoint. */
