@@ -16,7 +16,11 @@ allocates what it is meant to refuse.
 
 **Measured.** Three 512 MB nodes were filled to the limit with defaults, with enum columns and with 2,200 tables, and were killed and started after each. None ran out of memory.
 
-**Cost.** A new limit, one pass over the catalog for each DDL statement, and a field of cluster version 4. Until that version is active, the receiving node's budget counts. A cluster
-that is already in the loop still needs one start with more `--memory`, to drop what is too large.
+**Cost.** A new limit, one pass over the catalog for each DDL statement, and a field of cluster version 4. Until that version is active, the receiving node's budget counts. 
 
-**Tests.** All cases of `CatalogSizeTest` failed before the fix. `ImageStoreTest.historyOfLargeChangesIsShort` covers the deltas.
+**A cluster that is already in the loop.** A start failed while it encoded an image of 80 MB, beside several decoded copies. Equal large defaults are now one array, and an image or checkpoint
+is encoded with one copy. Three 1 GB nodes that the previous release had left in the loop then served with the same memory, and dropped the large tables. One node still exited three times
+before that, since the storage batch copies a checkpoint twice more. Copies of those data directories, whose nodes must join again, also had exits. One start with more `--memory` avoids that.
+
+**Tests.** All cases of `CatalogSizeTest` failed before the fix. `ImageStoreTest.historyOfLargeChangesIsShort` covers the deltas, and `SealedCodecTest` the encoding.
+`PendingBatchTest` is expected to fail.

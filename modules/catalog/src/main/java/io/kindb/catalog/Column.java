@@ -37,6 +37,10 @@ public record Column(
     ALWAYS
   }
 
+  public Column {
+    missingValue = missingValue == null ? null : SharedArrays.internArray(missingValue);
+  }
+
   /** Creates a column whose stored rows satisfy {@code notNull} once it is public. */
   public Column(
       int id,

@@ -1,10 +1,20 @@
 package io.kindb.runtime;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A growable buffer. Fixed-width numbers are big-endian; variable-width numbers are LEB128. */
 public final class ByteWriter {
+  private static final int MIN_REFERENCED_BYTES = 64 << 10;
+
+  /** Content that belongs before {@code offset} of the buffer. */
+  private record ReferencedArray(int offset, byte[] bytes) {}
+
+  private @Nullable List<ReferencedArray> referencedArrays;
   private byte[] buffer;
   private int size;
   private int formatVersion = ClusterVersion.LATEST;
@@ -15,6 +25,14 @@ public final class ByteWriter {
 
   public ByteWriter(int initialCapacity) {
     buffer = new byte[initialCapacity];
+  }
+
+  /**
+   * Makes {@link #writeBytes} keep large arrays by reference, so that they are copied only once.
+   * Only {@link #toByteArray} yields the content afterwards, and the writer must not be truncated.
+   */
+  public void referenceLargeArrays() {
+    referencedArrays = new ArrayList<>(0);
   }
 
   /** Writes {@code version}, and continues in that version. */
@@ -114,7 +132,11 @@ public final class ByteWriter {
   /** Writes the length of {@code bytes}, then their content. */
   public void writeBytes(byte[] bytes) {
     writeVarInt(bytes.length);
-    writeRaw(bytes);
+    if (bytes.length >= MIN_REFERENCED_BYTES && referencedArrays != null) {
+      referencedArrays.add(new ReferencedArray(size, bytes));
+    } else {
+      writeRaw(bytes);
+    }
   }
 
   public void writeString(String text) {
@@ -136,7 +158,23 @@ public final class ByteWriter {
   }
 
   public byte[] toByteArray() {
-    return Arrays.copyOf(buffer, size);
+    return toByteArray(0);
+  }
+
+  /** Returns the content, followed by {@code spareByteCount} bytes for the caller to fill. */
+  public byte[] toByteArray(int spareByteCount) {
+    if (referencedArrays == null || referencedArrays.isEmpty()) {
+      return Arrays.copyOf(buffer, size + spareByteCount);
+    }
+    long referencedBytes = referencedArrays.stream().mapToLong(array -> array.bytes.length).sum();
+    ByteBuffer content =
+        ByteBuffer.allocate(Math.toIntExact(referencedBytes + size + spareByteCount));
+    int offset = 0;
+    for (ReferencedArray array : referencedArrays) {
+      content.put(buffer, offset, array.offset - offset).put(array.bytes);
+      offset = array.offset;
+    }
+    return content.put(buffer, offset, size - offset).array();
   }
 
   private void reserve(int byteCount) {

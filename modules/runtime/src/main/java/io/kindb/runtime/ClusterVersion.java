@@ -101,6 +101,7 @@ public final class ClusterVersion {
   /** Returns the active version, followed by {@code value} in that version. */
   public <T> byte[] encode(Codec<T> codec, T value) {
     ByteWriter writer = createWriter(256);
+    writer.referenceLargeArrays();
     codec.write(writer, value);
     return writer.toByteArray();
   }

@@ -3,9 +3,13 @@ package io.kindb.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kindb.catalog.Column;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SchemaRegistry;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +57,31 @@ class CatalogSizeTest {
     IntStream.range(0, 6)
         .forEach(index -> client.query("CREATE TABLE t%d (c code)".formatted(index)));
     assertRefused("ALTER TYPE code ADD VALUE 'last'", "the schema change");
+  }
+
+  /** A catalog that an earlier release let grow too large fits a node only once. */
+  @Test
+  void restartedNodeSharesALargeDefaultBetweenCatalogVersions() {
+    client.query("ALTER TABLE notes ADD body text DEFAULT repeat('x', 100000)");
+    client.query("CREATE TABLE later (id int)");
+    cluster.getSimulation().runFor(5_000);
+    cluster.killNode(2);
+    cluster.startNode(2);
+    cluster.waitUntilReady();
+
+    SchemaRegistry schemas = cluster.findClusterView(2).getSchemas();
+    assertThat(getMissingValue(schemas.findSchema(schemas.getLatestVersion() - 1)))
+        .withFailMessage("two catalog versions have separate arrays")
+        .isSameAs(getMissingValue(schemas.findLatestSchema()));
+  }
+
+  private static byte[] getMissingValue(Schema schema) {
+    return schema.getTables().stream()
+        .flatMap(table -> table.getTable().columns().stream())
+        .map(Column::missingValue)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

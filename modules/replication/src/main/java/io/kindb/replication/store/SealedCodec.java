@@ -29,9 +29,12 @@ public final class SealedCodec<T> {
 
   public byte[] encode(T value) {
     ByteWriter writer = version.createWriter(64);
+    writer.referenceLargeArrays();
     codec.write(writer, value);
-    writer.writeInt(Checksums.compute(writer.getBuffer(), 0, writer.getSize()));
-    return writer.toByteArray();
+    byte[] bytes = writer.toByteArray(Integer.BYTES);
+    int length = bytes.length - Integer.BYTES;
+    Bytes.setInt(bytes, length, Checksums.compute(bytes, 0, length));
+    return bytes;
   }
 
   /** Throws {@link InvalidStoreException} if the checksum does not match. */
