@@ -11,3 +11,6 @@
 **Cost.** Such a statement gets 54000 if its wide rows exceed the share of a transaction. The first 400 bytes of a row are bounded only by the number of rows.
 
 **Tests.** `TransactionMemoryTest.countsTheRowsThatChecksAndActionsRead` failed before the fix.
+
+**Also found** by reading the code: the probe of a delete kept up to 2,000,000 keys without a reservation. They now count, so a small node refuses a smaller search
+(`countsTheKeysThatTheProbeOfADeleteHasVisited`).

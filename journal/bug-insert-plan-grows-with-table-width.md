@@ -11,3 +11,6 @@
 **Cost.** None that we saw.
 
 **Tests.** `ValueMemoryTest.planOfAnInsertDoesNotGrowWithTheUnlistedColumns` failed before the fix.
+
+**Also found** by reading the code: with a `serial` column, the statement began with one pass over all columns of all rows on the event loop. Each batch now checks its own rows
+(`insertStartsWithoutAPassOverAllColumnsOfAllRows`).

@@ -11,3 +11,6 @@
 **Cost.** Two new limits, and a copy of each row for each window function.
 
 **Tests.** `ValueMemoryTest.windowRetainsOnlyItsCurrentResults` and `refusesValueThatExpandsBeyondItsLimit` failed before the fix.
+
+**Also found** by trying the new limits on real nodes: the first fix measured a result row by its heap, so `bytea` and non-ASCII text still ended a 512 MB node, and a cast from `text[]`
+to `numeric[]` ended a 1 GB node. The row is now measured by its text, and array casts count digits. The same test has these cases.

@@ -89,6 +89,21 @@ class TransactionMemoryTest extends MemoryTestBase {
     assertThat(client.queryValue("SELECT count(*) FROM files")).isEqualTo("15");
   }
 
+  @Test
+  void countsTheKeysThatTheProbeOfADeleteHasVisited() {
+    client.executeQuery(
+        "CREATE TABLE folders (path text PRIMARY KEY, parent text REFERENCES folders ON DELETE CASCADE);"
+            + " CREATE TABLE holds (path text REFERENCES folders)");
+    client.executeQuery("INSERT INTO folders VALUES ('/')");
+    for (int first = 0; first < 4_000; first += 250) {
+      client.executeQuery(
+          "INSERT INTO folders SELECT g || repeat('x', 7000), '/' FROM generate_series(%d, %d) g"
+              .formatted(first, first + 249));
+    }
+
+    assertExceedsLimit("DELETE FROM folders WHERE path = '/'");
+  }
+
   private void assertExceedsLimit(String sql) {
     assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery(sql));
   }

@@ -1,14 +1,13 @@
 package io.kindb.simulator.sql;
 
 import static io.kindb.simulator.sql.SqlAssertions.assertFails;
+import static io.kindb.testing.Allocations.measureAllocatedBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.management.ThreadMXBean;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +22,9 @@ class ValueMemoryTest extends MemoryTestBase {
         "SELECT ('[' || repeat('1e130000,', 20) || '1]')::jsonb IS NULL",
         "SELECT ('[' || repeat('1e-16000,', 1000) || '1]')::jsonb IS NULL",
         "SELECT ('{' || repeat('1e130000,', 20) || '1}')::numeric[] IS NULL",
+        "SELECT b, b, b, b FROM (SELECT repeat(g::text, 5000000)::bytea b FROM generate_series(1, 1) g OFFSET 0) s",
+        "SELECT b, b, b FROM (SELECT ARRAY[repeat('€', 5000000 * g)] b FROM generate_series(1, 1) g OFFSET 0) s",
+        "SELECT ('{' || repeat('1e130000,', 20) || '1}')::text[]::numeric[] IS NULL",
         "SELECT array_agg(1e-16000)::text IS NULL FROM generate_series(1, 1000)",
         "SELECT ('{' || repeat('a,', 2000000) || 'a}')::text[] IS NULL",
       })
@@ -72,6 +74,18 @@ class ValueMemoryTest extends MemoryTestBase {
   }
 
   @Test
+  void insertStartsWithoutAPassOverAllColumnsOfAllRows() {
+    client.executeQuery(
+        "CREATE TABLE records (id serial, name text NOT NULL, %s)"
+            .formatted(formatList("c%d int", 500)));
+    client.prepare("", "INSERT INTO records (c1) VALUES " + formatList("(%d)", 20_000));
+    Runnable insert = () -> client.executePrepared("", true);
+
+    assertThat(measureAllocatedBytes(() -> assertFails(SqlState.NOT_NULL_VIOLATION, insert)))
+        .isLessThan(100 << 20);
+  }
+
+  @Test
   void refusesAnOversizedRowBeforeEncodingIt() {
     client.executeQuery("CREATE TABLE records (%s)".formatted(formatList("c%d text", 50)));
     client.prepare("", "INSERT INTO records VALUES (%s)".formatted(formatList("$1", 50)));
@@ -85,13 +99,5 @@ class ValueMemoryTest extends MemoryTestBase {
   void errorQuotesOnlyTheStartOfALongValue() {
     assertThatThrownBy(() -> client.executeQuery("SELECT repeat('x', 100000)::int"))
         .hasMessage("invalid input syntax for type integer: \"%s...\"", "x".repeat(1_024));
-  }
-
-  /** The simulation runs on the calling thread. */
-  private static long measureAllocatedBytes(Runnable action) {
-    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long startBytes = threads.getCurrentThreadAllocatedBytes();
-    action.run();
-    return threads.getCurrentThreadAllocatedBytes() - startBytes;
   }
 }

@@ -41,7 +41,7 @@ final class BinaryCopyDecoder implements RowDecoder {
   public void append(byte[] chunk) {
     inputEnded = chunk.length == 0;
     if (input.capacity() - input.limit() < chunk.length) {
-      input = ByteBuffer.allocate(input.remaining() * 3 / 2 + chunk.length).put(input).flip();
+      input = ByteBuffer.allocate(input.remaining() * 5 / 4 + chunk.length).put(input).flip();
     }
     int end = input.limit();
     input.limit(end + chunk.length).put(end, chunk);

@@ -50,7 +50,7 @@ final class LineScanner {
       return;
     }
     if (limit + chunk.length > buffer.length) {
-      int capacity = (limit - nextLineStart) * 3 / 2 + chunk.length;
+      int capacity = (limit - nextLineStart) * 5 / 4 + chunk.length;
       compactBuffer(capacity > buffer.length ? new byte[capacity] : buffer);
     }
     System.arraycopy(chunk, 0, buffer, limit, chunk.length);

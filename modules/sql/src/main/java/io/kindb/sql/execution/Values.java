@@ -4,6 +4,7 @@ import io.kindb.sql.expression.BoundExpression;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Rows that are given as expressions. */
 public record Values(List<List<BoundExpression>> rows) implements Operator {
@@ -18,21 +19,26 @@ public record Values(List<List<BoundExpression>> rows) implements Operator {
               row -> Collections.singletonList(frame.evaluateAll(rows.getFirst(), row))));
     }
     // Each input row holds its index, so that the subqueries of a batch run concurrently.
-    var window =
-        new RowWindow(
-            rows.stream().anyMatch(frame::requiresSingleRows) ? 1 : RowSource.BATCH_SIZE, false);
+
     return frame
         .createSource(
             IntStream.range(0, rows.size()).mapToObj(index -> new Object[] {index}).iterator())
         .flatMapBatches(
             batch ->
-                window.processRows(
-                    batch,
-                    indexes ->
-                        RowSource.ofBatch(
-                            frame.evaluateRows(
-                                indexes,
-                                row -> frame.evaluateAll(rows.get((Integer) row[0]), row)))));
+                createWindow(frame, batch)
+                    .processRows(
+                        batch,
+                        indexes ->
+                            RowSource.ofBatch(
+                                frame.evaluateRows(
+                                    indexes,
+                                    row -> frame.evaluateAll(rows.get((Integer) row[0]), row)))));
+  }
+
+  private RowWindow createWindow(Frame frame, List<@Nullable Object[]> indexes) {
+    boolean single =
+        indexes.stream().anyMatch(row -> frame.requiresSingleRows(rows.get((Integer) row[0])));
+    return new RowWindow(single ? 1 : RowSource.BATCH_SIZE, false);
   }
 
   @Override

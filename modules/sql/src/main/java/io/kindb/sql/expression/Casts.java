@@ -3,6 +3,7 @@ package io.kindb.sql.expression;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.sql.type.DateTimes;
+import io.kindb.sql.type.DigitCounter;
 import io.kindb.sql.type.JsonText;
 import io.kindb.sql.type.JsonValue;
 import io.kindb.sql.type.SqlType;
@@ -12,6 +13,7 @@ import io.kindb.sql.type.TypeErrors;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -128,15 +130,19 @@ final class Casts {
     }
     return new Cast(
         elementCast.context,
-        (value, context) ->
-            ((List<?>) value)
-                .stream()
-                    .map(
-                        element ->
-                            element == null
-                                ? null
-                                : elementCast.conversion.convert(element, context))
-                    .toList());
+        (value, context) -> convertElements((List<?>) value, elementCast.conversion, context));
+  }
+
+  private static List<@Nullable Object> convertElements(
+      List<?> elements, Conversion conversion, EvaluationContext context) {
+    var results = new ArrayList<@Nullable Object>(elements.size());
+    var digits = new DigitCounter();
+    for (Object element : elements) {
+      digits.countValue(element);
+      results.add(element == null ? null : conversion.convert(element, context));
+      digits.countValue(results.getLast());
+    }
+    return results;
   }
 
   /** Converts through the local timestamp. Date, timestamp and timestamptz widen in this order. */

@@ -5,9 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
-import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -25,7 +22,6 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementBody;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,11 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   static final long BUFFER_BYTES = 256 << 10;
-
-  /** A result row with the longest value is permitted on every node. */
-  private static final long MIN_ROW_LIMIT_BYTES = 33 << 20;
-
-  private static final long MAX_ROW_LIMIT_BYTES = 256 << 20;
 
   /** Supplies the plan for an attempt's catalog version. */
   interface PlanResolver {
@@ -231,9 +222,8 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     buffer.addAll(batch);
     long batchBytes = HeapSizes.estimateBatchBytes(batch);
     bufferedBytes += batchBytes;
-    if (batchBytes > MIN_ROW_LIMIT_BYTES) {
-      checkRowSizes(plan.columns().size(), batch);
-    }
+    ResultRowLimit.checkRows(
+        services.loop().getMemoryBudget(), batch, batchBytes, plan.columns().size());
     if (plan.command().isWrite()) {
       batch.forEach(execution.getRootFrame()::reserveRow);
       checkRowValues(plan.columns(), batch);
@@ -247,19 +237,6 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     return result.isDone()
         ? awaitDrainedBuffer(execution)
         : rows.beginStreaming().then(_ -> awaitDrainedBuffer(execution));
-  }
-
-  /** A row is encoded as a whole, however many of its columns share one value. */
-  private void checkRowSizes(int columnCount, List<@Nullable Object[]> batch) {
-    long shareBytes = services.loop().getMemoryBudget().getShareBytes(MemoryClass.CLIENT_OUTPUT);
-    long limitBytes = Math.clamp(shareBytes / 2, MIN_ROW_LIMIT_BYTES, MAX_ROW_LIMIT_BYTES);
-    for (@Nullable Object[] row : batch) {
-      if (HeapSizes.estimateRowBytes(Arrays.copyOf(row, columnCount)) > limitBytes) {
-        throw new SqlException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "a result row exceeds the limit of %d kB".formatted(limitBytes / 1024));
-      }
-    }
   }
 
   /** Only the text of a row value can fail, and it must not do so after the write has committed. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Limits the digits of the long numbers in one array or JSON value. An exponent lets eight
  * characters stand for 131,072 digits, and the value is converted in one step of the event loop.
  */
-final class DigitCounter {
+public final class DigitCounter {
   private static final int UNCOUNTED_DIGIT_COUNT = 40;
   private static final long MAX_WORK = 32 << 20;
 
@@ -19,7 +19,7 @@ final class DigitCounter {
   private long work;
 
   /** Counts {@code value} if it is a number. Throws 54000 above the limit. */
-  void countValue(@Nullable Object value) {
+  public void countValue(@Nullable Object value) {
     if (value instanceof BigDecimal number) {
       long digitCount = Math.max(number.precision(), number.scale());
       if (digitCount > UNCOUNTED_DIGIT_COUNT) {

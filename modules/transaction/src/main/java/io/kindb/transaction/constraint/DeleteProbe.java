@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class DeleteProbe {
   private static final int MAX_ENTRIES_PER_ROUND = 16_384;
   private static final int MAX_VISITED_KEY_COUNT = 2_000_000;
+  private static final long HEAP_BYTES_PER_VISITED_KEY = 96;
 
   /** The references to {@code parent} on one edge: those in {@code remainder}, or else all. */
   private record Task(
@@ -50,6 +51,7 @@ final class DeleteProbe {
   private final Deque<Task> tasks = new ArrayDeque<>();
   private final Map<Integer, Boolean> cyclicByTableId = new HashMap<>();
   private final Map<ByteBuffer, Integer> statementNumbersByVisitedKey = new HashMap<>();
+  private long visitedBytes;
 
   DeleteProbe(WriteScope scope, CheckRequest request, BlockHistory history) {
     this.history = history;
@@ -219,7 +221,10 @@ final class DeleteProbe {
     if (statementNumbersByVisitedKey.getOrDefault(key, Integer.MAX_VALUE) <= statementNumber) {
       return false;
     }
-    statementNumbersByVisitedKey.put(key, statementNumber);
+    if (statementNumbersByVisitedKey.put(key, statementNumber) == null) {
+      visitedBytes += HEAP_BYTES_PER_VISITED_KEY + row.key().length;
+      scope.buffer().checkCapacity(0, 0, visitedBytes);
+    }
     return true;
   }
 }

@@ -1,0 +1,53 @@
+# Collections that grow with client input or with time
+
+After testers had exhausted the heap in more than a dozen ways, we listed the map, set and queue fields of a node's modules. The gateway's collections were read in the code.
+Those of partitions and the runtime were checked only by their limits and docs. Lists, local variables and the control plane's own state were not searched.
+A class in backticks is one of the [memory budget](../docs/internals/memory.md).
+
+| Collection | Bound | Test |
+|---|---|---|
+| Connections | 16,384, each with 128 kB uncounted for each reservation | Tried on real nodes |
+| Queued messages | 256 kB and one message; `client_input` | `LimitsTest`, `ClientTimeoutTest` |
+| Unsent results | `client_output`; a limit on one row | `ClientTimeoutTest`, `ValueMemoryTest` |
+| Prepared statements | 10,000; `sessions` | `SessionMemoryTest` |
+| Settings, savepoints | 256 and 100,000; `sessions` | `SessionMemoryTest` |
+| Portals, cursors, results of grouped inserts | 1,000, 1,000 and 256; `scans`, `sorts` | `SessionMemoryTest`, `PortalTest` |
+| Syntax trees and plans | 4 to 32 MiB on each loop, and two catalogs; evicts | `SessionMemoryTest` |
+| Rows of `VALUES` | The limit on tokens | `ValueMemoryTest`, `LimitsTest` |
+| The parser's predictions | 600,000 configurations; is replaced | None |
+| Compiled patterns | 100,000 states; evicts | `RegexLimitsTest`, for one pattern |
+| Elements and digits of an array or JSON value | 64 MiB; `DigitCounter` | `ValueMemoryTest` |
+| The line of a COPY | `scans` | `ValueMemoryTest` |
+| Sorts, hash tables, value sets, `RETURNING` rows | `sorts` | `WideRowTest` |
+| Scanned and computed batches, window results | `scans`, `reads` | `WideRowTest`, `ValueMemoryTest` |
+| Advisory locks | 1,000 for each session | None |
+| Sequence values of a session or node | One entry for each sequence that it has used | None |
+| Writes, decoded rows, index entries, row locks | 300,000 rows; `write_buffers` | `TransactionMemoryTest`, `WriteMemoryTest` |
+| Rows of `ON CONFLICT`, checks and expanded actions | `write_buffers` | `TransactionMemoryTest` |
+| Keys that a probe has visited | 2,000,000; `write_buffers` | `TransactionMemoryTest` |
+| Before-images | A sixteenth of the budget; evicts | `SnapshotReadTest` |
+| Pinned snapshots | 1,024 on each loop; `snapshots` | `PinnedSnapshotMemoryTest` |
+| Reads that wait for the disk | `disk_queue` | `ReadRetentionTest` |
+| Prepared transactions, commits | `prepared`, `commits` | `PreparedBudgetTest`, `WideRowTest` |
+| Outcomes, recent writes | 5 to 30 s | `OutcomeHorizonTest`, `RecentWritesTest` |
+| Tombstones and steps | Spilled to disk; `cascades` | `CascadeMemoryTest` |
+| The catalog, its jobs and deltas | An eighth, a third and a sixteenth of the budget | `CatalogSizeTest`, `ImageStoreTest` |
+| Latency history, log output | 60 intervals; 1 MiB | `LatencyHistoryTest`, `QueuedOutputStreamTest` |
+
+## Bounded only by count
+
+We did not try to end a node with these.
+
+| Collection | What is missing |
+|---|---|
+| Row locks at a leader | Each gateway counts its own, so many gateways can exceed one leader's memory |
+| Ancestors that a check reads | At most 300,000, but the first 400 bytes of each row are not reserved |
+| The pages and paths of a delete's probe | 16,384 entries in a round, whose rows are not reserved |
+| Parents that a validation or an audit reads by a UNIQUE key | One batch, without a reservation |
+| The catalog version of a paused cursor | One for each cursor |
+
+## The limits on real nodes
+
+On one node of 512 MB and one of 1 GB, 44 cases tried the size and count limits of [the SQL reference](../docs/sql.md#limits), at about the limit and at ten times that. Connections were opened only up to
+the first refusal. Three cases [ended a node](bug-single-query-stops-node.md), and pass since their fix. After each case the node answered, and all reservations were zero.
+Ten connections with 512 prepared `IN` lists of up to 5,000 parameters, the default cache of pgx, fit the 1 GB node. The smaller one refused the 1,540th statement.
