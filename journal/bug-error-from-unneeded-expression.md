@@ -10,4 +10,7 @@ a filter on rows beyond LIMIT, gave 22012.
 **Fix.** Conditions that read only outer columns run first, in `OneTimeFilter`. EXISTS drops its select list. Under a limit, a batch that raises a data exception is
 filtered again row by row, so the error appears only if its row is reached. That second pass is the only cost.
 
+**What failed.** An independent model tester (fixes of SQL) broke the first version twice. A condition that ran first raised its own error, although an inner condition guarded it; the early
+test now only skips work. And EXISTS dropped a `nextval` of a FROM subquery; it now keeps any list with an effect.
+
 **Test.** `sql/compatible/unneeded_expressions.test`, which also runs on PostgreSQL. It failed before the fix.

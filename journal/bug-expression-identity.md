@@ -13,4 +13,6 @@ expression is volatile, and for the second if it has a subquery or `nextval`, wh
 **What failed.** `SELECT nextval('s') ... ORDER BY nextval('s')` still drew twice in the simple protocol, where a shared plan had replaced only the first literal.
 A statement with a call in ORDER BY now shares only the literals of WHERE and LIMIT, which is the fix's cost.
 
+An independent model tester (fixes of SQL) then found that two equal subqueries in the select list shared one result if ORDER BY named them. They now do so only under GROUP BY.
+
 **Test.** `sql/compatible/expression_identity.test`, which also runs on PostgreSQL. It failed before the fix.

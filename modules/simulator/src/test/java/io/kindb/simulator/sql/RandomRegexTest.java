@@ -33,7 +33,9 @@ class RandomRegexTest {
             FROM (SELECT '%s' COLLATE "C" AS p) AS pattern, unnest(ARRAY[%s]) AS t ORDER BY t COLLATE "C"
             """
                 .formatted(
-                    drawAlternation(2),
+                    random.nextInt(4) == 0
+                        ? "^(" + drawAlternation(1) + drawAlternation(1) + ")*$"
+                        : drawAlternation(2),
                     joinDraws(
                         5,
                         ",",

@@ -36,6 +36,11 @@ public record Filter(Operator input, BoundExpression predicate) implements Opera
                 : filterUntilError(frame, batch));
   }
 
+  static boolean isDataException(RuntimeException failure) {
+    return failure instanceof SqlException error
+        && error.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS);
+  }
+
   private RowSource filterEachRow(Frame frame, List<@Nullable Object[]> batch) {
     return new RowWindow(1, false)
         .processRows(batch, rows -> RowSource.ofBatch(filterBatch(frame, rows, predicate)));
@@ -48,8 +53,7 @@ public record Filter(Operator input, BoundExpression predicate) implements Opera
             .map(kept -> RowSource.ofBatch(Promise.of(kept)))
             .recover(
                 failure ->
-                    failure instanceof SqlException error
-                            && error.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS)
+                    isDataException(failure)
                         ? Promise.of(filterEachRow(frame, batch))
                         : Promise.failed(failure));
     var sources = List.of(rows.map(Optional::of)).iterator();

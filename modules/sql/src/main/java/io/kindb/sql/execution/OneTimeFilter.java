@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Opens {@code input} only if {@code predicate}, which reads none of its columns, holds. */
+/**
+ * Skips {@code input} if {@code predicate}, which reads none of its columns, is not true. The input
+ * tests it again, so an error is left to a row that its other conditions accept.
+ */
 public record OneTimeFilter(Operator input, BoundExpression predicate) implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
@@ -20,7 +23,13 @@ public record OneTimeFilter(Operator input, BoundExpression predicate) implement
 
   private RowSource openIfSatisfied(Frame frame, Supplier<RowSource> opener) {
     List<@Nullable Object[]> emptyRow = List.<@Nullable Object[]>of(new Object[0]);
-    return RowSource.ofBatch(Filter.filterBatch(frame, emptyRow, predicate))
+    return RowSource.ofBatch(
+            Promise.start(() -> Filter.filterBatch(frame, emptyRow, predicate))
+                .recover(
+                    failure ->
+                        Filter.isDataException(failure)
+                            ? Promise.of(emptyRow)
+                            : Promise.failed(failure)))
         .flatMapBatches(
             rows -> rows.isEmpty() ? RowSource.ofBatch(Promise.of(rows)) : opener.get());
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * other's, so that a column compared across integer widths or string types stays usable as a key.
  */
 public final class ComparisonBinder {
+  private static final int MAX_COPIED_NODE_COUNT = 20_000;
   private static final ScalarFunction IS_DISTINCT =
       new ScalarFunction(
           Signature.of("IS DISTINCT FROM", SqlType.BOOLEAN, SqlType.ANY, SqlType.ANY),
@@ -89,6 +90,7 @@ public final class ComparisonBinder {
           .computeIfAbsent(pair.getFirst().type(), _ -> new ArrayList<>(pair.subList(0, 1)))
           .add(pair.getLast());
     }
+    checkCopyCount(operand, listsByOperandType.size() - 1);
     List<BoundExpression> tests =
         listsByOperandType.values().stream().map(this::createInList).toList();
     return tests.size() == 1 ? tests.getFirst() : new BoundOr(tests);
@@ -148,6 +150,7 @@ public final class ComparisonBinder {
    * Returns {@code subject = candidate} for each candidate, which evaluates {@code subject} again.
    */
   List<BoundExpression> bindEqualities(BoundExpression subject, List<BoundExpression> candidates) {
+    checkCopyCount(subject, candidates.size());
     if (subject.isVolatile()) {
       throw SqlException.createUnsupported(
           "CASE or NULLIF that needs a volatile expression in several types");
@@ -155,6 +158,18 @@ public final class ComparisonBinder {
     return candidates.stream()
         .map(candidate -> bindComparison(ComparisonOperator.EQUAL, subject, candidate))
         .toList();
+  }
+
+  /** Copies multiply when they are nested, and every later pass visits each. */
+  private static void checkCopyCount(BoundExpression operand, int copyCount) {
+    long[] nodeCount = {0};
+    if (copyCount > 0
+        && operand.containsMatch(_ -> ++nodeCount[0] * copyCount > MAX_COPIED_NODE_COUNT)) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "an operand that is compared in several types exceeds %d nodes"
+              .formatted(MAX_COPIED_NODE_COUNT / copyCount));
+    }
   }
 
   private List<BoundExpression> convertPair(

@@ -9,6 +9,7 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCategory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -37,6 +38,11 @@ public final class ExpressionBinder {
   private final CallResolver calls;
   private final FunctionCallBinder functionCalls;
   private final ArrayBinder arrays;
+
+  /** The columns of an expanded {@code table.*} that their names do not identify. */
+  private final IdentityHashMap<Expression, BoundExpression> ambiguousColumns =
+      new IdentityHashMap<>(0);
+
   private int depth;
   private int nodeCount;
 
@@ -73,7 +79,8 @@ public final class ExpressionBinder {
     }
     depth++;
     try {
-      BoundExpression intercepted = scope.intercept(node);
+      BoundExpression intercepted =
+          ambiguousColumns.containsKey(node) ? ambiguousColumns.get(node) : scope.intercept(node);
       if (intercepted != null) {
         return intercepted;
       }
@@ -227,11 +234,15 @@ public final class ExpressionBinder {
     var fields = new ArrayList<Expression>();
     for (Expression field : row.fields()) {
       if (field instanceof Expression.Star star) {
-        bind(star)
-            .type()
-            .getFields()
-            .forEach(
-                column -> fields.add(new Expression.ColumnReference(star.table(), column.name())));
+        BoundExpression wholeRow = bind(star);
+        List<String> names = wholeRow.type().getFields().stream().map(SqlType.Field::name).toList();
+        for (int index = 0; index < names.size(); index++) {
+          String name = names.get(index);
+          fields.add(new Expression.ColumnReference(star.table(), name));
+          if (names.indexOf(name) != names.lastIndexOf(name)) {
+            ambiguousColumns.put(fields.getLast(), RowValues.selectField(wholeRow, index));
+          }
+        }
       } else {
         fields.add(field);
       }

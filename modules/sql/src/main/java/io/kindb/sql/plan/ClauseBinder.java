@@ -37,7 +37,7 @@ final class ClauseBinder {
   }
 
   ClauseBinder(Scope scope, String clause, CallCollector calls, Set<CallBinder.Kind> allowedKinds) {
-    this(scope, clause, calls, allowedKinds, new KeyExpressions(List.of()));
+    this(scope, clause, calls, allowedKinds, new KeyExpressions(List.of(), /* grouped= */ false));
   }
 
   /** Creates a binder that adds the calls of {@code allowedKinds} to {@code calls}. */
@@ -59,7 +59,7 @@ final class ClauseBinder {
         clause,
         new CallCollector(0),
         EnumSet.noneOf(CallBinder.Kind.class),
-        new KeyExpressions(List.of()),
+        new KeyExpressions(List.of(), /* grouped= */ false),
         () -> Column.listEnumTypes(columns));
   }
 

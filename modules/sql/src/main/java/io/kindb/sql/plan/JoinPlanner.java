@@ -87,7 +87,6 @@ final class JoinPlanner {
     allConjuncts.addAll(conjuncts);
     List<BoundExpression> outerConjuncts =
         allConjuncts.stream().filter(this::readsOnlyOuterColumns).toList();
-    allConjuncts.removeAll(outerConjuncts);
     Partial best =
         units.stream()
             .filter(unit -> unit.outerConditions == null && isJoinable(unit, new BitSet()))
@@ -132,10 +131,7 @@ final class JoinPlanner {
     return conjunct.containsMatch(
             node ->
                 node instanceof BoundSlot slot && context.getSlot(slot) instanceof Slot.Argument)
-        && !conjunct.containsMatch(
-            node ->
-                node instanceof BoundSlot slot && !(context.getSlot(slot) instanceof Slot.Argument))
-        && !conjunct.isVolatile()
+        && context.isRepeatable(conjunct)
         && context.readsOnly(conjunct, new BitSet());
   }
 

@@ -20,7 +20,11 @@ final class KeyExpressions {
   private final Set<Expression> keyNodes = new HashSet<>();
   private final Map<Expression, BoundExpression> bindings = new HashMap<>();
 
-  KeyExpressions(List<Expression> keys) {
+  /** Equal items of the select list are evaluated separately, unless the query has GROUP BY. */
+  private boolean reusesBindings;
+
+  KeyExpressions(List<Expression> keys, boolean grouped) {
+    reusesBindings = grouped;
     this.keys = new HashSet<>(keys);
     var pendingNodes = new ArrayDeque<>(keys);
     while (!pendingNodes.isEmpty()) {
@@ -38,15 +42,19 @@ final class KeyExpressions {
     return value;
   }
 
+  void endSelectList() {
+    reusesBindings = true;
+  }
+
   /** Binds {@code node}, a whole key or any subquery, only once if it is part of a key. */
   BoundExpression bindNode(Expression node, Supplier<BoundExpression> binder) {
     if (keys.isEmpty() || !keyNodes.contains(node)) {
       return binder.get();
     }
-    BoundExpression value = bindings.get(node);
+    BoundExpression value = reusesBindings ? bindings.get(node) : null;
     if (value == null) {
       value = binder.get();
-      bindings.put(node, value);
+      bindings.putIfAbsent(node, value);
     }
     return value;
   }

@@ -313,6 +313,13 @@ final class PlanContext {
     return readColumns.isEmpty();
   }
 
+  /** Returns whether an additional or an omitted evaluation has no effect and reads no table. */
+  boolean isRepeatable(BoundExpression expression) {
+    return !expression.isVolatile()
+        && !expression.containsMatch(
+            node -> node instanceof BoundSlot slot && !(getSlot(slot) instanceof Slot.Argument));
+  }
+
   boolean isVolatile(BoundExpression expression) {
     return expression.isVolatile()
         || expression.containsMatch(

@@ -54,11 +54,13 @@ final class SelectPlanner {
                     select.distinctOn(),
                     query.orderBy().stream().map(SortKey::expression).toList())
                 .flatMap(List::stream)
-                .toList());
+                .toList(),
+            !select.groupBy().isEmpty());
     binder =
         new ClauseBinder(
             from.scope(), "SELECT", calls, EnumSet.allOf(CallBinder.Kind.class), keyExpressions);
     outputs = new OutputList(binder, binder.bindItems(select.items()));
+    keyExpressions.endSelectList();
   }
 
   QueryPlan planSelect() {

@@ -30,7 +30,10 @@ final class SubqueryBinder {
 
   BoundExpression bindExists() {
     Operator rows =
-        plan.operator() instanceof Project selectList ? selectList.input() : plan.operator();
+        plan.operator() instanceof Project selectList
+                && selectList.expressions().stream().allMatch(context::isRepeatable)
+            ? selectList.input()
+            : plan.operator();
     return context.addSlot(
         new Subquery(Subquery.Kind.EXISTS, rows, SqlType.BOOLEAN, arguments), SqlType.BOOLEAN, -1);
   }

@@ -103,6 +103,9 @@ final class AutomatonScan {
     previous = sources;
     current.size = 0;
     for (int index = 0; index < sources.size; index++) {
+      if (sources.states[index] == getFinalState()) {
+        continue;
+      }
       for (Edge edge = getEdges().get(sources.states[index]); edge != null; edge = edge.next()) {
         if (edge.label() instanceof CodePointSet set && set.containsCodePoint(codePoint)) {
           addClosure(edge.targetState(), sources.origins[index]);
@@ -115,11 +118,10 @@ final class AutomatonScan {
 
   /** Adds {@code firstState} and the fragment's states that it reaches without a character. */
   private void addClosure(int firstState, int origin) {
-    int finalState = forward ? fragment.exitState() : fragment.entryState();
     pendingStates.push(firstState);
     while (!pendingStates.isEmpty()) {
       int state = pendingStates.popInt();
-      if (!current.addState(state, origin) || state == finalState) {
+      if (!current.addState(state, origin) || state == getFinalState()) {
         continue;
       }
       for (Edge edge = getEdges().get(state); edge != null; edge = edge.next()) {
@@ -130,6 +132,11 @@ final class AutomatonScan {
         }
       }
     }
+  }
+
+  /** No path continues from this state, whose edges belong to other fragments. */
+  private int getFinalState() {
+    return forward ? fragment.exitState() : fragment.entryState();
   }
 
   private List<@Nullable Edge> getEdges() {

@@ -1,7 +1,5 @@
 package io.kindb.sql.regex;
 
-import static io.kindb.runtime.Invariants.checkInvariant;
-
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -177,8 +175,11 @@ public final class RegexMatcher {
 
   private int getPreferredEnd(Fragment fragment, int start, int maxEnd, IntPredicate allowedEnds) {
     int end = findPreferredEnd(fragment, start, maxEnd, allowedEnds);
-    checkInvariant(
-        end >= 0, "a part of a match has no end in [start=%d, maxEnd=%d]", start, maxEnd);
+    if (end < 0) {
+      // Not an invariant of the node: a defect here must end only its statement.
+      throw new IllegalStateException(
+          "a part of a match has no end in [start=%d, maxEnd=%d]".formatted(start, maxEnd));
+    }
     return end;
   }
 

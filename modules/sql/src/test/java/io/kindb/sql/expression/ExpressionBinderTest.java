@@ -13,6 +13,7 @@ import io.kindb.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -167,6 +168,18 @@ class ExpressionBinderTest {
     assertThatThrownBy(() -> call.evaluate(new Object[0], ConstantFolder.UNLIMITED_CONTEXT))
         .isInstanceOf(SqlException.class)
         .hasMessageContaining("stack depth limit exceeded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "nullif(%s::date, created)::text",
+        "(%s::int IN (id, id::numeric, id::real))::int::text"
+      })
+  void boundsCopiesOfAnOperandThatIsComparedInSeveralTypes(String template) {
+    String sql = Stream.iterate("title", template::formatted).skip(18).findFirst().orElseThrow();
+    assertThatThrownBy(() -> binder.bind(SqlParser.parseExpression(sql)))
+        .hasMessageContaining("exceeds");
   }
 
   @Test
