@@ -17,6 +17,17 @@ class ExpectedFailureExtensionTest {
   }
 
   @Test
+  void violatedInvariantFailsTheTest() {
+    var error = new AssertionError("commitIndex=2 exceeds lastLogIndex=1");
+    error.setStackTrace(
+        new StackTraceElement[] {
+          new StackTraceElement(
+              "io.kindb.runtime.Invariants", "checkInvariant", "Invariants.java", 1)
+        });
+    assertThatThrownBy(() -> expectFailure(createThrowingTest(error), "lost row")).isSameAs(error);
+  }
+
+  @Test
   void passingTestFails() {
     assertThatThrownBy(() -> expectFailure(() -> null, "lost row"))
         .isInstanceOf(AssertionError.class)
