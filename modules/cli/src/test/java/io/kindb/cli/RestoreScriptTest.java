@@ -139,6 +139,21 @@ class RestoreScriptTest {
         .containsExactly(2L);
   }
 
+  @Test
+  void computedSettingRunsOnceAndAppliesToRows() throws Exception {
+    restoreScript(
+        """
+        CREATE SCHEMA archive; CREATE TABLE archive.tasks (id int); CREATE SEQUENCE archive.calls;
+        SELECT nextval('archive.calls'), set_config('search_path', 'archive', false);
+        SELECT set_config('app.batch', nextval('archive.calls')::text, false);
+        COPY tasks FROM stdin;
+        1
+        \\.
+        """);
+    assertThat(cluster.queryNumbers(0, "TABLE archive.tasks")).containsExactly(1L);
+    assertThat(cluster.queryNumbers(0, "SELECT nextval('archive.calls')")).containsExactly(3L);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -146,6 +161,10 @@ class RestoreScriptTest {
         "BEGIN;\nSAVEPOINT a;\nROLLBACK TO a",
         "CREATE INDEX ON tasks USING gin (string_to_array(id::text, ';'))",
         "DROP TABLE tasks;\nCREATE TABLE tasks (id int, address inet)",
+        "BEGIN;\nSAVEPOINT a;\nROLLBACK /* only */ TO a",
+        "BEGIN; ALTER TABLE tasks RENAME TO old; ROLLBACK; ALTER TABLE tasks ADD address inet",
+        "BEGIN; COMMIT AND CHAIN; COMMIT",
+        "DO $$ DECLARE a int; BEGIN LOOP EXIT; END LOOP; END $$",
         "SELECT pg_catalog.lo_create('1')",
         "COPY tasks FROM stdin WITH (FORMAT csv);\n2\n\\.\nSELECT 1"
       })

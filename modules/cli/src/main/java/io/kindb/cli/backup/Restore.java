@@ -11,6 +11,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
@@ -25,12 +26,17 @@ public final class Restore {
 
   private static final int MAX_BATCH_CHARACTER_COUNT = 1 << 20;
   private static final int MAX_BATCH_FIELD_COUNT = 100_000;
+  private static final Pattern SET_CONFIG_CALL = Pattern.compile("(?i)\\bset_config\\b");
+
   private final ScriptReader script;
   private final Connection connection;
   private final BatchLoader loader;
   private final Progress progress;
   private long rowCount;
   private boolean mayHaveRolledBackRows;
+
+  /** Whether {@code connection} may have a setting that the loader's connections lack. */
+  private boolean hasComputedSetting;
 
   /** The statements that give the loader's connections the settings of {@code connection}. */
   private final List<String> pendingSettingStatements = new ArrayList<>();
@@ -93,6 +99,7 @@ public final class Restore {
     mayHaveRolledBackRows |=
         rowCount > 0
             && (kind == StatementKind.ROLLBACK || kind == StatementKind.ROLLBACK_TO_SAVEPOINT);
+    hasComputedSetting |= kind != StatementKind.SETTING && SET_CONFIG_CALL.matcher(sql).find();
     if (kind.affectsSettings()) {
       pendingSettingStatements.add(sql);
     }
@@ -127,6 +134,8 @@ public final class Restore {
       var batch = new BatchLoader.Batch(statement, rows.toString(), batchRowCount, firstLineNumber);
       if (isInBlock()) {
         batch.copyRows(connection);
+      } else if (hasComputedSetting) {
+        Retries.runWithRetries(() -> batch.copyRows(connection));
       } else {
         loader.submitBatch(batch);
       }

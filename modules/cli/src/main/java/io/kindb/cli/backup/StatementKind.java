@@ -7,15 +7,21 @@ import java.util.stream.Stream;
 enum StatementKind {
   TEXT_COPY("COPY\\b.*\\bFROM\\s+STDIN$"),
   COPY_WITH_OPTIONS("COPY\\b"),
-  DEFINITION("(CREATE|ALTER|DROP|COMMENT|GRANT|REVOKE)\\b"),
-  SETTING("(RE)?SET\\b(?!\\s+CONSTRAINTS\\b)|SELECT\\s+(pg_catalog\\.)?set_config\\b"),
+  DEFINITION("(CREATE|ALTER|DROP|DO|COMMENT|GRANT|REVOKE)\\b"),
+  /** Has a constant value, so it can be repeated on other connections. */
+  SETTING(
+      "(RE)?SET\\b(?!\\s+CONSTRAINTS\\b)|SELECT\\s+(pg_catalog\\.)?set_config\\((\\s*'[^']*'\\s*,){2}\\s*(true|false)\\s*\\)$"),
   QUERY("SELECT\\b"),
+  CHAINED_END("(COMMIT|END|ROLLBACK|ABORT)\\b.*\\bAND\\s+CHAIN"),
   BEGIN("(BEGIN|START)\\b"),
   SAVEPOINT("(SAVEPOINT|RELEASE)\\b"),
   ROLLBACK_TO_SAVEPOINT("ROLLBACK\\s+(\\w+\\s+)?TO\\b"),
   ROLLBACK("(ROLLBACK|ABORT)\\b"),
   COMMIT("(COMMIT|END)\\b"),
   OTHER("");
+
+  private static final Pattern QUOTED_TEXT_OR_COMMENT =
+      Pattern.compile("(?s)('[^']*+'|\"[^\"]*+\")|/\\*.*?\\*/|--[^\\n]*+");
 
   private final Pattern prefix;
 
@@ -24,8 +30,9 @@ enum StatementKind {
   }
 
   static StatementKind classifyStatement(String sql) {
+    String text = QUOTED_TEXT_OR_COMMENT.matcher(sql).replaceAll("$1 ").strip();
     return Stream.of(values())
-        .filter(kind -> kind.prefix.matcher(sql).lookingAt())
+        .filter(kind -> kind.prefix.matcher(text).lookingAt())
         .findFirst()
         .orElseThrow();
   }
@@ -34,7 +41,7 @@ enum StatementKind {
   boolean affectsSettings() {
     return switch (this) {
       case SETTING, BEGIN, SAVEPOINT, ROLLBACK_TO_SAVEPOINT, ROLLBACK, COMMIT -> true;
-      case TEXT_COPY, COPY_WITH_OPTIONS, DEFINITION, QUERY, OTHER -> false;
+      case TEXT_COPY, COPY_WITH_OPTIONS, CHAINED_END, DEFINITION, QUERY, OTHER -> false;
     };
   }
 }

@@ -20,6 +20,9 @@ final class SupportCheck {
   private static final int MAX_REPORTED_COUNT = 20;
   private static final Set<String> REPORTED_SQL_STATES = Set.of("0A000", "42601");
 
+  /** Stands for a transaction block of the script, within the transaction of the check. */
+  private static final String BLOCK_SAVEPOINT_NAME = "kindb_script_block";
+
   private record Definition(String sql, long lineNumber) {}
 
   private SupportCheck() {}
@@ -45,9 +48,27 @@ final class SupportCheck {
         case COPY_WITH_OPTIONS ->
             reportProblems(
                 List.of("line %d: a COPY must end with FROM stdin".formatted(lineNumber)));
-        case BEGIN -> inBlock = true;
-        case COMMIT, ROLLBACK -> inBlock = false;
-        case SAVEPOINT, ROLLBACK_TO_SAVEPOINT, OTHER -> {}
+        case CHAINED_END -> reportProblems(List.of("line %d: AND CHAIN".formatted(lineNumber)));
+        case BEGIN -> {
+          if (!inBlock) {
+            definitions.add(new Definition("SAVEPOINT " + BLOCK_SAVEPOINT_NAME, lineNumber));
+          }
+          inBlock = true;
+        }
+        case ROLLBACK -> {
+          if (inBlock) {
+            definitions.add(new Definition("ROLLBACK TO " + BLOCK_SAVEPOINT_NAME, lineNumber));
+          }
+          inBlock = false;
+        }
+        case COMMIT -> {
+          if (inBlock) {
+            definitions.add(new Definition("RELEASE " + BLOCK_SAVEPOINT_NAME, lineNumber));
+          }
+          inBlock = false;
+        }
+        case SAVEPOINT, ROLLBACK_TO_SAVEPOINT -> definitions.add(new Definition(sql, lineNumber));
+        case OTHER -> {}
       }
     }
     if (inBlock) {
@@ -67,6 +88,11 @@ final class SupportCheck {
       connection.setAutoCommit(false);
       statement.setEscapeProcessing(false);
       for (Definition definition : definitions) {
+        StatementKind kind = StatementKind.classifyStatement(definition.sql);
+        if (kind == StatementKind.SAVEPOINT || kind == StatementKind.ROLLBACK_TO_SAVEPOINT) {
+          statement.execute(definition.sql);
+          continue;
+        }
         Savepoint savepoint = connection.setSavepoint();
         try {
           statement.execute(definition.sql);
