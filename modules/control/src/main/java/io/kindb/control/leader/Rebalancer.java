@@ -12,7 +12,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,20 +101,34 @@ final class Rebalancer {
 
   /**
    * With too few active nodes, the others keep their replicas: they may be needed for a majority. A
-   * dead node whose address a newer one has taken does not, since that one replaces it.
+   * dead node whose address a newer one has taken keeps them only if the groups would otherwise
+   * shrink, as they do when that one was a member already.
    */
   private static PlanInput createInput(Topology topology) {
     int replicaCount = topology.settings().replicaCount();
+    Set<Integer> replacedNodeIds =
+        topology.members().values().stream()
+            .filter(member -> isReplaced(topology, member))
+            .map(Member::nodeId)
+            .collect(Collectors.toSet());
     List<Member> members =
         topology.members().values().stream()
-            .filter(member -> !isReplaced(topology, member))
-            .sorted(Comparator.comparing(Member::state))
+            .sorted(
+                Comparator.comparing((Member member) -> replacedNodeIds.contains(member.nodeId()))
+                    .thenComparing(Member::state))
             .toList();
     long activeCount =
         members.stream().filter(member -> member.state() == Member.State.ACTIVE).count();
+    int maxVoterCount =
+        topology.assignments().stream()
+            .mapToInt(assignment -> assignment.voters().size())
+            .max()
+            .orElse(0);
+    int minLocationCount =
+        Math.min(replicaCount, Math.max(maxVoterCount, members.size() - replacedNodeIds.size()));
     return new PlanInput(
         members.stream()
-            .limit(Math.max(activeCount, replicaCount))
+            .limit(Math.max(activeCount, minLocationCount))
             .map(Member::toLocation)
             .sorted(Comparator.comparingInt(Location::nodeId))
             .toList(),

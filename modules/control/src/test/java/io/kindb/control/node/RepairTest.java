@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.PartitionStatus;
 import io.kindb.replication.Replica;
+import io.kindb.runtime.NodeAddress;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +58,30 @@ class RepairTest {
     assertThat(cluster.listPartitions())
         .extracting(PartitionStatus::replicaNodeIds)
         .containsOnly(List.of(1, 2, 4));
+  }
+
+  @Test
+  void nodeKeepsItsReplicasWhenAnExistingMemberTakesItsAddress() {
+    TestCluster cluster = TestCluster.createInitialized(1, 3, 4);
+    cluster.createParentsAndChildren(2, 20);
+    TestNode first = cluster.nodes.getFirst();
+    TestNode last = cluster.nodes.getLast();
+    NodeAddress firstAddress = first.machine.getAddress();
+    NodeAddress lastAddress = last.machine.getAddress();
+    first.machine.kill();
+    last.machine.kill();
+    first.machine.setAddress(lastAddress);
+    last.machine.setAddress(firstAddress);
+
+    cluster.restartNode(last);
+    cluster.simulation.runFor(40_000);
+    TestNode restarted = cluster.restartNode(first);
+    cluster.simulation.runFor(10_000);
+
+    assertThat(cluster.listPartitions())
+        .extracting(PartitionStatus::replicaNodeIds)
+        .containsOnly(List.of(1, 2, 3));
+    assertThat(cluster.await(restarted.readRows("t"))).hasSize(20);
   }
 
   private static TestCluster createWithFiveReplicas(int nodeCount) {
