@@ -6,7 +6,7 @@
 
 **Cause.** An incoming connection replaced the peer's address for good, before its store was verified.
 
-**Fix.** When an outgoing connection ends or is refused, the address from the image or from the peer's last request to join applies again.
+**Fix.** When an outgoing connection ends or is refused, the address from the image or from the peer's last request to join applies again, [in turn with the announced one](bug-peer-forgot-new-address.md).
 
 **Cost.** None measured.
 

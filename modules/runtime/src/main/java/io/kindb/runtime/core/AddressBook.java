@@ -22,6 +22,9 @@ public final class AddressBook implements Network {
   /** The addresses from {@link #setPeerAddress}, which a peer's connection does not change. */
   private final Map<Integer, NodeAddress> assignedAddressesByNodeId = new ConcurrentHashMap<>();
 
+  /** The source address of each peer's last admitted connection. */
+  private final Map<Integer, NodeAddress> announcedAddressesByNodeId = new ConcurrentHashMap<>();
+
   private volatile Identity identity = new Identity(0, NO_NODE);
 
   /** Built on first use, since most changes of the placement are superseded before any. */
@@ -59,10 +62,16 @@ public final class AddressBook implements Network {
   }
 
   /**
-   * Forgets the address that a connection announced. Its source may have been a copy of the peer.
+   * Switches between the assigned and the announced address if {@code failedAddress} is still the
+   * current one. The first may be outdated, and the second may belong to a copy of the peer.
    */
-  void resetPeerAddress(int nodeId) {
-    addressesByNodeId.computeIfPresent(nodeId, assignedAddressesByNodeId::getOrDefault);
+  void switchPeerAddress(int nodeId, NodeAddress failedAddress) {
+    NodeAddress assignedAddress = assignedAddressesByNodeId.getOrDefault(nodeId, failedAddress);
+    NodeAddress nextAddress =
+        assignedAddress.equals(failedAddress)
+            ? announcedAddressesByNodeId.getOrDefault(nodeId, failedAddress)
+            : assignedAddress;
+    addressesByNodeId.replace(nodeId, failedAddress, nextAddress);
   }
 
   @Override
@@ -91,6 +100,7 @@ public final class AddressBook implements Network {
     if (!identity.equals(new Identity(hello.clusterId(), hello.destinationNodeId()))) {
       return false;
     }
+    announcedAddressesByNodeId.put(hello.sourceNodeId(), hello.sourceAddress());
     addressesByNodeId.put(hello.sourceNodeId(), hello.sourceAddress());
     return true;
   }

@@ -22,6 +22,8 @@ final class ConnectionPool {
   private final Int2ObjectOpenHashMap<Connection> connectionsByNodeId =
       new Int2ObjectOpenHashMap<>();
   private final Int2LongOpenHashMap reconnectTimesMillis = new Int2LongOpenHashMap();
+  private final Int2ObjectOpenHashMap<NodeAddress> outgoingAddressesByNodeId =
+      new Int2ObjectOpenHashMap<>();
   private final Map<NodeAddress, Connection> anonymousConnections = new HashMap<>();
 
   ConnectionPool(LoopMessenger messenger) {
@@ -64,8 +66,9 @@ final class ConnectionPool {
       anonymousConnections.values().remove(connection);
       return false;
     }
-    if (!connection.isAccepted()) {
-      messenger.getContext().getNetwork().resetPeerAddress(nodeId);
+    NodeAddress address = outgoingAddressesByNodeId.remove(nodeId);
+    if (address != null && !connection.isAccepted()) {
+      messenger.getContext().getNetwork().switchPeerAddress(nodeId, address);
     }
     reconnectTimesMillis.put(
         nodeId, messenger.getLoop().getMonotonicMillis() + RECONNECT_DELAY_MILLIS);
@@ -87,6 +90,7 @@ final class ConnectionPool {
           if (address == null) {
             connection.handleClose();
           } else {
+            outgoingAddressesByNodeId.put(nodeId, address);
             connect(connection, address);
           }
         });

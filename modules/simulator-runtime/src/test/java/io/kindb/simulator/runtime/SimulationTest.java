@@ -91,6 +91,34 @@ class SimulationTest {
   }
 
   @Test
+  void lateFailureAtAFormerAddressKeepsTheAnnouncedAddress() {
+    SimulatedNode unreachable = simulation.addNode(1);
+    first.getProcess().getNetwork().setPeerAddress(2, unreachable.getAddress());
+    simulation.getNetwork().block(first, unreachable);
+    assertThatThrownBy(() -> simulation.await(call(2, 0))).hasMessageContaining("timeout");
+    simulation.await(second.getProcess().getMessenger(0).call(LOOP_INDEX, 1, 0, 0L, 1_000));
+
+    simulation.getNetwork().heal();
+    assertThatThrownBy(() -> simulation.await(call(2, 0))).hasMessageContaining("refused");
+
+    assertThat(simulation.await(call(2, 1))).isEqualTo(1);
+  }
+
+  @Test
+  void announcedAddressIsTriedAgainAfterTheAssignedOneFails() {
+    first.getProcess().getNetwork().setPeerAddress(2, simulation.addNode(1).getAddress());
+    simulation.await(second.getProcess().getMessenger(0).call(LOOP_INDEX, 1, 0, 0L, 1_000));
+    second.kill();
+    simulation.runFor(100);
+    assertThatThrownBy(() -> simulation.await(call(2, 0))).hasMessageContaining("refused");
+
+    startNode(simulation, second, 2);
+    assertThatThrownBy(() -> simulation.await(call(2, 0))).hasMessageContaining("refused");
+
+    assertThat(simulation.await(call(2, 1))).isEqualTo(1);
+  }
+
+  @Test
   void pausedNodeAnswersAfterItResumes() {
     second.pause();
     Promise<Long> response = call(2, 2);
