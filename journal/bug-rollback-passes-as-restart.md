@@ -6,12 +6,12 @@
 
 **Cause.** A hard link shares the inode and birth time of the stamp, which was a file. And the stamp changed only every 10 s.
 
-**Fix.** Stamps are directories, which cannot be linked. A file stamp of the previous release gets content before it is deleted, which invalidates its links. An orderly stop replaces the stamp.
+**Fix.** The end marker is a directory, which cannot be linked. The stamp [has to be a file](bug-downgrade-kept-stamp-valid.md), and gets content before it is deleted, which invalidates its links. An orderly stop replaces the stamp.
 The [end marker](bug-truncated-wal-votes.md) is a stamp that changes its name before every acknowledgement, which closes the 10 s window after a crash too, and covers a restore that keeps `replication/boots`.
 
 **Cost.** One more replacement of the stamp at a stop. A tool that copies a running node may report that the marker has vanished.
 
-**Tests.** `FileSystemDiskTest.stampInACopyOfHardLinksHasAnotherFingerprint`, `LostWritesTest.copyFromJustBeforeTheCrashRestoredInPlaceFormsNoMajority`, `StoreIdentityTest`.
+**Tests.** `FileSystemDiskTest.directoryStampInACopyOfHardLinksHasAnotherId`, `LostWritesTest.copyFromJustBeforeTheCrashRestoredInPlaceFormsNoMajority`, `StoreIdentityTest`.
 
 ## What stays open
 

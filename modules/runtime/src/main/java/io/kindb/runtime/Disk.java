@@ -39,10 +39,15 @@ public interface Disk {
   void replaceFile(String name, byte[] content);
 
   /**
-   * Durably creates a stamp, an entry without content, in place of any other. Returns its
-   * fingerprint: a value that no copy of the stamp has, also if the copy consists of hard links.
+   * Durably creates a stamp, an empty file, in place of any other. Returns its fingerprint: a value
+   * that no copy of the stamp has. A hard link has it until {@link #deleteStamp}.
    */
   long createStamp(String name);
+
+  /**
+   * Durably creates a stamp that is a directory, and so has no hard links, in place of any other.
+   */
+  void createDirectoryStamp(String name);
 
   /** Returns whether {@code name} exists, and is the very file that had {@code fingerprint}. */
   boolean hasFingerprint(String name, long fingerprint);
@@ -53,7 +58,10 @@ public interface Disk {
   /** Durably deletes a stamp, so that nothing has its fingerprint any more. */
   void deleteStamp(String name);
 
-  /** Returns the part of a stamp's fingerprint that {@link #renameStamp} never changes. */
+  /**
+   * Returns a value that distinguishes a stamp from its copies, and that {@link #renameStamp} never
+   * changes.
+   */
   long readStampId(String name);
 
   /**

@@ -101,12 +101,15 @@ public final class StoreIdentity {
       throw new InvalidStoreException(HISTORY_FILE + " is missing");
     }
     var boots = new ArrayList<Boot>(previous == null ? List.of() : previous.boots);
+    var endMarker = new WalEndMarker(disk);
+    if (previous != null && isTruncationAccepted(disk, previous, endMarker)) {
+      boots.replaceAll(boot -> new Boot(boot.bootId, Math.min(boot.startPosition, walPosition)));
+    }
     if (!boots.isEmpty() && walPosition < boots.getLast().startPosition) {
       throw new InvalidStoreException(
           "WAL ends at position=%d, before the previous boot's position=%d"
               .formatted(walPosition, boots.getLast().startPosition));
     }
-    var endMarker = new WalEndMarker(disk);
     boolean isMarkerIntact =
         endMarker.verifyPosition(walPosition)
             || (clusterVersion < END_MARKER_VERSION && endMarker.isAbsent());
@@ -129,6 +132,16 @@ public final class StoreIdentity {
     }
     disk.deleteFile(OVERRIDE_FILE);
     return identity;
+  }
+
+  /**
+   * The operator accepts a truncated WAL by deleting the stamp and the end marker, which makes the
+   * store count as restored.
+   */
+  private static boolean isTruncationAccepted(Disk disk, History history, WalEndMarker endMarker) {
+    return history.stampNumber > 0
+        && disk.listStamps(STAMP_DIRECTORY).isEmpty()
+        && endMarker.isAbsent();
   }
 
   private static boolean detectRestore(Disk disk, History history, boolean isMarkerIntact) {

@@ -11,10 +11,10 @@ import java.util.regex.Pattern;
  * A lower bound of the WAL's end that is kept outside the WAL, so that a lost tail is not taken for
  * a torn write (I4). Thread-safe, with one caller of {@link #advancePosition} at a time.
  *
- * <p>The marker is a stamp whose name holds the position and the stamp's own id. It is renamed
- * after each sync of the WAL, before anything is acknowledged. A restore of files therefore either
- * leaves the newest name in place or creates an older one under another id, however recent the copy
- * is.
+ * <p>The marker is a directory stamp whose name holds the position and the stamp's own id. It is
+ * renamed after each sync of the WAL, before anything is acknowledged. A restore of files therefore
+ * either leaves the newest name in place or creates an older one under another id, however recent
+ * the copy is.
  */
 final class WalEndMarker {
   static final String DIRECTORY = "replication/wal-end";
@@ -32,7 +32,8 @@ final class WalEndMarker {
   }
 
   /**
-   * Returns whether the only marker is the one that this node created. Changes nothing.
+   * Returns whether markers exist, and this node created each at or before {@code walPosition}.
+   * Changes nothing.
    *
    * @throws InvalidStoreException if every marker is beyond {@code walPosition}
    */
@@ -41,34 +42,35 @@ final class WalEndMarker {
     if (names.isEmpty()) {
       return false;
     }
-    long position =
-        HexFormat.fromHexDigitsToLong(NAME_PATTERN.matcher(names.getFirst()).replaceFirst("$1"));
+    long position = parsePosition(names.getFirst());
     if (walPosition < position) {
       throw new InvalidStoreException(
           "WAL ends at position=%d, but was synced up to position=%d according to %s"
               .formatted(walPosition, position, DIRECTORY));
     }
-    return names.size() == 1
-        && names.getFirst().equals(formatName(position, disk.readStampId(names.getFirst())));
+    return parsePosition(names.getLast()) <= walPosition
+        && names.stream().allMatch(this::isOriginal);
+  }
+
+  private boolean isOriginal(String markerName) {
+    return markerName.equals(formatName(parsePosition(markerName), disk.readStampId(markerName)));
   }
 
   boolean isAbsent() {
     return listNames().isEmpty();
   }
 
-  /** Durably makes one marker, at {@code walPosition}, this node's own. */
+  /**
+   * Durably replaces all markers with a new one at {@code walPosition}. An existing one may be in a
+   * lower layer of overlayfs, where it cannot be renamed.
+   */
   void initializePosition(long walPosition) {
-    List<String> names = listNames();
-    if (names.isEmpty()) {
-      name = DIRECTORY + "/new";
-      disk.createStamp(name);
-    } else {
-      name = names.getFirst();
-      names.stream().skip(1).forEach(disk::deleteStamp);
-    }
+    name = DIRECTORY + "/new";
+    disk.createDirectoryStamp(name);
     stampId = disk.readStampId(name);
     advancePosition(walPosition);
     syncPosition();
+    listNames().stream().filter(other -> !other.equals(name)).forEach(disk::deleteStamp);
   }
 
   /** Records a synced position, which survives a power loss after {@link #syncPosition}. */
@@ -91,6 +93,10 @@ final class WalEndMarker {
 
   private List<String> listNames() {
     return disk.listStamps(DIRECTORY).stream().filter(NAME_PATTERN.asMatchPredicate()).toList();
+  }
+
+  private static long parsePosition(String markerName) {
+    return HexFormat.fromHexDigitsToLong(NAME_PATTERN.matcher(markerName).replaceFirst("$1"));
   }
 
   private static String formatName(long position, long stampId) {

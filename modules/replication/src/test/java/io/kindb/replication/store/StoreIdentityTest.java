@@ -1,11 +1,13 @@
 package io.kindb.replication.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.netty.FileSystemDisk;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +30,9 @@ class StoreIdentityTest {
   private static final class CrashException extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
+
+  /** File times advance in ticks of up to 10 ms. */
+  private static final long FILE_TIME_DELAY_MILLIS = 20;
 
   private final SplittableRandom random = new SplittableRandom(1);
   @TempDir private Path directory;
@@ -107,15 +112,27 @@ class StoreIdentityTest {
 
   @Test
   void hardLinkToAFileStampIsInvalidOnceTheStampIsDeleted() throws Exception {
-    Path stamp = Files.createDirectories(directory.resolve("replication/stamps")).resolve("1");
-    Files.setLastModifiedTime(Files.createFile(stamp), FileTime.fromMillis(1));
-    Path link = Files.createLink(directory.resolve("link"), stamp);
-    long fingerprint = disk.readStampId("link");
+    long fingerprint = disk.createStamp("replication/stamps/1");
+    Path link =
+        Files.createLink(directory.resolve("link"), directory.resolve("replication/stamps/1"));
 
     disk.deleteStamp("replication/stamps/1");
 
     assertThat(link).exists();
     assertThat(disk.hasFingerprint("link", fingerprint)).isFalse();
+  }
+
+  @Test
+  void copyOfHardLinksIsSuspected(@TempDir Path copy) throws Exception {
+    recordBoot();
+    Thread.sleep(FILE_TIME_DELAY_MILLIS);
+
+    assertThat(new ProcessBuilder("cp", "-al", directory + "/.", copy.toString()).start().waitFor())
+        .isZero();
+
+    disk.close();
+    disk = FileSystemDisk.open(copy);
+    assertThat(recordBoot().isRestored()).isTrue();
   }
 
   @Test
@@ -125,6 +142,7 @@ class StoreIdentityTest {
     identity.getEndMarker().advancePosition(100);
 
     disk.listStamps(WalEndMarker.DIRECTORY).forEach(name -> disk.rename(name, "deleted"));
+    Thread.sleep(FILE_TIME_DELAY_MILLIS);
     Files.createDirectory(directory.resolve(copiedName));
 
     assertThat(recordBoot().isRestored()).isTrue();
@@ -142,6 +160,19 @@ class StoreIdentityTest {
   }
 
   @Test
+  void walBeforeThePreviousBootOpensAsACopyWithoutItsStampAndMarker() {
+    long firstBootId = recordBoot().getBootId();
+    StoreIdentity.recordBoot(disk, random, 100, ClusterVersion.OLDEST);
+    disk.listStamps(WalEndMarker.DIRECTORY).forEach(disk::deleteStamp);
+    assertThatThrownBy(this::recordBoot).hasMessageContaining("before the previous boot");
+
+    disk.listStamps("replication/stamps").forEach(disk::deleteStamp);
+
+    assertThat(recordBoot().isRestored()).isTrue();
+    assertThat(recordBoot().hasHistory(firstBootId, 50)).isFalse();
+  }
+
+  @Test
   void orderlyStopReplacesTheStampOfACompleteStoreOnly() {
     StoreIdentity identity = recordBoot();
     List<String> stampNames = disk.listStamps("replication/stamps");
@@ -153,22 +184,58 @@ class StoreIdentityTest {
     assertThat(recordBoot().isRestored()).isTrue();
   }
 
+  @Test
+  void restoreAfterABootOfThePreviousReleaseIsSuspected() throws Exception {
+    recordBoot();
+    Map<Path, byte[]> copy = readFiles();
+
+    // Release 0.2.0 deletes only stamps that are files, and does not rename the end marker.
+    disk.listFiles("replication/stamps").forEach(disk::deleteFile);
+    overwriteChangedFiles(copy);
+
+    assertThat(recordBoot().isRestored()).isTrue();
+  }
+
+  /** Overlayfs cannot rename a directory of a lower layer. */
+  @Test
+  void bootRenamesNoMarkerOfAnEarlierBoot() {
+    recordBoot();
+    List<String> lowerLayerNames = disk.listStamps(WalEndMarker.DIRECTORY);
+    Disk overlayDisk =
+        createProxyDisk(
+            (_, method, arguments) -> {
+              if (method.getName().equals("renameStamp")) {
+                assertThat(arguments[0]).isNotIn(lowerLayerNames);
+              }
+              return method.invoke(disk, arguments);
+            });
+
+    StoreIdentity identity =
+        StoreIdentity.recordBoot(overlayDisk, random, 100, ClusterVersion.LATEST);
+    identity.getEndMarker().advancePosition(200);
+
+    assertThat(disk.listStamps(WalEndMarker.DIRECTORY)).hasSize(1);
+    assertThat(identity.getEndMarker().verifyPosition(200)).isTrue();
+  }
+
   private StoreIdentity recordBoot() {
     return StoreIdentity.recordBoot(disk, random, 0, ClusterVersion.OLDEST);
   }
 
   private Disk createCrashingDisk(int successfulCallCount) {
     var remainingCount = new AtomicInteger(successfulCallCount);
+    return createProxyDisk(
+        (_, method, arguments) -> {
+          if (remainingCount.getAndDecrement() == 0) {
+            throw new CrashException();
+          }
+          return method.invoke(disk, arguments);
+        });
+  }
+
+  private static Disk createProxyDisk(InvocationHandler handler) {
     return (Disk)
-        Proxy.newProxyInstance(
-            Disk.class.getClassLoader(),
-            new Class<?>[] {Disk.class},
-            (_, method, arguments) -> {
-              if (remainingCount.getAndDecrement() == 0) {
-                throw new CrashException();
-              }
-              return method.invoke(disk, arguments);
-            });
+        Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, handler);
   }
 
   private Map<Path, byte[]> readFiles() throws IOException {
@@ -185,7 +252,7 @@ class StoreIdentityTest {
    * Acts as {@code rsync --inplace --checksum}, which touches the fewest files and deletes none.
    */
   private static void overwriteChangedFiles(Map<Path, byte[]> copy) throws Exception {
-    Thread.sleep(20); // File times advance in ticks of up to 10 ms.
+    Thread.sleep(FILE_TIME_DELAY_MILLIS);
     for (Map.Entry<Path, byte[]> file : copy.entrySet()) {
       Path path = file.getKey();
       if (!Files.exists(path) || !Arrays.equals(Files.readAllBytes(path), file.getValue())) {

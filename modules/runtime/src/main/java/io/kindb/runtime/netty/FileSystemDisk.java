@@ -143,22 +143,37 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
 
   /**
    * A fingerprint combines the inode number, which may be reused, with a time that no copying tool
-   * can set. That is the birth time, or else the change time, which {@code chown} also changes. A
-   * stamp is a directory, because a hard link to a file would share all of these.
+   * can set. That is the birth time, or else the change time, which {@code chown} also changes.
    */
   @Override
   public long createStamp(String name) {
     deleteFile(name);
+    openFile(name).close();
     Path path = root.resolve(name);
     try {
-      createDirectories(path);
-      Instant creation = Files.getLastModifiedTime(path).toInstant();
-      Files.setLastModifiedTime(path, FileTime.from(creation.minus(STAMP_BACKDATING)));
-      syncMetadata(path);
+      backdateStamp(path);
       return StampAttributes.readFrom(path).listFingerprints().getFirst();
     } catch (IOException exception) {
       throw createFailure("create", path, exception);
     }
+  }
+
+  @Override
+  public void createDirectoryStamp(String name) {
+    deleteFile(name);
+    Path path = root.resolve(name);
+    try {
+      createDirectories(path);
+      backdateStamp(path);
+    } catch (IOException exception) {
+      throw createFailure("create", path, exception);
+    }
+  }
+
+  private static void backdateStamp(Path path) throws IOException {
+    Instant creation = Files.getLastModifiedTime(path).toInstant();
+    Files.setLastModifiedTime(path, FileTime.from(creation.minus(STAMP_BACKDATING)));
+    syncMetadata(path);
   }
 
   @Override
@@ -177,7 +192,7 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
     return listEntries(directory, _ -> true);
   }
 
-  /** The stamps of release 0.2.0 are files. Content makes their hard links invalid too. */
+  /** Writes content to a file first, which makes its hard links invalid too. */
   @Override
   public void deleteStamp(String name) {
     if (Files.isRegularFile(root.resolve(name))) {

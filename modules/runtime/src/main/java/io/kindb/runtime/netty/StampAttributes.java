@@ -41,9 +41,12 @@ record StampAttributes(
         : List.of(computeFingerprint(birthTime), computeFingerprint(changeTime));
   }
 
-  /** Omits the change time, which a rename sets. */
+  /**
+   * Omits the change time, which a rename sets. Prefers the birth time to the inode number, which
+   * overlayfs may change for a directory at each mount.
+   */
   long computeId() {
-    return birthTime == null ? inode : computeFingerprint(birthTime);
+    return birthTime == null ? inode : birthTime.to(TimeUnit.NANOSECONDS);
   }
 
   private long computeFingerprint(FileTime time) {

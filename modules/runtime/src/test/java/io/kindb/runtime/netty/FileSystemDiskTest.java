@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,21 +59,33 @@ class FileSystemDiskTest {
   }
 
   @Test
-  void stampInACopyOfHardLinksHasAnotherFingerprint() throws Exception {
+  void directoryStampInACopyOfHardLinksHasAnotherId() throws Exception {
     Path original = directory.resolve("original");
     Path copy = directory.resolve("copy");
-    long fingerprint;
+    long stampId;
     try (FileSystemDisk disk = FileSystemDisk.open(original)) {
-      fingerprint = disk.createStamp("stamp");
+      disk.createDirectoryStamp("stamp");
+      stampId = disk.readStampId("stamp");
     }
+    Thread.sleep(20); // File times advance in ticks of up to 10 ms.
 
     assertThat(
             new ProcessBuilder("cp", "-al", original.toString(), copy.toString()).start().waitFor())
         .isZero();
 
     try (FileSystemDisk disk = FileSystemDisk.open(copy)) {
-      assertThat(disk.hasFingerprint("stamp", fingerprint)).isFalse();
+      assertThat(disk.readStampId("stamp")).isNotEqualTo(stampId);
     }
+  }
+
+  /** Overlayfs may give a directory another inode number at each mount. */
+  @Test
+  void stampIdWithBirthTimeIsIndependentOfTheInodeNumber() {
+    FileTime time = FileTime.fromMillis(1_000);
+
+    assertThat(new StampAttributes(1, time, time, false).computeId())
+        .isEqualTo(new StampAttributes(2, time, time, false).computeId())
+        .isNotEqualTo(new StampAttributes(1, FileTime.fromMillis(1_001), time, false).computeId());
   }
 
   @Test

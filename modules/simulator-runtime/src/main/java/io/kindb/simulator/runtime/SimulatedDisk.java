@@ -76,6 +76,11 @@ final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public void createDirectoryStamp(String name) {
+    createStamp(name);
+  }
+
+  @Override
   public boolean hasFingerprint(String name, long fingerprint) {
     SimulatedFile file = filesByName.get(name);
     return file != null && file.getFingerprint() == fingerprint;
