@@ -13,6 +13,9 @@ import org.junit.jupiter.api.Test;
 
 /** A cascade does not queue behind a much larger one (I11). The trees are the benchmark's. */
 class CascadeIsolationTest {
+  /** With their index entries, these rows fit one transaction of a simulated node. */
+  private static final int BATCH_ROW_COUNT = 25_000;
+
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, 48);
   private final Simulation simulation = cluster.getSimulation();
   private final SimulatedConnection connection = cluster.connect(0);
@@ -89,8 +92,15 @@ class CascadeIsolationTest {
   }
 
   private void insertRows(String tableName, int rowCount, String referenceExpressions) {
-    connection.query(
-        "INSERT INTO %s SELECT %d + n, %s FROM generate_series(0, %d) n"
-            .formatted(tableName, baseId, referenceExpressions, rowCount - 1));
+    for (int start = 0; start < rowCount; start += BATCH_ROW_COUNT) {
+      connection.query(
+          "INSERT INTO %s SELECT %d + n, %s FROM generate_series(%d, %d) n"
+              .formatted(
+                  tableName,
+                  baseId,
+                  referenceExpressions,
+                  start,
+                  Math.min(start + BATCH_ROW_COUNT, rowCount) - 1));
+    }
   }
 }
