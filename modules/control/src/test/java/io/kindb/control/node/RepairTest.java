@@ -6,6 +6,7 @@ import io.kindb.control.AdminRequest;
 import io.kindb.control.PartitionStatus;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.NodeAddress;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +64,31 @@ class RepairTest {
   @Test
   void nodeKeepsItsReplicasWhenAnExistingMemberTakesItsAddress() {
     TestCluster cluster = TestCluster.createInitialized(1, 3, 4);
+
+    TestNode restarted = swapAddresses(cluster);
+
+    assertThat(cluster.listPartitions())
+        .extracting(PartitionStatus::replicaNodeIds)
+        .containsOnly(List.of(1, 2, 3));
+    assertThat(cluster.await(restarted.readRows("t"))).hasSize(20);
+  }
+
+  @Test
+  @ExpectedFailure(
+      "with a spare node, a stopped member whose address another member takes is removed")
+  void nodeStaysAMemberAfterAnAddressSwapInAClusterWithASpareNode() {
+    TestCluster cluster = TestCluster.createInitialized(1, 4, 4);
+
+    swapAddresses(cluster);
+    cluster.simulation.runFor(20_000);
+
+    TestNode node = cluster.nodes.getLast();
+    assertThat(cluster.await(node.control.getInspector(node.gateway.loop()).listNodes()))
+        .hasSize(4);
+  }
+
+  /** Returns the first node, which starts 40 s after the last one has taken its address. */
+  private static TestNode swapAddresses(TestCluster cluster) {
     cluster.createParentsAndChildren(2, 20);
     TestNode first = cluster.nodes.getFirst();
     TestNode last = cluster.nodes.getLast();
@@ -77,11 +103,7 @@ class RepairTest {
     cluster.simulation.runFor(40_000);
     TestNode restarted = cluster.restartNode(first);
     cluster.simulation.runFor(10_000);
-
-    assertThat(cluster.listPartitions())
-        .extracting(PartitionStatus::replicaNodeIds)
-        .containsOnly(List.of(1, 2, 3));
-    assertThat(cluster.await(restarted.readRows("t"))).hasSize(20);
+    return restarted;
   }
 
   private static TestCluster createWithFiveReplicas(int nodeCount) {

@@ -2,15 +2,18 @@ package io.kindb.replication.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.netty.FileSystemDisk;
+import io.kindb.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
@@ -125,6 +128,24 @@ class StoreIdentityTest {
   @Test
   void copyOfHardLinksIsSuspected(@TempDir Path copy) throws Exception {
     recordBoot();
+    assertHardLinkCopyIsSuspected(copy);
+  }
+
+  @Test
+  @ExpectedFailure(
+      "a hard-link copy of a store of release 0.2.0, which has no end marker, passes as a restart")
+  void copyOfHardLinksWithoutAnEndMarkerIsSuspected(@TempDir Path copy) throws Exception {
+    recordBoot();
+    disk.listStamps(WalEndMarker.DIRECTORY).forEach(disk::deleteStamp);
+    BasicFileAttributes attributes =
+        Files.readAttributes(directory.resolve("replication/stamps/1"), BasicFileAttributes.class);
+    assumeTrue(
+        attributes.creationTime().compareTo(attributes.lastModifiedTime()) > 0,
+        "without birth times, a link changes the fingerprint");
+    assertHardLinkCopyIsSuspected(copy);
+  }
+
+  private void assertHardLinkCopyIsSuspected(Path copy) throws Exception {
     Thread.sleep(FILE_TIME_DELAY_MILLIS);
 
     assertThat(new ProcessBuilder("cp", "-al", directory + "/.", copy.toString()).start().waitFor())
