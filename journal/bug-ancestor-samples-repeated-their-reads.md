@@ -1,6 +1,6 @@
 # Samples of inserts read the same ancestors repeatedly
 
-**Found by** an independent model tester of the cascade fixes, before their release. After inserts below 3,000 ancestors with two self-references, an idle node kept sending reads.
+**Found by** an independent model tester of the cascade fixes, before their release. After one insert below a cycle of 3,000 rows, an idle node sent 523,000 requests in 40 s.
 
 **Cause.** A [sample's walk](bug-other-inserts-hid-a-doomed-chain.md) forgot its ancestors after every 1,024. So it followed diamonds and cycles again, up to its limit of a million reads.
 

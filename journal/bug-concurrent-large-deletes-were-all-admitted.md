@@ -10,6 +10,8 @@ A burst of deletes of unknown size starts with two for each loop and table.
 Counting the cascades whose steps a loop sees would need no request, but misses deletes that commit in the same instant. The existing retry was not used for the wait,
 since it repeats the statement's checks, and ends with 40001 after 70 s.
 
+With the fix, the six deletes returned after 55, 68, 98, 119, 129 and 138 s, at a load average of 81 on 32 cores. So two at a time can still exceed 60 s on overloaded CPUs.
+
 **Cost.** A delete with at least 64 children that may have children pays at least one refused commit, and a round of reads for each level. A large delete keeps its locks while it waits,
 and only `statement_timeout` limits that. Each permit is free again after at most 60 s. At the start of a burst, a loop's third delete in a table waits for one of the first two, for about 2 s at most.
 Version 4 has one more request and abort reason.
