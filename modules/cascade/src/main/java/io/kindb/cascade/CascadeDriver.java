@@ -19,6 +19,8 @@ import java.util.function.BooleanSupplier;
 /** Drives the tombstones of the partitions that one event loop leads. */
 public final class CascadeDriver implements CascadeExecutor {
 
+  final SetNullQueue.LockWaitBudget lockWaitBudget = new SetNullQueue.LockWaitBudget();
+
   private final Gateway gateway;
   private final CascadeOverlaps overlaps;
 

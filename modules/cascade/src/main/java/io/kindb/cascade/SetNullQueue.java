@@ -3,6 +3,7 @@ package io.kindb.cascade;
 import io.kindb.cascade.SetNullTransaction.Result;
 import io.kindb.cascade.SetNullTransaction.Target;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
@@ -10,14 +11,23 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Groups the SET NULL steps of one level that need a transaction into batches, and starts each when
  * it has its memory. A row that is locked gets a transaction of its own, so it delays no other.
+ * Above {@link #MAX_WAITING_BYTES} of those, its step is sent again, and waits at its partition.
  */
 final class SetNullQueue {
   private record QueuedStep(Target target, long sizeBytes, Promise<Result> result) {}
 
+  /** The memory of one event loop's transactions that wait for a row lock. */
+  static final class LockWaitBudget {
+    private long usedBytes;
+  }
+
+  private static final int MAX_WAITING_BYTES = 2 << 20;
+  private static final int OVERHEAD_BYTES_PER_TRANSACTION = 1_024;
   private static final int INITIAL_BATCH_SIZE = 256;
   private static final int MAX_BATCH_SIZE = 4_096;
 
@@ -34,12 +44,14 @@ final class SetNullQueue {
 
   private final Gateway gateway;
   private final LongSupplier catalogVersion;
+  private final LockWaitBudget waitBudget;
   private final ArrayDeque<QueuedStep> queuedSteps = new ArrayDeque<>();
   private int batchSize = INITIAL_BATCH_SIZE;
   private int runningBatchCount;
   private boolean startScheduled;
 
-  SetNullQueue(Gateway gateway, LongSupplier catalogVersion) {
+  SetNullQueue(Gateway gateway, LongSupplier catalogVersion, LockWaitBudget waitBudget) {
+    this.waitBudget = waitBudget;
     this.gateway = gateway;
     this.catalogVersion = catalogVersion;
   }
@@ -79,7 +91,7 @@ final class SetNullQueue {
           startScheduled = false;
           scheduleStart();
         };
-    runTransaction(batch, onStarted)
+    runBatch(batch, byteCount, onStarted)
         .onComplete(
             (results, _) -> {
               // An unavailable participant keeps all rows of a batch prepared.
@@ -90,24 +102,17 @@ final class SetNullQueue {
             });
   }
 
-  private Promise<List<Result>> runTransaction(List<QueuedStep> steps, Runnable onStarted) {
-    long byteCount = steps.stream().mapToLong(QueuedStep::sizeBytes).sum();
+  private Promise<List<Result>> runBatch(
+      List<QueuedStep> steps, long byteCount, Runnable onStarted) {
     List<Target> targets = steps.stream().map(QueuedStep::target).toList();
     Promise<List<Result>> results =
-        gateway
-            .loop()
-            .getMemoryBudget()
-            .createReservation(MemoryClass.CASCADE_WRITES)
-            .runWithSize(
-                gateway.loop(),
-                // A smaller reservation would not be counted.
-                Math.max(byteCount, MemoryReservation.UNRESERVED_BYTES + 1),
-                null,
-                () -> {
-                  onStarted.run();
-                  return SetNullTransaction.clearReferences(
-                      gateway, catalogVersion.getAsLong(), targets);
-                });
+        runWithMemory(
+            // A smaller reservation would not be counted.
+            Math.max(byteCount, MemoryReservation.UNRESERVED_BYTES + 1),
+            () -> {
+              onStarted.run();
+              return runTransaction(targets, OnConflict.SKIP);
+            });
     results.onComplete((_, _) -> reportResults(steps, results));
     return results;
   }
@@ -119,12 +124,35 @@ final class SetNullQueue {
       Promise<Result> result = results.map(all -> all.get(position));
       result.onComplete(
           (value, _) -> {
-            if (value == Result.CONFLICT && steps.size() > 1) {
-              runTransaction(List.of(step), () -> {});
+            if (value == Result.CONFLICT && waitBudget.usedBytes < MAX_WAITING_BYTES) {
+              runWaitingTransaction(step);
             } else {
               result.forwardTo(step.result);
             }
           });
     }
+  }
+
+  private void runWaitingTransaction(QueuedStep step) {
+    long byteCount = step.sizeBytes + OVERHEAD_BYTES_PER_TRANSACTION;
+    waitBudget.usedBytes += byteCount;
+    runWithMemory(byteCount, () -> runTransaction(List.of(step.target), OnConflict.WAIT))
+        .andFinally(() -> waitBudget.usedBytes -= byteCount)
+        .map(List::getFirst)
+        .forwardTo(step.result);
+  }
+
+  private Promise<List<Result>> runWithMemory(
+      long byteCount, Supplier<Promise<List<Result>>> operation) {
+    return gateway
+        .loop()
+        .getMemoryBudget()
+        .createReservation(MemoryClass.CASCADE_WRITES)
+        .runWithSize(gateway.loop(), byteCount, null, operation);
+  }
+
+  private Promise<List<Result>> runTransaction(List<Target> targets, OnConflict onConflict) {
+    return SetNullTransaction.clearReferences(
+        gateway, catalogVersion.getAsLong(), targets, onConflict);
   }
 }

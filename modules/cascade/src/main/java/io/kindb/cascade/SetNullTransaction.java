@@ -67,9 +67,9 @@ final class SetNullTransaction {
     locks = new TransactionLocks(gateway, id);
   }
 
-  /** Makes one attempt. It waits for a lock only if there is a single target. */
+  /** Makes one attempt. {@code onConflict} may wait only if there is a single target. */
   static Promise<List<Result>> clearReferences(
-      Gateway gateway, long catalogVersion, List<Target> targets) {
+      Gateway gateway, long catalogVersion, List<Target> targets, OnConflict onConflict) {
     Schema schema = gateway.cluster().getSchemas().findSchema(catalogVersion);
     if (schema == null) {
       gateway.cluster().requestRefresh();
@@ -83,10 +83,13 @@ final class SetNullTransaction {
       edges.add(edge);
     }
     var transaction = new SetNullTransaction(gateway, catalogVersion);
-    return transaction.lockAndUpdate(targets, edges).andFinally(transaction.locks::close);
+    return transaction
+        .lockAndUpdate(targets, edges, onConflict)
+        .andFinally(transaction.locks::close);
   }
 
-  private Promise<List<Result>> lockAndUpdate(List<Target> targets, List<Edge> edges) {
+  private Promise<List<Result>> lockAndUpdate(
+      List<Target> targets, List<Edge> edges, OnConflict onConflict) {
     // A row is written once, so its further steps conflict.
     var indexesByRowKey = new TreeMap<byte[], Integer>(Bytes.ORDER);
     for (int index = 0; index < targets.size(); index++) {
@@ -103,7 +106,7 @@ final class SetNullTransaction {
             .map(rowKey -> new LockTarget(rowKey, RowLockMode.UPDATE))
             .toList();
     return locks
-        .acquireLocks(context, lockTargets, targets.size() == 1 ? OnConflict.WAIT : OnConflict.SKIP)
+        .acquireLocks(context, lockTargets, onConflict)
         .then(
             lockResults -> {
               var results = new ArrayList<>(Collections.nCopies(targets.size(), Result.CONFLICT));

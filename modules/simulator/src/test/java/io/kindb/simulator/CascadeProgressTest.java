@@ -73,6 +73,33 @@ class CascadeProgressTest {
   }
 
   @Test
+  void setNullTransactionsWaitForTheirLocksConcurrently() {
+    createAssignedTasks(600, 1);
+    // The rows are locked between the steps and their transactions.
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.AcquireLocks acquire
+                    && acquire.tag().cascadeStep()
+                ? 200
+                : 0);
+    Promise<SqlResult> delete = connection.execute("DELETE FROM users WHERE id = 1");
+    simulation.runFor(50);
+    SimulatedConnection holder = cluster.connect(1);
+    holder.query("BEGIN; SELECT 1 FROM tasks FOR UPDATE");
+    simulation.runFor(1_000);
+
+    for (int index = 0; index < NODE_COUNT; index++) {
+      MemoryBudget budget = cluster.getMachine(index).getProcess().getMemoryBudget();
+      assertThat(budget.getUsage(MemoryClass.CASCADE_WRITES).waiterCount()).isZero();
+    }
+    assertThat(delete.isDone()).isFalse();
+    holder.query("COMMIT");
+    assertThat(simulation.tryRunUntil(delete::isDone, 1_000)).isTrue();
+    assertTasksAreUnassigned(600);
+  }
+
+  @Test
   void setNullTransactionsOfSmallRowsReserveMemory() {
     createAssignedTasks(1_000, 28_000);
     AtomicInteger lockCount = new AtomicInteger();
