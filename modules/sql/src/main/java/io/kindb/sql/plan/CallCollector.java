@@ -45,6 +45,7 @@ final class CallCollector {
   private final CallColumns<AggregateCall> aggregateIndexes = new CallColumns<>();
   private final CallColumns<WindowCall> windowIndexes = new CallColumns<>();
   private final CallColumns<BoundSetCall> setCallIndexes = new CallColumns<>();
+  private final Map<Integer, Integer> firstColumnsByRepeatedColumn = new HashMap<>();
   private int ordinalityIndex = -1;
   private int columnCount;
 
@@ -93,7 +94,10 @@ final class CallCollector {
     int callIndex = isVolatile ? -1 : columns.indexesByCall.getOrDefault(call, -1);
     if (callIndex < 0) {
       callIndex = columns.calls.size();
-      columns.indexesByCall.put(call, callIndex);
+      Integer firstIndex = columns.indexesByCall.putIfAbsent(call, callIndex);
+      if (firstIndex != null && !(call instanceof BoundSetCall)) {
+        firstColumnsByRepeatedColumn.put(columnCount, columns.columnIndexes.get(firstIndex));
+      }
       columns.calls.add(call);
       columns.columnIndexes.add(columnCount++);
     }
@@ -103,6 +107,24 @@ final class CallCollector {
   private static boolean isVolatile(AggregateCall call) {
     return call.filter().isVolatile()
         || call.inputs().stream().anyMatch(BoundExpression::isVolatile);
+  }
+
+  /**
+   * Returns {@code value} in a form in which equal volatile aggregate and window calls compare
+   * equal.
+   */
+  BoundExpression normalizeCalls(BoundExpression value) {
+    if (firstColumnsByRepeatedColumn.isEmpty()) {
+      return value;
+    }
+    return value.rewrite(
+        node ->
+            node instanceof BoundColumn column
+                ? new BoundColumn(
+                    firstColumnsByRepeatedColumn.getOrDefault(column.index(), column.index()),
+                    column.type(),
+                    column.typeModifier())
+                : null);
   }
 
   Collection<AggregateCall> getAggregates() {

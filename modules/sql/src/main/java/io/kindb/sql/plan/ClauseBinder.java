@@ -94,6 +94,10 @@ final class ClauseBinder {
     return keys.bindNode(key, () -> binder.bind(key));
   }
 
+  CallCollector getCalls() {
+    return callBinder.calls();
+  }
+
   /** Binds the argument of {@code construct}, which requires {@code type}. */
   BoundExpression bindArgument(Expression expression, SqlType type, String construct) {
     return binder.getCoercer().coerceArgument(binder.bind(expression), type, construct);

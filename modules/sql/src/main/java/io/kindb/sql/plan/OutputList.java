@@ -67,7 +67,12 @@ final class OutputList {
     if (expression instanceof Expression.ColumnReference reference && reference.table() == null) {
       index = findName(reference.name(), clause);
     }
-    return getComparableColumn(index >= 0 ? index : addValue(binder.bindKey(expression)));
+    return getComparableColumn(index >= 0 ? index : addKey(binder.bindKey(expression)));
+  }
+
+  private int addKey(BoundExpression key) {
+    int index = getValues().indexOf(binder.getCalls().normalizeCalls(key));
+    return index >= 0 ? index : addValue(key);
   }
 
   private int findName(String name, String clause) {

@@ -91,6 +91,11 @@ final class SessionSettings {
     return state;
   }
 
+  /** As {@link #restoreState}, but a custom setting that was first set since stays defined. */
+  void rollbackToSavepoint(State saved) {
+    restoreState(new State(saved.current.withCustomNamesOf(state.current), saved.afterCommit));
+  }
+
   void restoreState(State newState) {
     Settings previous = state.current;
     state = newState;

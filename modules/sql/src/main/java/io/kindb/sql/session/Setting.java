@@ -99,8 +99,9 @@ enum Setting {
   TIME_ZONE("TimeZone", "UTC", true, TimeZones::normalizeSetting),
   TRANSACTION_DEFERRABLE(
       "transaction_deferrable", "off", false, SettingParsers.acceptOnlyBoolean("off")),
-  TRANSACTION_ISOLATION("transaction_isolation", "", false, SettingParsers::normalizeIsolation),
-  TRANSACTION_READ_ONLY("transaction_read_only", "", false, SettingParsers::normalizeBoolean),
+  TRANSACTION_ISOLATION(
+      "transaction_isolation", "read committed", false, SettingParsers::normalizeIsolation),
+  TRANSACTION_READ_ONLY("transaction_read_only", "off", false, SettingParsers::normalizeBoolean),
   TRANSACTION_TIMEOUT("transaction_timeout", "0", false, SettingParsers.acceptOnly("0")),
   WORK_MEM("work_mem", "4MB", false, SettingParsers::normalizeMemory),
   XML_OPTION("xmloption", "content", false, SettingParsers.acceptOnly("content", "document"));

@@ -323,7 +323,7 @@ final class TransactionBlock {
     addReversal(getTransaction().rollbackToSavepoint(savepoint.writeMarker));
     addReversal(getTransaction().awaitLockReleases());
     truncateSavepoints(index + 1);
-    settings.restoreState(savepoint.settings);
+    settings.rollbackToSavepoint(savepoint.settings);
     readOnly = savepoint.readOnly;
     mode = Mode.EXPLICIT;
     return stagedChanges == null
