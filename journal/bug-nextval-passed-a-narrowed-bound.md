@@ -15,8 +15,7 @@ end. A first version published them as the ordinary bounds. A caller could not t
 have contained them.
 
 Cost: a new catalog field, so the race remains until cluster version 4 is active. A narrowing takes the catalog versions of a
-block. The partition uses its node's newest catalog, so a new leader whose node has missed the change does not refuse a statement
-that began earlier.
+block. [A later fix](bug-new-leader-missed-a-narrowing.md) covers a new leader whose node has missed the change.
 
 ## Test
 

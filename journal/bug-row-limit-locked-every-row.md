@@ -12,7 +12,7 @@ The row limit was applied only to the finished result.
 In a block, the outermost locking clause locks no more rows than the client has asked for, and the statement is then suspended.
 Later lock requests use the newest catalog version.
 
-Cost: one lock round for each Execute. A suspended query cannot run again, so it gives 40001 if its table is altered, or a
+Cost: one lock round for each Execute. A suspended query cannot run again, so it gives 40001 if its table is replaced, or a
 remaining row may have got another primary key.
 
 ## Test

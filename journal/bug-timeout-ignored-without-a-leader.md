@@ -10,7 +10,8 @@ A cancellation was noticed only before the next request.
 ## Fix
 
 `CancellableWaits` checks every 50 ms whether the statement behind a read, a row lock request, `nextval` or the admission of a
-commit is cancelled. A commit that was sent, `setval` and the requests of advisory locks still wait for their own timeout.
+commit is cancelled. A commit that was sent waits for its own timeout.
+[A later fix](bug-timeout-ignored-by-ddl-setval-and-advisory-locks.md) covers other waits.
 
 The first version also checked the downgrade of unused locks, which follows the end of the body, and so gave 57014 to a statement
 that nobody had cancelled. `RepeatedEvaluationTest.slowDowngradeOfAnUnusedLockDoesNotFailItsStatement` covers that.

@@ -98,6 +98,48 @@ class AdvisoryLockTest {
         .containsExactly(SqlState.DEADLOCK_DETECTED);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER TABLE t ADD x int, ALTER TABLE t ADD y int",
+    "ALTER TABLE t ADD x int, BEGIN; ALTER TABLE t ADD y int",
+    "LOCK TABLE t, UPDATE t SET id = 2"
+  })
+  void deadlockWithAWaitForASchemaChangeFailsItsBlock(String change, String blockedSql) {
+    cluster
+        .getSimulation()
+        .runUntil(() -> cluster.getMachine(3).getProcess().getClusterVersion().getActive() >= 4);
+    holder.query("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    holder.query("SELECT pg_advisory_lock(7)");
+    contender.query("BEGIN; SET lock_timeout = '20s'; " + change);
+    Promise<SqlResult> lockWait = contender.execute("SELECT pg_advisory_xact_lock(7)");
+    cluster.getSimulation().runFor(3_000);
+    assertThat(lockWait.isDone()).isFalse();
+
+    holder.query(blockedSql);
+
+    assertThat(cluster.getSimulation().await(lockWait).getSqlState())
+        .isEqualTo(SqlState.DEADLOCK_DETECTED);
+  }
+
+  @Test
+  @ExpectedFailure("only the block of a schema change follows the waits for that change")
+  void deadlockOfAnAdvisoryLockASchemaChangeAndARowLockIsDetected() {
+    SimulatedConnection migration = cluster.connect(1);
+    holder.query("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    holder.query("SELECT pg_advisory_lock(7)");
+    contender.query("BEGIN; SET lock_timeout = '10s'; SELECT * FROM t FOR UPDATE");
+    migration.query("BEGIN; CREATE TABLE first_table (id int)");
+    List<Promise<SqlResult>> waits =
+        List.of(
+            holder.execute("CREATE TABLE second_table (id int)"),
+            migration.execute("SELECT * FROM t FOR UPDATE; COMMIT"),
+            contender.execute("SELECT pg_advisory_xact_lock(7)"));
+
+    assertThat(cluster.getSimulation().await(Promise.all(waits)))
+        .anyMatch(
+            result -> result.error() != null && result.getSqlState() == SqlState.DEADLOCK_DETECTED);
+  }
+
   @Test
   void statementTakesItsLocksInTheOrderOfItsRows() {
     holder.query("SELECT pg_advisory_lock(1)");

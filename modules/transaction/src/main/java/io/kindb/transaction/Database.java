@@ -30,11 +30,21 @@ public interface Database {
   Promise<Unit> verifyCachedValues(Sequence sequence);
 
   /** Implements {@code setval}. Other nodes keep their cached values until they verify them. */
-  Promise<Unit> setValue(Sequence sequence, long catalogVersion, long value, boolean isCalled);
+  Promise<Unit> setValue(
+      Sequence sequence,
+      long catalogVersion,
+      long value,
+      boolean isCalled,
+      Runnable cancellationCheck);
 
   /** Tries to take the cluster-wide lock on {@code key} for the session {@code processId}. */
   Promise<AdvisoryLocks.Acquisition> tryAdvisoryLock(AdvisoryKey key, int processId);
 
   /** Yields the sessions whose row locks the session {@code processId} of this loop waits for. */
   Promise<List<Integer>> listBlockers(int processId);
+
+  /**
+   * Returns whether a session of this loop waits for the running schema change, if there is one.
+   */
+  boolean awaitsSchemaChange(int processId);
 }

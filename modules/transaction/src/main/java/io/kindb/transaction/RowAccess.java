@@ -10,6 +10,7 @@ import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -153,6 +154,12 @@ public interface RowAccess {
 
   /** Follows {@code wait}, but fails soon after the statement is cancelled. */
   <T> Promise<T> interruptOnCancel(Promise<T> wait);
+
+  /**
+   * Runs {@code request} under the attempt's schema. A refusal of that version repeats the
+   * statement or, after {@link #disableRetry}, only the request, under a later version.
+   */
+  <T> Promise<T> sendVersionedRequest(Function<Schema, Promise<T>> request);
 
   /** Unless {@link #locksWrites} holds, fails the attempt so that it does for the next one. */
   void requireLocking();

@@ -75,7 +75,12 @@ final class BlockChanges implements StagedChanges {
           () -> stageChange(binder.apply(history.getLast().view()), settings, cancellation));
     }
     var first = new FirstChange(binder);
-    return jobs.startJob(statement, first::planJob, selectTurnTimeoutMillis(settings), cancellation)
+    return jobs.startJob(
+            statement,
+            first::planJob,
+            settings.lockSettings().processId(),
+            selectTurnTimeoutMillis(settings),
+            cancellation)
         .recover(failure -> Promise.failed(convertStartFailure(failure)))
         .then(
             jobId -> jobId.isEmpty() ? Promise.done() : first.stageChange(settings, cancellation));

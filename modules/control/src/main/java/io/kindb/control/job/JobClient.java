@@ -41,11 +41,13 @@ record JobClient(
    *
    * @param planner receives the cluster's catalog and the job's header, again if another statement
    *     was ordered first.
+   * @param processId the session whose wait a deadlock search can follow
    * @param timeoutMillis limits the wait with SQLSTATE 55P03, unless it is 0
    */
   Promise<Optional<Long>> startJob(
       String statement,
       BiFunction<Catalog, JobHeader, PlannedJob> planner,
+      int processId,
       long timeoutMillis,
       Promise<Unit> cancellation) {
     var abandoned = new Promise<Unit>();
@@ -54,7 +56,9 @@ record JobClient(
         timeoutMillis == 0
             ? null
             : gateway.loop().schedule(timeoutMillis, () -> abandoned.complete(Unit.VALUE));
-    return startInTurn(statement, planner, abandoned)
+    return gateway
+        .lockRegistry()
+        .recordSchemaWait(processId, startInTurn(statement, planner, abandoned))
         .andFinally(() -> Optional.ofNullable(timer).ifPresent(EventLoop.Timer::cancel))
         .recover(
             failure -> Promise.failed(cancellation.isDone() ? failure : convertTimeout(failure)));
@@ -143,9 +147,24 @@ record JobClient(
   /** Yields the catalog if the statement has the turn, and nothing if it must ask again. */
   private Promise<Optional<Catalog>> acquireTurn(
       TransactionId requestId, Promise<Unit> cancellation) {
-    if (cancellation.isDone()) {
-      return Promise.failed(JobQueue.createCancellationError());
-    }
+    Runnable cancellationCheck =
+        () -> {
+          if (cancellation.isDone()) {
+            throw JobQueue.createCancellationError();
+          }
+        };
+    return Promise.start(
+        () -> {
+          cancellationCheck.run();
+          return gateway
+              .router()
+              .interruptOnCancel(requestTurn(requestId, cancellation), cancellationCheck);
+        });
+  }
+
+  /** Releases a turn that is granted after {@code cancellation}. */
+  private Promise<Optional<Catalog>> requestTurn(
+      TransactionId requestId, Promise<Unit> cancellation) {
     return sendRequest(new MetadataRequest.AcquireTurn(requestId))
         .then(
             response -> {

@@ -15,6 +15,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ public final class LockRegistry {
   private final EventLoop loop;
   private final PartitionRouter router;
   private final FollowedTerms followedTerms;
+  private final Map<Integer, Integer> schemaWaitCountsByProcessId = new HashMap<>();
   private final Map<TransactionId, TransactionLocks> transactionsByOwner = new LinkedHashMap<>();
 
   /** Must be called on {@code loop} when the node starts, to answer for its earlier runs. */
@@ -96,6 +98,22 @@ public final class LockRegistry {
       }
     }
     return Promise.of(List.of());
+  }
+
+  /**
+   * Follows {@code wait}, during which the session cannot proceed until a running schema change
+   * does.
+   */
+  public <T> Promise<T> recordSchemaWait(int processId, Promise<T> wait) {
+    schemaWaitCountsByProcessId.merge(processId, 1, Integer::sum);
+    return wait.andFinally(
+        () ->
+            schemaWaitCountsByProcessId.computeIfPresent(
+                processId, (_, count) -> count == 1 ? null : count - 1));
+  }
+
+  public boolean awaitsSchemaChange(int processId) {
+    return schemaWaitCountsByProcessId.containsKey(processId);
   }
 
   void addTransaction(TransactionId owner, TransactionLocks transaction) {

@@ -35,7 +35,12 @@ public final class SequenceGenerator {
       implements Call {}
 
   private record SetValue(
-      Sequence sequence, long catalogVersion, long value, boolean isCalled, Promise<Unit> result)
+      Sequence sequence,
+      long catalogVersion,
+      long value,
+      boolean isCalled,
+      Runnable sendCheck,
+      Promise<Unit> result)
       implements Call {}
 
   private final Gateway gateway;
@@ -80,8 +85,13 @@ public final class SequenceGenerator {
     return call.result;
   }
 
+  /** {@code cancellationCheck} ends the call only until the value is sent, as it does a commit. */
   public Promise<Unit> setValue(
-      Sequence sequence, long catalogVersion, long value, boolean isCalled) {
+      Sequence sequence,
+      long catalogVersion,
+      long value,
+      boolean isCalled,
+      Runnable cancellationCheck) {
     if (!sequence.isInBounds(value)) {
       return Promise.failed(
           new SqlException(
@@ -89,9 +99,23 @@ public final class SequenceGenerator {
               "setval: value %d is out of bounds for sequence \"%s\" (%d..%d)"
                   .formatted(value, sequence.name(), sequence.minimum(), sequence.maximum())));
     }
-    var call = new SetValue(sequence, catalogVersion, value, isCalled, new Promise<>());
+    boolean[] isSent = {false};
+    Runnable sendCheck =
+        () -> {
+          cancellationCheck.run();
+          isSent[0] = true;
+        };
+    var call = new SetValue(sequence, catalogVersion, value, isCalled, sendCheck, new Promise<>());
     enqueueCall(sequence, call);
-    return call.result;
+    return gateway
+        .router()
+        .interruptOnCancel(
+            call.result,
+            () -> {
+              if (!isSent[0]) {
+                cancellationCheck.run();
+              }
+            });
   }
 
   private @Nullable Long takeCachedValue(Sequence sequence) {
@@ -165,28 +189,30 @@ public final class SequenceGenerator {
     return Promise.start(
             () -> allocateValues(gateway, sequence, first.catalogVersion, count, first.fenced))
         .handle(
-            values -> distributeValues(sequence, values, results),
+            values -> distributeValues(first, values, results),
             failure -> {
               results.forEach(result -> result.fail(failure));
               return Promise.done();
             });
   }
 
+  /** A short allocation may end at a pending bound, so only an empty one shows the limit. */
   private Promise<Unit> distributeValues(
-      Sequence sequence, SequenceValues values, List<Promise<Long>> results) {
+      NextValue first, SequenceValues values, List<Promise<Long>> results) {
+    Sequence sequence = first.sequence;
+    if (values.count() == 0) {
+      results.forEach(result -> result.fail(createLimitError(sequence)));
+      return Promise.done();
+    }
     int usedCount = (int) Math.min(results.size(), values.count());
     if (sequence.cacheSize() > 1) {
       cache.installBlock(
           sequence, values.previous().advance(sequence, usedCount), values.count() - usedCount);
     }
-    for (int index = 0; index < results.size(); index++) {
-      if (index < usedCount) {
-        results.get(index).complete(values.previous().advance(sequence, index + 1L).value());
-      } else {
-        results.get(index).fail(createLimitError(sequence));
-      }
+    for (int index = 0; index < usedCount; index++) {
+      results.get(index).complete(values.previous().advance(sequence, index + 1L).value());
     }
-    return Promise.done();
+    return completeBatch(first, results.subList(usedCount, results.size()));
   }
 
   /** The request names its generation, so a duplicate of it cannot set the sequence back. */
@@ -195,6 +221,7 @@ public final class SequenceGenerator {
     return readCounter(gateway, sequence)
         .then(
             current -> {
+              call.sendCheck.run();
               var counter =
                   new SequenceCounter(call.value, call.isCalled, current.generation() + 1);
               return gateway

@@ -66,17 +66,17 @@ final class SequenceAllocator {
   Promise<PartitionResponse> allocateValues(PartitionRequest.AllocateSequenceValues request) {
     Sequence sequence = request.sequence();
     Sequence newest = findNewestDefinition(sequence, request.catalogVersion());
-    if (newest == null) {
-      return Promise.of(new PartitionResponse.SenderBehind(request.catalogVersion() + 1));
+    if (newest == null || mayLackBounds(request.catalogVersion())) {
+      return refuseVersion(request.catalogVersion());
     }
     ActiveSequence active = activateSequence(sequence);
-    long count = active.counter.countRemaining(sequence, request.count());
-    SequenceCounter advanced = active.counter.advance(sequence, count);
-    if (count > 0 && !newest.allowsValue(advanced.value())) {
-      return Promise.of(new PartitionResponse.SenderBehind(request.catalogVersion() + 1));
+    long remainingCount = active.counter.countRemaining(sequence, request.count());
+    long count = active.counter.countAllowed(newest, remainingCount);
+    if (count == 0 && remainingCount > 0) {
+      return refuseVersion(request.catalogVersion());
     }
     var response = new PartitionResponse.SequenceValues(active.counter, count);
-    active.counter = advanced;
+    active.counter = active.counter.advance(sequence, count);
     active.reservedCount -= count;
     if (active.reservedCount < 0) {
       long recentCount = Math.max(active.currentPeriodCount, active.previousPeriodCount);
@@ -93,11 +93,16 @@ final class SequenceAllocator {
    */
   Promise<PartitionResponse> setValue(PartitionRequest.SetSequenceValue request) {
     Sequence newest = findNewestDefinition(request.sequence(), request.catalogVersion());
-    if (newest == null || !newest.allowsValue(request.counter().value())) {
-      return Promise.of(new PartitionResponse.SenderBehind(request.catalogVersion() + 1));
+    if (newest == null) {
+      return refuseVersion(request.catalogVersion());
     }
     ActiveSequence active = activateSequence(request.sequence());
     if (request.counter().generation() == active.counter.generation() + 1) {
+      // The sender repeats a refused request, so a duplicate must not be refused.
+      if (mayLackBounds(request.catalogVersion())
+          || !newest.allowsValue(request.counter().value())) {
+        return refuseVersion(request.catalogVersion());
+      }
       active.counter = request.counter();
       releaseReservedValues(active);
     }
@@ -127,6 +132,17 @@ final class SequenceAllocator {
             .filter(other -> other.id() == sequence.id())
             .findFirst()
             .orElse(null);
+  }
+
+  /** Returns whether the fence has a version that neither this node nor the sender has. */
+  private boolean mayLackBounds(long catalogVersion) {
+    return leadership.context.runtime().getClusterVersion().getActive() >= 4
+        && leadership.state.getFence().installedVersion()
+            > Math.max(catalogVersion, leadership.context.schemas().getLatestVersion());
+  }
+
+  private static Promise<PartitionResponse> refuseVersion(long catalogVersion) {
+    return Promise.of(new PartitionResponse.SenderBehind(catalogVersion + 1));
   }
 
   private ActiveSequence activateSequence(Sequence sequence) {

@@ -17,7 +17,21 @@ public record SequenceCounter(long value, boolean isCalled, long generation) {
 
   /** Returns how many values remain, up to {@code maxCount}. */
   public long countRemaining(Sequence sequence, long maxCount) {
-    long limit = sequence.increment() > 0 ? sequence.maximum() : sequence.minimum();
+    return countWithin(sequence, sequence.minimum(), sequence.maximum(), maxCount);
+  }
+
+  /** As {@link #countRemaining}, for the next values that the pending bounds also allow. */
+  public long countAllowed(Sequence sequence, long maxCount) {
+    long count =
+        sequence.allowsValue(getNextValue(sequence)) ? countRemaining(sequence, maxCount) : 0;
+    Sequence.Bounds pending = sequence.pendingBounds();
+    return pending == null
+        ? count
+        : countWithin(sequence, pending.minimum(), pending.maximum(), count);
+  }
+
+  private long countWithin(Sequence sequence, long minimum, long maximum, long maxCount) {
+    long limit = sequence.increment() > 0 ? maximum : minimum;
     if (sequence.increment() > 0 ? value > limit : value < limit) {
       return 0; // A narrower type has moved the limit past the counter.
     }

@@ -4,6 +4,7 @@ import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
+import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.sql.session.TransactionStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +71,10 @@ class FailedStatementTest extends TwoSessionTestBase {
         "SELECT * FROM t WHERE id IN (1, 2, 3)",
         "SELECT count(*) FROM t",
         "SELECT current_schema()",
+        "CREATE TABLE z (id int)",
+        "BEGIN; CREATE TABLE z (id int)",
+        "TABLE kindb.cascades",
+        "TABLE kindb.sequences",
         "INSERT INTO t DEFAULT VALUES",
         "BEGIN; INSERT INTO t VALUES (1)",
         "BEGIN; DELETE FROM t WHERE id = 1"
@@ -84,5 +89,46 @@ class FailedStatementTest extends TwoSessionTestBase {
     assertFails(SqlState.QUERY_CANCELED, () -> client.executeQuery(sql));
 
     assertThat(simulation.getNowMillis() - startMillis).isLessThan(1_000);
+  }
+
+  @Test
+  void timeoutEndsTheConfirmationOfAdvisoryLocks() {
+    client.executeQuery("SELECT pg_advisory_lock(7)");
+
+    timeoutEndsTheWaitForALeader("SELECT 1");
+  }
+
+  @Test
+  void setvalThatTimesOutHasNoLaterEffect() {
+    client.executeQuery("CREATE SEQUENCE ids");
+
+    assertTimesOut("SELECT setval('ids', 50)", PartitionRequest.AllocateSequenceValues.class);
+
+    assertThat(client.queryValue("SELECT nextval('ids')")).isEqualTo("1");
+  }
+
+  @Test
+  void advisoryLockRequestThatTimesOutKeepsNoLock() {
+    assertTimesOut("SELECT pg_advisory_lock(7)", PartitionRequest.Prepare.class);
+
+    assertThat(other.queryValue("SELECT pg_try_advisory_lock(7)")).isEqualTo("t");
+  }
+
+  /** Returns after the delayed requests have been handled. */
+  private void assertTimesOut(String sql, Class<?> delayedRequestType) {
+    client.executeQuery("SET statement_timeout = '300ms'");
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && delayedRequestType.isInstance(envelope.request())
+                ? 900
+                : 0);
+    long startMillis = simulation.getNowMillis();
+
+    assertFails(SqlState.QUERY_CANCELED, () -> client.executeQuery(sql));
+
+    assertThat(simulation.getNowMillis() - startMillis).isLessThan(500);
+    simulation.setCallDelay(_ -> 0);
+    simulation.runFor(3_000);
   }
 }

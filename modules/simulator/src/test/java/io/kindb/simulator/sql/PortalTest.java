@@ -2,16 +2,21 @@ package io.kindb.simulator.sql;
 
 import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.session.Session;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The lifetime and snapshot of portals and statements. PostgreSQL 15 gives the same results. */
+/**
+ * The lifetime and snapshot of portals and statements. PostgreSQL 15 gives the same results, except
+ * that its DDL waits for open portals.
+ */
 class PortalTest extends TwoSessionTestBase {
 
   private final Session session = client.session;
@@ -170,6 +175,106 @@ class PortalTest extends TwoSessionTestBase {
     client.executeQuery("COMMIT");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX CONCURRENTLY ON t (n)",
+        "ALTER TABLE t ADD x int DEFAULT 7",
+        "ALTER TABLE t ADD CHECK (n >= 0)",
+        "ALTER TABLE t ALTER n SET NOT NULL"
+      })
+  void lockingPortalsOutlastAnAdditiveChangeOfTheirTable(String change) {
+    client.executeQuery("ALTER TABLE t ADD n int DEFAULT 0");
+    client.prepare(
+        "lock", "SELECT id + n FROM t WHERE n IN (0, 10) ORDER BY id LIMIT 9 FOR UPDATE");
+    client.executeQuery("BEGIN; INSERT INTO t VALUES (4)");
+    bindPortal("suspended", "lock");
+    fetchIds("suspended", 1);
+    bindPortal("bound", "lock");
+    simulation.await(session.sync());
+    other.executeQuery(change);
+    other.executeQuery("UPDATE t SET n = 10 WHERE id = 3");
+
+    assertThat(fetchIds("suspended", 0)).containsExactly("2", "13", "4");
+    assertThat(fetchIds("bound", 0)).containsExactly("1", "2", "13", "4");
+    assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE SKIP LOCKED")).isEmpty();
+    client.executeQuery("COMMIT");
+  }
+
+  @Test
+  void lockingPortalRefusesOnlyARowVersionThatLacksADroppedColumn() {
+    client.executeQuery("ALTER TABLE t ADD n int DEFAULT 5");
+    suspendPortal("SELECT n FROM t ORDER BY id FOR UPDATE");
+    other.executeQuery("ALTER TABLE t DROP n");
+    other.executeQuery("UPDATE t SET id = id WHERE id = 3");
+
+    assertThat(fetchIds("cursor", 1)).containsExactly("5");
+    assertFails(SqlState.SERIALIZATION_FAILURE, () -> fetchIds("cursor", 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CASCADE", "SET NULL"})
+  void lockingPortalSkipsTheRowsOfItsBlocksLaterCascade(String action) {
+    client.executeQuery(
+        "CREATE TABLE c (id int PRIMARY KEY, parent_id bigint REFERENCES t ON DELETE "
+            + action
+            + ")");
+    client.executeQuery("INSERT INTO c SELECT id, id FROM t");
+    suspendPortal("SELECT id FROM c ORDER BY id FOR UPDATE");
+    client.executeQuery("DELETE FROM t WHERE id = 2");
+
+    assertThat(fetchIds("cursor", 0)).containsExactly("3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "LIMIT 3"})
+  void lockingPortalSkipsARowThatItsBlockDeletesAfterDdl(String limit) {
+    suspendPortal("SELECT id FROM t ORDER BY id " + limit + " FOR UPDATE");
+    client.executeQuery("CREATE TABLE archive (id int); DELETE FROM t WHERE id = 2");
+
+    assertThat(fetchIds("cursor", 0)).containsExactly("3");
+    client.executeQuery("COMMIT");
+  }
+
+  /** PostgreSQL refuses the DDL instead. */
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE t", "TRUNCATE t", "DROP TABLE b", "TRUNCATE b"})
+  void lockingPortalFailsAfterItsBlockRemovesATableThatItReads(String change) {
+    client.executeQuery("CREATE TABLE b (id bigint PRIMARY KEY)");
+    client.prepare("lock", "SELECT id FROM t JOIN b USING (id) FOR UPDATE OF t");
+    client.executeQuery("BEGIN; INSERT INTO b TABLE t");
+    bindPortal("cursor", "lock");
+    client.executeQuery(change);
+
+    assertFails(SqlState.SERIALIZATION_FAILURE, () -> fetchIds("cursor", 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"WITH q AS (%s) SELECT * FROM q", "SELECT * FROM (%s) q WHERE id > 0"})
+  void executeLocksOnlyTheReturnedRowsOfANestedQuery(String format) {
+    suspendPortal(format.formatted("SELECT id FROM t ORDER BY id FOR UPDATE"));
+
+    assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE SKIP LOCKED")).hasSize(2);
+    assertThat(fetchIds("cursor", 0)).containsExactly("2", "3");
+  }
+
+  @Test
+  @ExpectedFailure("a row limit does not reach a locking query below a join")
+  void executeLocksOnlyTheReturnedRowsOfAJoinedQuery() {
+    executeLocksOnlyTheReturnedRowsOfANestedQuery(
+        "WITH q AS (%s) SELECT id FROM q LEFT JOIN t USING (id)");
+  }
+
+  @Test
+  @ExpectedFailure("a suspended locking query cannot follow a row to its new primary key")
+  void lockingPortalFollowsAnUpdateOfThePrimaryKey() {
+    suspendPortal("SELECT id FROM t ORDER BY id FOR UPDATE");
+    other.executeQuery("UPDATE t SET id = 9 WHERE id = 2");
+
+    assertThatCode(() -> fetchIds("cursor", 0)).doesNotThrowAnyException();
+    assertThat(client.rows).containsExactly(List.of("9"), List.of("3"));
+  }
+
   @Test
   void lockingPortalOutlastsARollbackToASavepointAfterItsBind() {
     client.prepare("lock", "SELECT id FROM t ORDER BY id FOR UPDATE");
@@ -275,6 +380,14 @@ class PortalTest extends TwoSessionTestBase {
     assertThat(session.getReservedBytes()).isGreaterThan(1 << 20);
     client.executeQuery("ROLLBACK");
     assertThat(session.getReservedBytes()).isZero();
+  }
+
+  /** Begins a block, and fetches one row of {@code sql} from the portal "cursor". */
+  private void suspendPortal(String sql) {
+    client.prepare("lock", sql);
+    client.executeQuery("BEGIN");
+    bindPortal("cursor", "lock");
+    assertThat(fetchIds("cursor", 1)).hasSize(1);
   }
 
   private void bindPortal(String portalName, String statementName) {

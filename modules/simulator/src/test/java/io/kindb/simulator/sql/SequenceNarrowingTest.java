@@ -80,4 +80,51 @@ class SequenceNarrowingTest extends TwoSessionTestBase {
     assertFails(SqlState.INVALID_PARAMETER_VALUE, () -> simulation.await(narrowing));
     assertThat(other.queryValue("SELECT nextval('tickets')")).isEqualTo("32769");
   }
+
+  @Test
+  void copyWhoseValuesFitDoesNotWaitForTheNarrowing() {
+    simulation.await(startCopyDuringNarrowing("START 32700 CACHE 100"));
+
+    assertThat(other.queryValue("SELECT id FROM t")).isEqualTo("32700");
+  }
+
+  @Test
+  void copyBeyondTheBoundSucceedsAfterTheRollback() {
+    Promise<Unit> copy = startCopyDuringNarrowing("START 32767; SELECT nextval('ids')");
+    assertThat(copy.isDone()).isFalse();
+    client.executeQuery("ROLLBACK");
+    simulation.await(copy);
+
+    assertThat(other.queryValue("SELECT id FROM t")).isEqualTo("32768");
+  }
+
+  @Test
+  void copyBeyondTheBoundFailsAfterTheCommit() {
+    Promise<Unit> copy = startCopyDuringNarrowing("START 32767; SELECT nextval('ids')");
+    client.executeQuery("COMMIT");
+
+    assertFails(SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED, () -> simulation.await(copy));
+  }
+
+  @Test
+  void lockTimeoutEndsTheWaitOfACopy() {
+    other.executeQuery("SET lock_timeout = '1s'");
+    Promise<Unit> copy = startCopyDuringNarrowing("START 32767; SELECT nextval('ids')");
+
+    assertFails(SqlState.LOCK_NOT_AVAILABLE, () -> simulation.await(copy));
+  }
+
+  /** The row has no line terminator, so COPY evaluates its default only at the end of the data. */
+  private Promise<Unit> startCopyDuringNarrowing(String sequenceSetup) {
+    client.executeQuery("CREATE SEQUENCE ids " + sequenceSetup);
+    client.executeQuery("CREATE TABLE t (id int DEFAULT nextval('ids'), n int)");
+    other.clearResults("1");
+    other.copyEnd = new Promise<>();
+    Promise<Unit> copy = other.session.executeQuery("COPY t (n) FROM STDIN");
+    simulation.runFor(500);
+    client.executeQuery("BEGIN; ALTER SEQUENCE ids AS smallint");
+    other.copyEnd.complete(new byte[0]);
+    simulation.runFor(500);
+    return copy;
+  }
 }

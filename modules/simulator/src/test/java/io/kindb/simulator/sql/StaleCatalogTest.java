@@ -86,6 +86,25 @@ class StaleCatalogTest {
     assertThat(target.disconnectReason).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE kindb.nodes",
+        "TABLE kindb.partitions",
+        "TABLE kindb.cascades",
+        "TABLE kindb.schema_changes",
+        "SELECT * FROM kindb.check",
+        "SELECT pg_blocking_pids(pg_backend_pid())"
+      })
+  void revokedRoleCannotReadClusterState(String sql) {
+    var fixture = new Fixture();
+    RecordingClient reader = fixture.connect(STALE_NODE_INDEX, "other");
+    fixture.applyChange("REVOKE pg_read_all_data FROM other", /* isStale= */ true);
+    fixture.simulation.getNetwork().heal();
+
+    assertFails(SqlState.INSUFFICIENT_PRIVILEGE, () -> reader.executeQuery(sql));
+  }
+
   @Test
   void loginWaitsForAChangedPassword() {
     var fixture = new Fixture();

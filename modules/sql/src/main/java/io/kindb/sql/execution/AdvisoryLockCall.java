@@ -39,7 +39,13 @@ public record AdvisoryLockCall(Kind kind, List<BoundExpression> operands) implem
       return Promise.of(Optional.empty());
     }
     return (isIrreversible() ? frame.disableRetry() : frame.confirmCatalog())
-        .then(_ -> executeCall(frame, operandValues))
+        .then(_ -> frame.getRowAccess().interruptOnCancel(executeCall(frame, operandValues)))
+        .recover(
+            failure -> {
+              // An interrupted request continues, but its session no longer waits.
+              frame.getSession().getAdvisoryLocks().setAwaitedConflict(null);
+              return Promise.failed(failure);
+            })
         .map(value -> Optional.of(kind.getResultType() == SqlType.VOID ? "" : value));
   }
 
@@ -55,7 +61,7 @@ public record AdvisoryLockCall(Kind kind, List<BoundExpression> operands) implem
           locks.runInTurn(
               () ->
                   new AdvisoryLockWait(frame)
-                      .awaitLock(() -> tryLock(frame, operandValues))
+                      .awaitLock(() -> tryLock(frame, operandValues).map(frame::checkRunning))
                       .map(_ -> true));
       case PG_TRY_ADVISORY_LOCK, PG_TRY_ADVISORY_XACT_LOCK ->
           locks.runInTurn(

@@ -14,8 +14,7 @@ public record BlockingPidsCall(List<BoundExpression> operands) implements Slot.D
       return Promise.of(Optional.empty());
     }
     return frame
-        .getSession()
-        .listBlockers(processId.intValue())
+        .readClusterState(() -> frame.getSession().listBlockers(processId.intValue()))
         .map(blockers -> Optional.of(blockers.stream().map(Integer::longValue).toList()));
   }
 }

@@ -24,7 +24,9 @@ public record Filter(Operator input, BoundExpression predicate) implements Opera
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    RowSource source = input.openMeasuredExpecting(frame, rowLimit);
+    RowSource source =
+        RowWindow.splitForCalls(
+            frame, List.of(predicate), input.openMeasuredExpecting(frame, rowLimit));
     if (rowLimit == NO_LIMIT) {
       return source.mapBatches(batch -> filterBatch(frame, batch, predicate));
     }

@@ -16,6 +16,7 @@ import io.kindb.sql.expression.BoundParameter;
 import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.CandidateCache;
 import io.kindb.sql.expression.LongCall;
+import io.kindb.sql.role.Privileges;
 import io.kindb.transaction.RowAccess;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -116,6 +117,16 @@ public final class Frame extends SessionEvaluation {
   /** Completes when the statement, which is still running, may have an effect that it can undo. */
   Promise<Unit> confirmCatalog() {
     return getRowAccess().confirmCatalog().map(this::checkRunning);
+  }
+
+  /**
+   * Reads cluster state that no fence protects. A role's privilege for that comes from the catalog,
+   * which is confirmed first. An administrator needs no reachable partition.
+   */
+  <T> Promise<T> readClusterState(Supplier<Promise<T>> read) {
+    Promise<Unit> confirmed =
+        getRoleId() == Privileges.ADMINISTRATOR_ID ? Promise.done() : confirmCatalog();
+    return confirmed.then(_ -> getRowAccess().interruptOnCancel(read.get()));
   }
 
   /** As {@link #confirmCatalog}, for an effect that it cannot undo. */

@@ -2,12 +2,15 @@ package io.kindb.sql.execution;
 
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
 import io.kindb.transaction.WaitPolicy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,9 @@ public record LockRows(
       case LockRows locking -> locking;
       case Project project -> findOutermost(project.input());
       case Limit limit -> findOutermost(limit.input());
+      case Filter filter -> findOutermost(filter.input());
+      case Widen widen -> findOutermost(widen.input());
+      case Materialize item -> findOutermost(item.input());
       default -> null;
     };
   }
@@ -85,7 +91,8 @@ public record LockRows(
       return locker.openInput(
           frame, input, mode, rowLimit + (skipsRows ? EXPECTED_SKIPPED_ROW_COUNT : 0));
     }
-    if (frame.getExecution().getSlots().stream().anyMatch(Slot::hasSideEffects)) {
+    if (frame.getExecution().getSlots().stream().anyMatch(Slot::hasSideEffects)
+        && mayHaveSideEffects(frame, input)) {
       return input.open(frame, NO_LIMIT);
     }
     long keptCount = rowLimit + SPARE_SORTED_ROW_COUNT;
@@ -105,6 +112,30 @@ public record LockRows(
                 ? RowSource.EMPTY
                 : removeRows(input.open(frame, NO_LIMIT), readKeys);
     return ConcatenatedSource.of(List.of(firstRows, otherRows), Supplier::get);
+  }
+
+  /**
+   * Any deferred value counts, since a subquery may hold a call. So do the conditions of a join.
+   */
+  private static boolean mayHaveSideEffects(Frame frame, Operator operator) {
+    List<Slot> slots = frame.getExecution().getSlots();
+    Predicate<BoundExpression> isDeferred =
+        expression ->
+            expression.containsMatch(
+                node ->
+                    node instanceof BoundSlot slot
+                        && slots.get(slot.index()) instanceof Slot.Deferred);
+    return switch (operator) {
+      case IndexScan _, KeyLookup _ -> false;
+      case Sort sort -> mayHaveSideEffects(frame, sort.input());
+      case Widen widen -> mayHaveSideEffects(frame, widen.input());
+      case Filter filter ->
+          isDeferred.test(filter.predicate()) || mayHaveSideEffects(frame, filter.input());
+      case Project project ->
+          project.expressions().stream().anyMatch(isDeferred)
+              || mayHaveSideEffects(frame, project.input());
+      default -> true;
+    };
   }
 
   /** Removes one row for each of {@code keys}, since a join can repeat a locked row. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowSorter {
   private static final int RUN_LENGTH = 2048;
+  private static final int MAX_KEPT_ROW_COUNT = 4096;
 
   private final Frame frame;
   private final RowOrder order;
@@ -34,11 +35,12 @@ final class RowSorter {
       return;
     }
     currentRun.add(frame.reserveRow(row));
-    if (currentRun.size() < RUN_LENGTH) {
+    boolean discardsRows = rowLimit <= MAX_KEPT_ROW_COUNT;
+    if (currentRun.size() < (discardsRows ? Math.max(RUN_LENGTH, 2 * rowLimit) : RUN_LENGTH)) {
       return;
     }
     currentRun.sort(order);
-    if (rowLimit <= RUN_LENGTH / 2) {
+    if (discardsRows) {
       while (currentRun.size() > rowLimit) {
         frame.releaseRow(currentRun.removeLast());
       }

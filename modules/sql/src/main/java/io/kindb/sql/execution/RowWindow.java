@@ -2,6 +2,7 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.HeapSizes;
 import io.kindb.runtime.Promise;
+import io.kindb.sql.expression.BoundExpression;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -42,6 +43,18 @@ final class RowWindow {
           RowSource output = processor.apply(rows.subList(start, position[0]));
           return Promise.of(Optional.of(adaptive ? output.mapRows(this::measureRow) : output));
         });
+  }
+
+  /**
+   * Returns {@code source}, in batches of one row if the calls of {@code expressions} require that.
+   */
+  static RowSource splitForCalls(Frame frame, List<BoundExpression> expressions, RowSource source) {
+    if (!frame.requiresSingleRows(expressions)) {
+      return source;
+    }
+    var window = new RowWindow(1, false);
+    return source.flatMapBatches(
+        batch -> window.processRows(batch, rows -> RowSource.ofBatch(Promise.of(rows))));
   }
 
   private @Nullable Object[] measureRow(@Nullable Object[] row) {

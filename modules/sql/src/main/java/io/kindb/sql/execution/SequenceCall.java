@@ -2,6 +2,7 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.NameScope;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -82,19 +83,13 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
 
   private static Promise<Long> advanceSequence(Frame frame, Sequence target) {
     frame.getSession().checkWritable("nextval()");
-    Database database = frame.getExecution().getServices().database();
-    long catalogVersion = frame.getCatalog().version();
     Promise<Long> nextValue =
         frame
-            .getSession()
-            .getSequenceValues()
-            .verifyCachedValues(database, target, catalogVersion)
-            .then(
-                _ ->
-                    database.getNextValue(
-                        target,
-                        catalogVersion,
-                        /* fenced= */ frame.getRowAccess().needsConfirmation()));
+            .getRowAccess()
+            .sendVersionedRequest(
+                schema ->
+                    requestNextValue(
+                        frame, getDefinition(frame, target, schema), schema.getVersion()));
     return frame
         .getRowAccess()
         .interruptOnCancel(nextValue)
@@ -102,19 +97,68 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
         .map(value -> frame.getSession().getSequenceValues().recordNextValue(target, value));
   }
 
+  private static Promise<Long> requestNextValue(Frame frame, Sequence target, long catalogVersion) {
+    Database database = frame.getExecution().getServices().database();
+    return frame
+        .getSession()
+        .getSequenceValues()
+        .verifyCachedValues(database, target, catalogVersion)
+        .then(
+            _ ->
+                database.getNextValue(
+                    target,
+                    catalogVersion,
+                    /* fenced= */ frame.getRowAccess().needsConfirmation()));
+  }
+
+  /** Returns {@code target} as {@code schema} has it, which may be later than the statement's. */
+  private static Sequence getDefinition(Frame frame, Sequence target, Schema schema) {
+    if (schema.equals(frame.getRowAccess().getSchema())) {
+      return target;
+    }
+    return schema.getCatalog().sequences().stream()
+        .filter(candidate -> candidate.id() == target.id())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "sequence \"%s\" was dropped or restarted during the statement"
+                        .formatted(target.name())));
+  }
+
+  /** Makes the caller wait for a block whose pending bounds exclude {@code value}. */
+  private static void checkPendingBounds(Sequence target, long value) {
+    if (target.isInBounds(value) && !target.allowsValue(value)) {
+      throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
+    }
+  }
+
   private static Promise<Long> setValue(
       Frame frame, Sequence target, @Nullable Object[] operandValues) {
     frame.getSession().checkWritable("setval()");
     long value = (Long) operandValues[1];
-    // The partition would refuse the value only after the statement has given up its retries.
-    if (target.isInBounds(value) && !target.allowsValue(value)) {
-      throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
-    }
+    // A statement that can still run again waits without its locks.
+    checkPendingBounds(target, value);
     boolean called = operandValues.length < 3 || (Boolean) operandValues[2];
     Database database = frame.getExecution().getServices().database();
     return frame
         .disableRetry()
-        .then(_ -> database.setValue(target, frame.getCatalog().version(), value, called))
+        .then(
+            _ ->
+                frame
+                    .getRowAccess()
+                    .sendVersionedRequest(
+                        schema -> {
+                          Sequence current = getDefinition(frame, target, schema);
+                          checkPendingBounds(current, value);
+                          return database.setValue(
+                              current,
+                              schema.getVersion(),
+                              value,
+                              called,
+                              frame.getExecution()::checkRunning);
+                        }))
         .map(
             _ ->
                 called

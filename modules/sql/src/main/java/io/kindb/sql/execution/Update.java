@@ -46,10 +46,11 @@ public record Update(
           locker,
           RowLockMode.UPDATE,
           rows ->
-              splitForSequences(frame, RowSource.ofBatch(Promise.of(rows)))
+              RowWindow.splitForCalls(frame, newValues, RowSource.ofBatch(Promise.of(rows)))
                   .mapBatches(batch -> lockAndUpdate(frame, batch)));
     }
-    RowSource source = splitForSequences(frame, input.openMeasured(frame, NO_LIMIT));
+    RowSource source =
+        RowWindow.splitForCalls(frame, newValues, input.openMeasured(frame, NO_LIMIT));
     return () ->
         source
             .readBatch()
@@ -57,15 +58,6 @@ public record Update(
                 batch ->
                     frame.evaluateRows(
                         batch, row -> updateRow(frame, row, computeValues(frame, row))));
-  }
-
-  private RowSource splitForSequences(Frame frame, RowSource source) {
-    if (!frame.requiresSingleRows(newValues)) {
-      return source;
-    }
-    var window = new RowWindow(1, false);
-    return source.flatMapBatches(
-        batch -> window.processRows(batch, rows -> RowSource.ofBatch(Promise.of(rows))));
   }
 
   /**

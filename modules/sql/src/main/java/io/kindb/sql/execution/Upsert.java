@@ -34,13 +34,20 @@ public record Upsert(
     @Nullable Action action)
     implements Operator {
   /** DO UPDATE. Its expressions read the existing row, followed by the proposed one. */
-  public record Action(BoundExpression condition, List<BoundExpression> newValues) {}
+  public record Action(BoundExpression condition, List<BoundExpression> newValues) {
+    List<BoundExpression> listExpressions() {
+      var expressions = new ArrayList<>(newValues);
+      expressions.add(condition);
+      return expressions;
+    }
+  }
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     var freeKeys = new ArrayList<ConflictToLock.FreeKey>();
-    return constraints
-        .validateRows(frame, input.openMeasured(frame, NO_LIMIT))
+    RowSource source = constraints.validateRows(frame, input.openMeasured(frame, NO_LIMIT));
+    return RowWindow.splitForCalls(
+            frame, action == null ? List.of() : action.listExpressions(), source)
         .mapBatches(batch -> applyBatch(frame, batch, freeKeys));
   }
 

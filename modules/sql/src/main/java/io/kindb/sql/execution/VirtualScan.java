@@ -10,7 +10,9 @@ public record VirtualScan(VirtualTable table) implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     Promise<List<@Nullable Object[]>> rows =
-        frame.getExecution().computeOnce(this, table::readRows);
+        frame
+            .getExecution()
+            .computeOnce(this, root -> root.readClusterState(() -> table.readRows(root)));
     return RowSource.defer(rows.map(allRows -> frame.createSource(allRows.iterator())));
   }
 

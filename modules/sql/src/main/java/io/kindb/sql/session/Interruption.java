@@ -6,6 +6,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Cancels one statement, and ends its wait if it is waiting for its client or for DDL. */
@@ -40,6 +41,16 @@ final class Interruption {
     var wait = new Promise<T>();
     listener = wait::fail;
     return wait;
+  }
+
+  /** As {@link #createWait}, for a wait that follows {@code request}, which itself continues. */
+  <T> Promise<T> interruptOnCancel(Supplier<Promise<T>> request) {
+    return Promise.start(
+        () -> {
+          Promise<T> wait = createWait();
+          request.get().forwardTo(wait);
+          return wait;
+        });
   }
 
   /** Cancels this statement if {@code caller} is canceled while it waits for {@code step}. */

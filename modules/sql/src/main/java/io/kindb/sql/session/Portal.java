@@ -40,6 +40,7 @@ final class Portal implements PlanRun.PlanResolver {
   private @Nullable HoldableRows unsentRows;
 
   private boolean runnable = true;
+  private boolean locksOnDemand;
   private long requestedRowCount;
 
   /** The number of the last savepoint when unsent rows were locked or had their effects. */
@@ -138,6 +139,7 @@ final class Portal implements PlanRun.PlanResolver {
   @Override
   public void recordLockingOnDemand() {
     executeSavepointNumber = 0;
+    locksOnDemand = true;
   }
 
   @Override
@@ -210,11 +212,12 @@ final class Portal implements PlanRun.PlanResolver {
   }
 
   /**
-   * Reads the unsent rows into memory. Unless {@code caller} is cancelled, a failure stays in the
-   * portal until its next Execute, which may never come.
+   * Reads the unsent rows into memory, except those that a later Execute locks. Unless {@code
+   * caller} is cancelled, a failure stays in the portal until its next Execute, which may never
+   * come.
    */
   Promise<Unit> holdRows(MemoryBudget budget, long lastSavepointNumber, Interruption caller) {
-    if (unsentRows == null) {
+    if (unsentRows == null || locksOnDemand) {
       return Promise.done();
     }
     if (getRequestedRowCount() != Operator.NO_LIMIT) {

@@ -7,6 +7,7 @@ import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.Since;
 import io.kindb.sql.activity.SessionStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class SessionDirectory {
   private static final int SESSION_NUMBER_COUNT = 1 << SESSION_BITS;
   private static final int MAX_NODE_ID = Integer.MAX_VALUE >> SESSION_BITS;
   private static final long SIGNAL_TIMEOUT_MILLIS = 2_000;
+  private static final Blockers NO_BLOCKERS = new Blockers(List.of(), false);
   private static final Service<Signal, Receipt> SERVICE =
       new Service<>(70, RecordCodec.create(Signal.class), RecordCodec.create(Receipt.class));
   private static final Service<BlockerQuery, Blockers> BLOCKER_SERVICE =
@@ -47,7 +49,7 @@ public final class SessionDirectory {
 
   record BlockerQuery(int processId) {}
 
-  record Blockers(List<Integer> processIds) {}
+  record Blockers(List<Integer> processIds, @Since(4) boolean awaitsSchemaChange) {}
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -92,12 +94,11 @@ public final class SessionDirectory {
   }
 
   /** Yields no blocker for a session that does not exist or whose node is unreachable. */
-  Promise<List<Integer>> fetchBlockers(int processId) {
+  Promise<Blockers> fetchBlockers(int processId) {
     return processId <= 0
-        ? Promise.of(List.of())
+        ? Promise.of(NO_BLOCKERS)
         : callSession(BLOCKER_SERVICE, processId, new BlockerQuery(processId))
-            .map(Blockers::processIds)
-            .recover(_ -> Promise.of(List.of()));
+            .recover(_ -> Promise.of(NO_BLOCKERS));
   }
 
   private <Q, R> Promise<R> callSession(Service<Q, R> service, int processId, Q request) {
@@ -113,8 +114,16 @@ public final class SessionDirectory {
 
   private Promise<Blockers> listBlockers(int processId) {
     ClientSession session = sessionsByProcessId.get(processId);
-    return (session == null ? Promise.<List<Integer>>of(List.of()) : session.listBlockers())
-        .map(Blockers::new);
+    return session == null
+        ? Promise.of(NO_BLOCKERS)
+        : session
+            .listBlockers()
+            .map(
+                processIds ->
+                    new Blockers(
+                        processIds,
+                        runtime.getClusterVersion().getActive() >= 4
+                            && session.awaitsSchemaChange()));
   }
 
   private Promise<Receipt> deliverSignal(Signal signal) {

@@ -336,7 +336,14 @@ final class SessionState implements SessionContext {
 
   @Override
   public Promise<List<Integer>> listBlockers(int targetProcessId) {
-    return directory.fetchBlockers(targetProcessId);
+    // The cluster runs one schema change at a time.
+    return directory
+        .fetchBlockers(targetProcessId)
+        .map(
+            blockers ->
+                blockers.awaitsSchemaChange() && block.findStagedSchema() != null
+                    ? List.of(getProcessId())
+                    : blockers.processIds());
   }
 
   private Promise<Boolean> warnOfUndeliveredSignal(String message) {

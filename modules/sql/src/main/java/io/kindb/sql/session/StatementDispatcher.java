@@ -44,7 +44,7 @@ final class StatementDispatcher {
                 || statement instanceof SessionStatement.Rollback
                 || block.getStatus() == TransactionStatus.FAILED
             ? Promise.done()
-            : locks.confirmLocks();
+            : interruption.interruptOnCancel(locks::confirmLocks);
     Promise<ResultSender> started =
         confirmed.then(_ -> dispatchStatement(statement, resolver, interruption));
     return statement instanceof SessionStatement.Commit
@@ -106,10 +106,16 @@ final class StatementDispatcher {
                 statement, context, cancellation, settings, block.getStagedChanges(executor));
     return tag.map(StatementResult::ofTag)
         .recover(
-            failure ->
-                failure instanceof SequenceBoundsCheck.BlockRequiredException
-                    ? executeInOwnBlock(statement, interruption)
-                    : Promise.failed(failure));
+            failure -> {
+              if (failure instanceof SqlException error
+                  && error.getSqlState() == SqlState.QUERY_CANCELED) {
+                // A job does not know the reason for its cancellation.
+                interruption.getCancellation().throwIfCancelled();
+              }
+              return failure instanceof SequenceBoundsCheck.BlockRequiredException
+                  ? executeInOwnBlock(statement, interruption)
+                  : Promise.failed(failure);
+            });
   }
 
   private Promise<StatementResult> executeInOwnBlock(

@@ -12,7 +12,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.RetryException;
-import io.kindb.kvclient.RetrySchedule;
+import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
@@ -27,6 +27,7 @@ import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.RowCursor;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.ScanRange;
+import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.ValueCursor;
 import io.kindb.transaction.WaitPolicy;
 import io.kindb.transaction.buffer.RowReader;
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a statement's body: its reads at one snapshot, and the writes that it asks for. */
@@ -54,12 +56,14 @@ final class BodyAttempt implements RowAccess {
   private final TransactionState state;
   private final Schema schema;
   private final Cancellation cancellation;
+  private final LockSettings lockSettings;
   private final AttemptMode.Access access;
   private final Snapshot snapshot;
   private final KeyReader keys;
   private final RowReader reader;
 
   private final int earlierStatementCount;
+  private final List<TableSchema> readTables = new ArrayList<>(1);
   private StatementWrites writes;
   private Schema writeSchema;
   private @Nullable ConflictFinder conflictFinder;
@@ -67,6 +71,7 @@ final class BodyAttempt implements RowAccess {
   private @Nullable BodyLocks locks;
   private @Nullable PinnedView pinnedView;
   private @Nullable Promise<Unit> confirmation;
+  private @Nullable LatestSchemaRequests latestSchemaRequests;
   private boolean lockWaitsEnded;
   private boolean patchAccepted;
   private boolean schemaUsed;
@@ -80,14 +85,15 @@ final class BodyAttempt implements RowAccess {
       TransactionState state,
       Schema schema,
       Snapshot snapshot,
-      Cancellation cancellation,
+      StatementSettings settings,
       AttemptMode.Access access,
       @Nullable PinnedView pinnedView) {
     this.pinnedView = pinnedView;
     this.state = state;
     this.schema = schema;
     this.snapshot = snapshot;
-    this.cancellation = cancellation;
+    cancellation = settings.cancellation();
+    lockSettings = settings.lockSettings();
     this.access = access;
     keys =
         new KeyReader(
@@ -250,8 +256,11 @@ final class BodyAttempt implements RowAccess {
                 .map(row -> new RowToLock(row.table(), row.row(), RowLockMode.PATCH))
                 .toList()
             : rows;
-    return requestLocks(
-        rows, current -> current.lockRows(targets, policy, state.getRepeatableSnapshot() != null));
+    Promise<List<@Nullable Row>> locked =
+        requestLocks(
+            rows,
+            current -> current.lockRows(targets, policy, state.getRepeatableSnapshot() != null));
+    return outlastsCatalog() ? locked.map(versions -> checkColumns(rows, versions)) : locked;
   }
 
   @Override
@@ -350,6 +359,13 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
+  public <T> Promise<T> sendVersionedRequest(Function<Schema, Promise<T>> request) {
+    return retryDisabled
+        ? getLatestSchemaRequests().sendRequest(getSchema(), request)
+        : request.apply(getSchema());
+  }
+
+  @Override
   public void requireLocking() {
     if (!locksWrites()) {
       throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
@@ -413,6 +429,9 @@ final class BodyAttempt implements RowAccess {
 
   Promise<BodyAttempt> finishBody() {
     endLockWaits();
+    if (outlastsCatalog()) {
+      checkReadTables();
+    }
     return locks == null
         ? Promise.of(this)
         : locks
@@ -460,6 +479,9 @@ final class BodyAttempt implements RowAccess {
   }
 
   private Promise<Unit> prepareRead(TableSchema table) {
+    if (!readTables.contains(table)) {
+      readTables.add(table);
+    }
     if (pinnedView != null && !pinnedView.schema.equals(schema)) {
       SchemaAdoption.checkUnchanged(table, pinnedView.schema);
     }
@@ -468,7 +490,15 @@ final class BodyAttempt implements RowAccess {
       updatedTableId = isInPlace ? 0 : updatedTableId;
       state.getTransactionSchema().getCopySources().recordRead(table.getId(), snapshot, isInPlace);
     }
-    return state.prepareRead(schema, table, cancellation);
+    if (!outlastsCatalog()) {
+      return state.prepareRead(schema, table, cancellation);
+    }
+    state.getTransactionSchema().checkReadable(schema, table);
+    return getLatestSchemaRequests()
+        .sendRequest(
+            latest ->
+                expandCascades(
+                    Stream.ofNullable(latest.findTable(table.getId())).toList(), latest));
   }
 
   private boolean isCopySource(TableSchema table) {
@@ -485,32 +515,69 @@ final class BodyAttempt implements RowAccess {
 
   private <T> Promise<T> requestLocks(
       List<RowToLock> rows, Function<BodyLocks, Promise<T>> request) {
-    return wasSuspended
-        ? requestUnderLatestSchema(
-            rows, request, new RetrySchedule(state.getGateway(), state::getLockWaitMillis))
+    return outlastsCatalog()
+        ? getLatestSchemaRequests()
+            .sendRequest(
+                latest -> prepareLocks(rows, latest).then(_ -> request.apply(createLocks(latest))))
         : request.apply(getLocks());
   }
 
-  /** A suspended body outlasts its catalog version, unless the tables of {@code rows} change. */
-  private <T> Promise<T> requestUnderLatestSchema(
-      List<RowToLock> rows, Function<BodyLocks, Promise<T>> request, RetrySchedule retries) {
-    Schema latest = state.getTransactionSchema().selectSchema(StatementKind.IN_BLOCK);
+  /**
+   * A portal's body keeps its plan and snapshot, and only its locks follow later catalog versions.
+   */
+  private boolean outlastsCatalog() {
+    return wasSuspended || pinnedView != null;
+  }
+
+  private Promise<Unit> prepareLocks(List<RowToLock> rows, Schema latest) {
+
+    checkReadTables();
+    List<TableSchema> tables =
+        rows.stream()
+            .map(RowToLock::table)
+            .distinct()
+            .map(table -> SchemaAdoption.requireSameStorage(table, latest))
+            .toList();
+    tables.forEach(state::checkLockable);
+    return expandCascades(tables, latest);
+  }
+
+  /** Makes the rows that the transaction's later cascades reach count as written by it. */
+  private Promise<Unit> expandCascades(List<TableSchema> tables, Schema latest) {
     state.getTransactionSchema().adoptSchema(latest);
-    rows.stream()
-        .map(RowToLock::table)
-        .distinct()
-        .forEach(table -> SchemaAdoption.checkUnchanged(table, latest));
-    return request
-        .apply(createLocks(latest))
-        .recover(
-            failure ->
-                failure instanceof RetryException retry
-                        && (retry.getReason() == RetryException.Reason.STALE_CATALOG
-                            || retry.getReason() == RetryException.Reason.PARTITION_BEHIND)
-                    ? retries
-                        .awaitRetry(retry, latest.getVersion())
-                        .then(_ -> requestUnderLatestSchema(rows, request, retries))
-                    : Promise.failed(failure));
+    return state
+        .getExpander()
+        .expandIf(
+            latest, cancellation, cascades -> tables.stream().anyMatch(cascades::affectsRead));
+  }
+
+  /** The transaction's own DDL discards the buffered rows of a table that it drops or replaces. */
+  private void checkReadTables() {
+    Schema staged = state.getTransactionSchema().findStagedSchema();
+    if (staged != null) {
+      readTables.forEach(table -> SchemaAdoption.requireSameStorage(table, staged));
+    }
+  }
+
+  /**
+   * Returns {@code versions}, unless the body's plan cannot read one that is newer than its row.
+   */
+  private List<@Nullable Row> checkColumns(List<RowToLock> rows, List<@Nullable Row> versions) {
+    for (int index = 0; index < rows.size(); index++) {
+      Row version = versions.get(index);
+      if (version != null && version.version() != rows.get(index).row().version()) {
+        SchemaAdoption.checkColumnsKept(
+            rows.get(index).table(), getLatestSchemaRequests().selectSchema());
+      }
+    }
+    return versions;
+  }
+
+  private LatestSchemaRequests getLatestSchemaRequests() {
+    if (latestSchemaRequests == null) {
+      latestSchemaRequests = new LatestSchemaRequests(state, lockSettings, this::checkRunning);
+    }
+    return latestSchemaRequests;
   }
 
   private BodyLocks getLocks() {
@@ -521,13 +588,13 @@ final class BodyAttempt implements RowAccess {
   }
 
   private BodyLocks createLocks(Schema lockSchema) {
-    Runnable cancellationCheck =
-        () -> {
-          keys.throwIfCancelled();
-          if (lockWaitsEnded) {
-            throw new SqlException(SqlState.QUERY_CANCELED, "the statement has ended");
-          }
-        };
-    return new BodyLocks(state, lockSchema, cancellationCheck, snapshot, earlierStatementCount);
+    return new BodyLocks(state, lockSchema, this::checkRunning, snapshot, earlierStatementCount);
+  }
+
+  private void checkRunning() {
+    keys.throwIfCancelled();
+    if (lockWaitsEnded) {
+      throw new SqlException(SqlState.QUERY_CANCELED, "the statement has ended");
+    }
   }
 }

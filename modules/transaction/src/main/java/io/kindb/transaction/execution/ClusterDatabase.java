@@ -61,13 +61,22 @@ public final class ClusterDatabase implements Database {
 
   @Override
   public Promise<Unit> setValue(
-      Sequence sequence, long catalogVersion, long value, boolean isCalled) {
-    return sequences.setValue(sequence, catalogVersion, value, isCalled);
+      Sequence sequence,
+      long catalogVersion,
+      long value,
+      boolean isCalled,
+      Runnable cancellationCheck) {
+    return sequences.setValue(sequence, catalogVersion, value, isCalled, cancellationCheck);
   }
 
   @Override
   public Promise<AdvisoryLocks.Acquisition> tryAdvisoryLock(AdvisoryKey key, int processId) {
     return advisoryLocks.tryAcquire(key, processId);
+  }
+
+  @Override
+  public boolean awaitsSchemaChange(int processId) {
+    return resources.gateway().lockRegistry().awaitsSchemaChange(processId);
   }
 
   @Override

@@ -147,7 +147,34 @@ final class SchemaAdoption {
   static void checkLockedTables(Schema previous, Schema schema, IntSet relationIds) {
     for (int relationId : relationIds) {
       TableSchema table = previous.findTable(relationId);
-      if (table != null && (schema.findTable(relationId) == null || hasLostName(table, schema))) {
+      if (table != null) {
+        requireSameStorage(table, schema);
+      }
+    }
+  }
+
+  /**
+   * Returns {@code table} as {@code schema} has it, or throws SQLSTATE 40001 if it was dropped or
+   * replaced.
+   */
+  static TableSchema requireSameStorage(TableSchema table, Schema schema) {
+    TableSchema current = schema.findTable(table.getId());
+    if (current == null || hasLostName(table, schema)) {
+      throw createAlteredError(table);
+    }
+    return current;
+  }
+
+  /**
+   * Throws SQLSTATE 40001 unless a row that is written under {@code schema} has each column of
+   * {@code table}.
+   */
+  static void checkColumnsKept(TableSchema table, Schema schema) {
+    Table current = requireSameStorage(table, schema).getTable();
+    for (Column column : table.getTable().columns()) {
+      if (column.isVisible()
+          && (current.discardsColumn(column)
+              || !current.columns().get(column.id()).type().equals(column.type()))) {
         throw createAlteredError(table);
       }
     }

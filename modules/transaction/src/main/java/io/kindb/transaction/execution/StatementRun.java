@@ -8,13 +8,10 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
-import io.kindb.kvclient.RetrySchedule;
-import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.partition.protocol.Write;
-import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.StatementBody;
@@ -44,9 +41,8 @@ final class StatementRun<T> {
   private final StatementBody<T> body;
   private Snapshot snapshot;
   private AttemptMode mode;
-  private @Nullable RetrySchedule retries;
+  private @Nullable RetryWait retries;
   private int conflictCount;
-  private long schemaWaitMillis;
 
   /** How often a new catalog version has ended the body after its first read. */
   private int supersededCount;
@@ -132,8 +128,7 @@ final class StatementRun<T> {
       discardResult();
     }
     var attempt =
-        new BodyAttempt(
-            state, schema, snapshot, settings.cancellation(), mode.access(), findPinnedView());
+        new BodyAttempt(state, schema, snapshot, settings, mode.access(), findPinnedView());
     bodyAttempt = attempt;
     return supersededCount >= MAX_SUPERSEDED_COUNT
             || (kind == StatementKind.IN_BLOCK
@@ -250,9 +245,9 @@ final class StatementRun<T> {
     LockTarget blockedLock = mode.isLocking() ? retry.findLockTarget() : null;
     mode = transition.nextMode();
     if (retries == null) {
-      retries = new RetrySchedule(state.getGateway(), state::getLockWaitMillis);
+      retries = new RetryWait(state, settings.lockSettings());
     }
-    RetrySchedule schedule = retries;
+    RetryWait wait = retries;
     return undoAttempt(transition.repetition(), retry)
         .then(_ -> checkBlockCanCommit(retry.getReason()))
         .then(
@@ -263,25 +258,8 @@ final class StatementRun<T> {
         .then(
             _ ->
                 blockedLock == null
-                    ? awaitRetry(schedule, retry, schema)
+                    ? wait.awaitRetry(retry, schema)
                     : awaitLock(schema, blockedLock));
-  }
-
-  private Promise<Unit> awaitRetry(RetrySchedule schedule, RetryException retry, Schema schema) {
-    if (retry.getReason() != Reason.SCHEMA_CHANGING) {
-      return schedule.awaitRetry(retry, schema.getVersion());
-    }
-    long timeoutMillis = settings.lockSettings().lockTimeoutMillis();
-    if (timeoutMillis > 0 && schemaWaitMillis >= timeoutMillis) {
-      throw LockSettings.createTimeoutError();
-    }
-    EventLoop loop = state.getGateway().loop();
-    long startMillis = loop.getMonotonicMillis();
-    Promise<Unit> wait =
-        schedule
-            .awaitRetry(retry, schema.getVersion())
-            .andFinally(() -> schemaWaitMillis += loop.getMonotonicMillis() - startMillis);
-    return state.holdsLocks() ? state.getLocks().awaitSchemaChange(wait) : wait;
   }
 
   private AttemptMode.Failure describeFailure(Reason reason) {
