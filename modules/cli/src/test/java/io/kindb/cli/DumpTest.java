@@ -1,7 +1,6 @@
 package io.kindb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.kindb.cli.backup.Dump;
 import io.kindb.testing.ExpectedFailure;
@@ -104,6 +103,20 @@ class DumpTest {
   }
 
   @Test
+  @ExpectedFailure("COPY TO writes lines above the limit of COPY FROM")
+  void restoresRowWhoseTextExceedsTheLineLimit() throws Exception {
+    runSql(
+        """
+        CREATE TYPE label AS ENUM ('a');
+        CREATE TABLE t (a label[], b label[]);
+        INSERT INTO t (a) VALUES (('{' || repeat('a,', 265000) || 'a}')::label[]);
+        UPDATE t SET b = a;
+        ALTER TYPE label RENAME VALUE 'a' TO '%s'"""
+            .formatted("a".repeat(63)));
+    assertSameAfterRestore("SELECT cardinality(a) + cardinality(b) FROM t");
+  }
+
+  @Test
   void dumpsMoreColumnsThanTheServerCanSort() throws Exception {
     String columns =
         IntStream.range(0, 1_500)
@@ -126,9 +139,7 @@ class DumpTest {
   @ExpectedFailure("a key whose parent is absent at every snapshot is taken for a dangling one")
   void omitsDoomedRowsOfAKeyThatIsCreatedAndDeletedBeforeEverySnapshot() throws Exception {
     runSql(LINKS);
-    for (int index = 0; index < 5; index++) {
-      assertThat(countLinksDumpedDuringCascades(Integer.MAX_VALUE)).isEqualTo(1);
-    }
+    assertThat(countLinksDumpedDuringCascades(Integer.MAX_VALUE)).isEqualTo(1);
   }
 
   /** The two keys have the same 64-bit komihash. */
@@ -138,11 +149,16 @@ class DumpTest {
         """
         CREATE TABLE roots (id text PRIMARY KEY);
         CREATE TABLE links (id integer PRIMARY KEY, root_id text REFERENCES roots ON DELETE CASCADE);
-        INSERT INTO roots VALUES ('gbgbiehbaiihkegk'), ('lhccfkgnnikmlnbl');
+        INSERT INTO roots VALUES ('lhccfkgnnikmlnbl')""");
+    String script =
+        """
+        INSERT INTO roots VALUES ('gbgbiehbaiihkegk');
         INSERT INTO links SELECT i, 'gbgbiehbaiihkegk' FROM generate_series(1, 10000) i;
-        INSERT INTO links SELECT i, 'gbgbiehbaiihkegk' FROM generate_series(10001, 20000) i""");
+        INSERT INTO links SELECT i, 'gbgbiehbaiihkegk' FROM generate_series(10001, 20000) i;
+        SET cascade_wait = 0;
+        DELETE FROM roots WHERE id < 'h'""";
     assertThat(
-            createDumpAfterScript("SET cascade_wait = 0;\nDELETE FROM roots WHERE id < 'h'", 1)
+            createDumpAfterScript(script, 1)
                 .lines()
                 .filter(line -> line.contains("gbgbiehbaiihkegk"))
                 .count())
@@ -182,30 +198,50 @@ class DumpTest {
   /** Runs {@code script} just before each of the dump's first {@code runCount} snapshots. */
   private static String createDumpAfterScript(String script, int runCount) throws Exception {
     var remainingCount = new AtomicInteger(runCount);
-    Runnable beforeSnapshot =
-        () -> {
-          if (remainingCount.getAndDecrement() > 0) {
-            assertThatNoException().isThrownBy(() -> runSql(script));
-          }
-        };
     var output = new StringWriter();
     Dump.writeDump(
-        () -> interceptBegin(Connection.class, cluster.connect(0), beforeSnapshot),
+        () -> interceptBegin(Connection.class, cluster.connect(0), script, remainingCount),
         output,
         _ -> {});
     return output.toString();
   }
 
-  /** Returns a proxy of a connection or statement that runs {@code action} before each BEGIN. */
-  private static <T> T interceptBegin(Class<T> type, T target, Runnable action) {
+  /**
+   * Runs {@code script} and {@code beginSql} until the snapshot precedes the end of the script's
+   * cascade, which removes the links with positive ids.
+   */
+  private static void beginDuringCascade(Statement statement, String beginSql, String script)
+      throws SQLException {
+    while (true) {
+      runSql(script);
+      statement.execute(beginSql);
+      try (ResultSet rows =
+          statement.executeQuery("SELECT FROM public.links WHERE id > 0 LIMIT 1")) {
+        if (rows.next()) {
+          return;
+        }
+      }
+      statement.execute("ROLLBACK");
+    }
+  }
+
+  /**
+   * Returns a proxy of a connection or statement whose next {@code remainingCount} BEGINs follow
+   * {@code script}.
+   */
+  private static <T> T interceptBegin(
+      Class<T> type, T target, String script, AtomicInteger remainingCount) {
     InvocationHandler handler =
         (_, method, arguments) -> {
-          if (method.getName().equals("execute") && arguments[0].toString().startsWith("BEGIN")) {
-            action.run();
+          if (method.getName().equals("execute")
+              && arguments[0].toString().startsWith("BEGIN")
+              && remainingCount.getAndDecrement() > 0) {
+            beginDuringCascade((Statement) target, (String) arguments[0], script);
+            return false;
           }
           Object result = method.invoke(target, arguments);
           return result instanceof Statement statement
-              ? interceptBegin(Statement.class, statement, action)
+              ? interceptBegin(Statement.class, statement, script, remainingCount)
               : result;
         };
     return type.cast(

@@ -2,7 +2,9 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -29,9 +31,24 @@ class RecentWritesTest extends RowLockTestBase {
   @ParameterizedTest
   @EnumSource
   void waiterSkipsDeletedRowsAndKeepsItsSnapshot(Event event) {
+    assertWaiterKeepsItsSnapshot(() -> runEvent(event));
+  }
+
+  @Test
+  @ExpectedFailure("a forgotten primary-key update counts for every absent row of its table")
+  void waiterKeepsItsSnapshotAfterKeyUpdatesOfOtherRowsInItsTable() {
+    client.query("INSERT INTO projects SELECT generate_series(-1000, -1)");
+    assertWaiterKeepsItsSnapshot(
+        () -> {
+          thirdClient.query("UPDATE projects SET id = id - 1000 WHERE id < 0");
+          runEvent(Event.NONE);
+        });
+  }
+
+  private void assertWaiterKeepsItsSnapshot(Runnable actionDuringWait) {
     client.query("BEGIN; DELETE FROM projects WHERE id >= 100; INSERT INTO projects VALUES (200)");
     var delete = startBlocked(otherClient, "BEGIN; DELETE FROM projects WHERE id >= 100");
-    runEvent(event);
+    actionDuringWait.run();
     client.query("COMMIT");
 
     assertThat(format(awaitUnblocked(delete))).isEqualTo("DELETE 0");
