@@ -60,4 +60,4 @@ There are no statistics and no spilling to disk. Aggregates are not computed in 
 
 ## Values that follow the sort
 
-`SELECT nextval('s') ... ORDER BY x LIMIT 2` drew a value for every input row, in scan order, because the projection lay below the sort. PostgreSQL postpones volatile and set-returning values, and expensive ones under a LIMIT, unless they are keys. The same cause gave `DISTINCT ON` one row of each set instead of all. `OutputPlanner` now postpones the same values. One difference remains: beside a set-returning call, PostgreSQL evaluates the list once more at the end of each set, which leaves gaps in a sequence.
+`SELECT nextval('s') ... ORDER BY x LIMIT 2` drew a value for every input row, in scan order, because the projection lay below the sort. PostgreSQL postpones volatile and set-returning values, and expensive ones under a LIMIT, unless they are keys. The same cause gave `DISTINCT ON` one row of each set instead of all. `OutputPlanner` now postpones the same values. One difference remains: beside a set-returning call, PostgreSQL evaluates the list once more at the end of each set, which leaves gaps in a sequence. [It is still open](bug-nextval-beside-set-returning-call.md).

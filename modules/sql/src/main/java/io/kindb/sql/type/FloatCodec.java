@@ -6,6 +6,7 @@ import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.util.Locale;
 
@@ -14,6 +15,11 @@ record FloatCodec(SqlType type) implements TypeCodec {
   private static final int MIN_PLAIN_EXPONENT = -4;
   private static final int MAX_PLAIN_REAL_EXPONENT = 5;
   private static final int MAX_PLAIN_DOUBLE_EXPONENT = 14;
+
+  /** Below these values, a midpoint between two floats has no fewer digits than the floats. */
+  private static final double MIN_SHORT_REAL_MIDPOINT = 0x1p24;
+
+  private static final double MIN_SHORT_DOUBLE_MIDPOINT = 0x1p53;
 
   @Override
   public Object parseText(String text, ZoneId zone) {
@@ -50,6 +56,12 @@ record FloatCodec(SqlType type) implements TypeCodec {
         && (type == SqlType.REAL ? oneDigit.floatValue() : oneDigit.doubleValue()) == magnitude) {
       decimal = oneDigit.stripTrailingZeros();
     }
+    // The JDK also prints a midpoint that rounds to the value, such as 2e23. PostgreSQL does not.
+    for (int precision = decimal.precision() + 1; isMidpoint(decimal, magnitude); precision++) {
+      decimal =
+          new BigDecimal(magnitude, new MathContext(precision, RoundingMode.HALF_EVEN))
+              .stripTrailingZeros();
+    }
     int exponent = decimal.precision() - decimal.scale() - 1;
     int maxPlainExponent =
         type == SqlType.REAL ? MAX_PLAIN_REAL_EXPONENT : MAX_PLAIN_DOUBLE_EXPONENT;
@@ -75,6 +87,19 @@ record FloatCodec(SqlType type) implements TypeCodec {
     } else {
       writer.writeLong(Double.doubleToLongBits((Double) value));
     }
+  }
+
+  /**
+   * Returns whether {@code decimal} is halfway between {@code magnitude} and an adjacent float. The
+   * nearer midpoint below a power of two is no multiple of 5, and so is never the shortest text.
+   */
+  private boolean isMidpoint(BigDecimal decimal, double magnitude) {
+    if (magnitude < (type == SqlType.REAL ? MIN_SHORT_REAL_MIDPOINT : MIN_SHORT_DOUBLE_MIDPOINT)) {
+      return false;
+    }
+    double spacing = type == SqlType.REAL ? Math.ulp((float) magnitude) : Math.ulp(magnitude);
+    return decimal.subtract(new BigDecimal(magnitude)).abs().compareTo(new BigDecimal(spacing / 2))
+        == 0;
   }
 
   private double parseNonFinite(String number, String text) {
