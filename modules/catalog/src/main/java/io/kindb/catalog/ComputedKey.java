@@ -15,12 +15,20 @@ final class ComputedKey {
 
   /** As {@link IndexExpressions.KeyFunction#computeKeyValues}. */
   @Nullable Object @Nullable [] computeValues(@Nullable Object[] rowValues) {
+    return getFunction().computeKeyValues(rowValues);
+  }
+
+  boolean isOutdated() {
+    return expressions.hasOlderSemantics() && getFunction().isOutdated();
+  }
+
+  private IndexExpressions.KeyFunction getFunction() {
     IndexExpressions.KeyFunction current = function;
     if (current == null) {
       current = compiler.compileKey(expressions);
       function = current;
     }
-    return current.computeKeyValues(rowValues);
+    return current;
   }
 
   /**

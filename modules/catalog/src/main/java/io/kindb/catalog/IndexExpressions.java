@@ -1,5 +1,6 @@
 package io.kindb.catalog;
 
+import io.kindb.runtime.Since;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -11,9 +12,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns the columns that the SQL texts name
  * @param predicate the SQL text of the condition for a row to have an entry
+ * @param semanticsVersion {@link #SEMANTICS_VERSION} if every node evaluated expressions by that
+ *     version's rules when the index was created, and otherwise 0
  */
-public record IndexExpressions(List<Column> columns, List<Key> keys, @Nullable String predicate) {
+public record IndexExpressions(
+    List<Column> columns,
+    List<Key> keys,
+    @Nullable String predicate,
+    @Since(4) int semanticsVersion) {
   public static final int NO_COLUMN = -1;
+
+  /** The last cluster version that changed the result of an immutable expression. */
+  public static final int SEMANTICS_VERSION = 4;
 
   /**
    * One part of the key.
@@ -40,6 +50,16 @@ public record IndexExpressions(List<Column> columns, List<Key> keys, @Nullable S
      * fails.
      */
     @Nullable Object @Nullable [] computeKeyValues(@Nullable Object[] rowValues);
+
+    /** Returns whether an older release may have stored entries with other results. */
+    default boolean isOutdated() {
+      return false;
+    }
+  }
+
+  /** Returns whether a release before {@link #SEMANTICS_VERSION} may have computed entries. */
+  public boolean hasOlderSemantics() {
+    return semanticsVersion < SEMANTICS_VERSION;
   }
 
   /** Returns the texts of the predicate and of the keys that are not columns. */
@@ -57,7 +77,8 @@ public record IndexExpressions(List<Column> columns, List<Key> keys, @Nullable S
     return new IndexExpressions(
         columns,
         keys.stream().map(key -> new Key(mapper.apply(key.text), key.columnId, key.type)).toList(),
-        predicate == null ? null : mapper.apply(predicate));
+        predicate == null ? null : mapper.apply(predicate),
+        semanticsVersion);
   }
 
   /** Replaces the type of each column and key. The stored form of their values must not change. */
@@ -65,6 +86,7 @@ public record IndexExpressions(List<Column> columns, List<Key> keys, @Nullable S
     return new IndexExpressions(
         columns.stream().map(column -> column.withType(mapper.apply(column.type()))).toList(),
         keys.stream().map(key -> new Key(key.text, key.columnId, mapper.apply(key.type))).toList(),
-        predicate);
+        predicate,
+        semanticsVersion);
   }
 }

@@ -12,6 +12,7 @@ public final class IndexSchema {
   private final Index index;
   private final KeyCodec keyCodec;
   private final List<Column> keyColumns;
+  private final @Nullable ComputedKey computedKey;
 
   /** The edges, in every state, that may enlarge an entry. Filled in like a table's edges. */
   final List<Edge> setNullEdges = new ArrayList<>();
@@ -24,12 +25,13 @@ public final class IndexSchema {
         index.kind() == Index.Kind.LOCAL
             || (index.kind() == Index.Kind.SECONDARY
                 && keyColumns.getFirst().type().dataType().hasFewValues());
+    computedKey = expressions == null ? null : new ComputedKey(expressions, compiler);
     keyCodec =
         new KeyCodec(
             index.id(),
             keyColumns,
             index.columnIds(),
-            expressions == null ? null : new ComputedKey(expressions, compiler),
+            computedKey,
             index.kind() != Index.Kind.REVERSE,
             local,
             partitionCount);
@@ -109,6 +111,27 @@ public final class IndexSchema {
 
   public boolean isUnique() {
     return index.kind() == Index.Kind.UNIQUE;
+  }
+
+  /**
+   * Returns whether an older release may have computed other entries than this one does. No lookup
+   * may rely on such an index.
+   */
+  public boolean isOutdated() {
+    return computedKey != null && computedKey.isOutdated();
+  }
+
+  /** Throws SQLSTATE 55000 if the index is unique, and its entries cannot show every duplicate. */
+  public void checkEnforceable() {
+    if (isUnique() && isOutdated()) {
+      throw new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "unique index \"%s\" must be rebuilt, because its expressions may have other results in this release"
+                  .formatted(index.name()))
+          .withField(
+              SqlException.Field.HINT,
+              "The cluster rebuilds it once every node is upgraded. If that fails, drop the index and create it again.");
+    }
   }
 
   public KeyCodec getKeyCodec() {

@@ -1,13 +1,16 @@
 package io.kindb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kindb.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +46,79 @@ class ReleasedDataTest {
       cluster.assertClean();
       cluster.execute("SET cascade_wait = '60s'; DELETE FROM projects WHERE name = 'kept'");
       assertThat(runQuery(cluster, "SELECT count(*) FROM tasks")).isEqualTo("0");
+    } finally {
+      cluster.stop();
+    }
+  }
+
+  /** format-3-expressions.sql has the definitions and rows. */
+  @Test
+  void rebuildsIndexesWhoseExpressionsHaveOtherResults() throws Exception {
+    var cluster = new TestCluster(directory);
+    extractFixture("format-3-expressions", cluster.getAddress(0).port());
+    try {
+      cluster.runClusterCommand("start");
+      for (String condition :
+          List.of(
+              "substring(label from '^.*?(\\d+)') = '1'",
+              "encode(content, 'base64') = repeat('A', 76) || chr(10)",
+              "nullif(day, timestamp '2000-01-01') = '2024-02-29'",
+              "state = 'open' AND regexp_replace(label, '^.*?\\d+', '') = '23'")) {
+        String query = "SELECT id FROM orders WHERE " + condition;
+        assertThat(runQuery(cluster, query)).as(query).isEqualTo("1");
+        TestCluster.waitUntil(() -> runQuery(cluster, "EXPLAIN " + query).contains("orders_"));
+        assertThat(runQuery(cluster, query)).as(query).isEqualTo("1");
+      }
+      assertThatThrownBy(() -> cluster.execute("INSERT INTO orders VALUES (2, 'order 123')"))
+          .hasMessageContaining("duplicate key");
+      cluster.execute("UPDATE people SET age = 1");
+      assertThatThrownBy(() -> cluster.execute("UPDATE people SET name = 'R2'"))
+          .hasMessageContaining("people_name_check");
+      checkIndexesThatCannotBeRebuilt(cluster);
+      cluster.assertClean();
+    } finally {
+      cluster.stop();
+    }
+  }
+
+  private static void checkIndexesThatCannotBeRebuilt(TestCluster cluster) throws Exception {
+    assertThat(
+            runQuery(
+                cluster,
+                "SELECT count(*) FROM tickets WHERE substring(label from '^.*?(\\d+)') = '1'"))
+        .isEqualTo("2");
+    assertThatThrownBy(() -> cluster.execute("INSERT INTO tickets VALUES (3, 'ticket 3')"))
+        .hasMessageContaining("\"tickets_number\" must be rebuilt");
+    cluster.execute("DELETE FROM quotes WHERE id = 4");
+    cluster.execute("SET cascade_wait = '60s'; DELETE FROM owners WHERE id = 1");
+    cluster.execute(
+        "SET cascade_wait = '60s'; BEGIN; DELETE FROM owners WHERE id = 3; TABLE quotes; COMMIT");
+    assertThat(runQuery(cluster, "SELECT count(*), count(editor_id) FROM quotes")).isEqualTo("2|0");
+    cluster.execute("DROP INDEX tickets_number, quotes_body");
+    cluster.execute("ALTER TABLE quotes DROP CONSTRAINT quotes_check");
+    cluster.execute("ALTER TABLE codes DROP CONSTRAINT codes_check");
+    cluster.execute(
+        "INSERT INTO tickets VALUES (3, 'ticket 3'); INSERT INTO quotes VALUES (5, '')");
+  }
+
+  @Test
+  @ExpectedFailure("a CHECK whose result has changed is not validated again")
+  void rowsSatisfyTheirValidatedCheck() throws Exception {
+    executeOnStoredExpressions("UPDATE codes SET code = code");
+  }
+
+  @Test
+  @ExpectedFailure("a stored pattern with RE2's \\Q gives 2201B")
+  void storedPatternWithQuotedTextEvaluates() throws Exception {
+    executeOnStoredExpressions("INSERT INTO quotes VALUES (5, 'a.')");
+  }
+
+  private void executeOnStoredExpressions(String sql) throws Exception {
+    var cluster = new TestCluster(directory);
+    extractFixture("format-3-expressions", cluster.getAddress(0).port());
+    try {
+      cluster.runClusterCommand("start");
+      assertThatCode(() -> cluster.execute(sql)).doesNotThrowAnyException();
     } finally {
       cluster.stop();
     }

@@ -3,6 +3,7 @@ package io.kindb.server;
 import io.kindb.cascade.CascadeLister;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.ClusterSettings;
+import io.kindb.control.SchemaChanger;
 import io.kindb.control.node.ControlNode;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.sequence.SequenceGenerator;
@@ -11,6 +12,7 @@ import io.kindb.runtime.NodeRuntime;
 import io.kindb.sql.activity.ActivityCollector;
 import io.kindb.sql.activity.ActivityMonitor;
 import io.kindb.sql.ddl.DdlExecutor;
+import io.kindb.sql.ddl.IndexRebuilder;
 import io.kindb.sql.ddl.SqlRowEvaluator;
 import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.expression.BuiltinFunctions;
@@ -83,6 +85,12 @@ final class SqlLayer {
             sequence -> SequenceGenerator.readCounter(gateway, sequence),
             collector::listSessions,
             SqlEngine.listSettingNames());
+    SchemaChanger schemaChanger = control.getSchemaChanger(gateway, rowEvaluator);
+    if (loop.getIndex() == 0) {
+      new IndexRebuilder(
+              loop, schemas, schemaChanger, gateway.clusterVersion(), control::isMetadataLeader)
+          .watchCatalog();
+    }
     var engine =
         new SqlEngine(
             new ExecutionServices(loop, runtime::getWallClockMicros, database),
@@ -90,8 +98,9 @@ final class SqlLayer {
             schemas,
             new Planner(FUNCTIONS, new SystemRelations(sources)),
             new DdlExecutor(
-                control.getSchemaChanger(gateway, rowEvaluator),
+                schemaChanger,
                 FUNCTIONS,
+                gateway.clusterVersion(),
                 sequence -> SequenceGenerator.readCounter(gateway, sequence)),
             this::getSessionDefaults,
             monitor,

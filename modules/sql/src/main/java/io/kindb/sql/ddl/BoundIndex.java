@@ -28,7 +28,9 @@ public record BoundIndex(List<BoundExpression> keys, BoundExpression predicate)
 
   /** Implements {@link IndexExpressions.Compiler}. */
   public static IndexExpressions.KeyFunction compileKey(IndexExpressions expressions) {
-    return bind(FUNCTIONS, expressions, 0);
+    return ChangedExpressions.affectsIndex(expressions)
+        ? OutdatedKey.compileKey(expressions)
+        : bind(FUNCTIONS, expressions, 0);
   }
 
   /** Binds {@code expressions} over rows that hold the table's columns from {@code offset} on. */
@@ -42,12 +44,8 @@ public record BoundIndex(List<BoundExpression> keys, BoundExpression predicate)
         offset);
   }
 
-  static BoundIndex bind(
-      FunctionRegistry functions,
-      List<Column> columns,
-      List<String> keyTexts,
-      @Nullable String predicate,
-      int offset) {
+  static ExpressionBinder createBinder(
+      FunctionRegistry functions, List<Column> columns, int offset) {
     BindingScope scope =
         node -> {
           if (!(node instanceof Expression.ColumnReference reference)) {
@@ -56,12 +54,19 @@ public record BoundIndex(List<BoundExpression> keys, BoundExpression predicate)
           BoundColumn column = StoredExpressions.bindColumn("", columns, reference);
           return new BoundColumn(offset + column.index(), column.type(), column.typeModifier());
         };
-    var binder =
-        new ExpressionBinder(
-            functions,
-            ParameterTypes.createEmpty(),
-            scope.withEnumTypes(() -> Column.listEnumTypes(columns)));
+    return new ExpressionBinder(
+        functions,
+        ParameterTypes.createEmpty(),
+        scope.withEnumTypes(() -> Column.listEnumTypes(columns)));
+  }
 
+  static BoundIndex bind(
+      FunctionRegistry functions,
+      List<Column> columns,
+      List<String> keyTexts,
+      @Nullable String predicate,
+      int offset) {
+    ExpressionBinder binder = createBinder(functions, columns, offset);
     return new BoundIndex(
         keyTexts.stream()
             .map(

@@ -9,6 +9,7 @@ import io.kindb.control.SchemaChange;
 import io.kindb.control.SchemaChanger;
 import io.kindb.control.StagedChanges;
 import io.kindb.partition.protocol.SequenceCounter;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlCommand;
@@ -44,15 +45,18 @@ import java.util.function.Function;
 public final class DdlExecutor {
   private final SchemaChanger schemaChanger;
   private final FunctionRegistry functions;
+  private final ClusterVersion clusterVersion;
   private final Function<Sequence, Promise<SequenceCounter>> counterReader;
 
   public DdlExecutor(
       SchemaChanger schemaChanger,
       FunctionRegistry functions,
+      ClusterVersion clusterVersion,
       Function<Sequence, Promise<SequenceCounter>> counterReader) {
     this.counterReader = counterReader;
     this.schemaChanger = schemaChanger;
     this.functions = functions;
+    this.clusterVersion = clusterVersion;
   }
 
   /** Returns the means of executing DDL inside {@code transaction}. */
@@ -179,7 +183,8 @@ public final class DdlExecutor {
       case RoleCommand role -> roles.bindCommand(role);
       case CreateTable create -> new TableCommands(draft, expressions).createTable(create);
       case AlterTable alter -> new TableCommands(draft, expressions).alterTable(alter);
-      case CreateIndex create -> new IndexCommands(draft, expressions).createIndex(create);
+      case CreateIndex create ->
+          new IndexCommands(draft, expressions).createIndex(create, clusterVersion.getActive());
       case CreateSequence create -> new SequenceCommands(draft).createSequence(create);
       case SetSequenceCache setCache -> new SequenceCommands(draft).setCacheSize(setCache);
       case DdlCommand.SetSequenceType setType -> new SequenceCommands(draft).setType(setType);

@@ -31,12 +31,13 @@ final class IndexCommands {
     }
   }
 
-  void createIndex(CreateIndex command) {
+  void createIndex(CreateIndex command, int clusterVersion) {
     Table table = draft.resolveTable(command.table());
     checkColumnCount(command.key().parts());
     Index.Kind kind = chooseKind(command);
     IndexExpressions definition =
-        new IndexDefinitions(draft, expressions, table).defineExpressions(command.key());
+        new IndexDefinitions(draft, expressions, table)
+            .defineExpressions(command.key(), clusterVersion);
     boolean plain = definition.listComputedTexts().isEmpty();
     List<Integer> columnIds =
         plain

@@ -30,9 +30,14 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
   private static final Set<String> INEXACT_FUNCTIONS =
       Set.of("exp", "ln", "log", "log10", "power", "pow", "^");
 
-  IndexExpressions defineExpressions(IndexKey key) {
+  IndexExpressions defineExpressions(IndexKey key, int clusterVersion) {
     List<String> keyTexts = key.parts().stream().map(this::formatText).toList();
-    return bindTexts(keyTexts, key.predicate() == null ? null : formatText(key.predicate()));
+    return bindTexts(
+        keyTexts,
+        key.predicate() == null ? null : formatText(key.predicate()),
+        clusterVersion < IndexExpressions.SEMANTICS_VERSION
+            ? 0
+            : IndexExpressions.SEMANTICS_VERSION);
   }
 
   /** Returns the table with its indexes bound to the current names and types of its columns. */
@@ -43,12 +48,16 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
           IndexExpressions old = index.expressions();
           return old == null
               ? index
-              : index.withExpressions(
-                  bindTexts(
-                      old.keys().stream().map(IndexExpressions.Key::text).toList(),
-                      old.predicate()));
+              : index.withExpressions(rebindExpressions(old, old.semanticsVersion()));
         });
     return builder.buildTable();
+  }
+
+  IndexExpressions rebindExpressions(IndexExpressions old, int semanticsVersion) {
+    return bindTexts(
+        old.keys().stream().map(IndexExpressions.Key::text).toList(),
+        old.predicate(),
+        semanticsVersion);
   }
 
   private String formatText(Expression expression) {
@@ -63,7 +72,8 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
     return columns;
   }
 
-  private IndexExpressions bindTexts(List<String> keyTexts, @Nullable String predicate) {
+  private IndexExpressions bindTexts(
+      List<String> keyTexts, @Nullable String predicate, int semanticsVersion) {
     List<Column> columns =
         Stream.concat(keyTexts.stream(), Stream.ofNullable(predicate))
             .flatMap(text -> checkEnumTypes(SqlParser.parseExpression(text)).stream())
@@ -84,7 +94,7 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
               key instanceof BoundColumn column ? column.index() : IndexExpressions.NO_COLUMN,
               type));
     }
-    return new IndexExpressions(columns, List.copyOf(keys), predicate);
+    return new IndexExpressions(columns, List.copyOf(keys), predicate, semanticsVersion);
   }
 
   private static void checkImmutable(BoundExpression expression, String role) {

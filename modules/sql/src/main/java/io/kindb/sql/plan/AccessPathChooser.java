@@ -70,7 +70,7 @@ final class AccessPathChooser {
     var matcher = new IndexMatcher(context, node, restrictions);
     boolean needsLiterals = false;
     for (IndexSchema index : node.source().table().getIndexes()) {
-      if (holdsAllMatchingRows(index.getIndex())) {
+      if (holdsAllMatchingRows(index.getIndex()) && !index.isOutdated()) {
         Restrictions matched =
             index.getIndex().isPlain() ? restrictions : matcher.matchIndex(index);
         Choice choice =

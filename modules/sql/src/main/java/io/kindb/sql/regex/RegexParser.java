@@ -85,7 +85,7 @@ final class RegexParser {
     }
     if (acceptText("^") || acceptText("\\A")) {
       return Constraint.TEXT_START;
-    } else if (acceptText("$")) {
+    } else if (acceptText("$") || acceptText("\\z")) {
       return Constraint.TEXT_END;
     } else if (acceptText("\\y")) {
       return Constraint.WORD_BOUNDARY;
@@ -212,6 +212,9 @@ final class RegexParser {
       return null;
     }
     char letter = pattern.charAt(position + 1);
+    if (acceptText("\\p") || acceptText("\\P")) {
+      return readUnicodeClass(letter == 'P');
+    }
     CodePointSet set =
         switch (letter) {
           case 'd', 'D' -> CodePointSet.DIGIT;
@@ -224,6 +227,20 @@ final class RegexParser {
     }
     position += 2;
     return Character.isUpperCase(letter) ? set.createComplement() : set;
+  }
+
+  /** Reads {@code L}, <code>{Name}</code> or <code>{^Name}</code>. */
+  private CodePointSet readUnicodeClass(boolean negated) {
+    boolean hasBraces = acceptText("{");
+    boolean hasCaret = hasBraces && acceptText("^");
+    int end = hasBraces ? pattern.indexOf('}', position) : Math.min(position + 1, pattern.length());
+    CodePointSet set =
+        end < 0 ? null : UnicodeClasses.findClass(pattern.substring(position, end), ignoresCase);
+    if (set == null) {
+      throw createError("invalid escape \\ sequence");
+    }
+    position = hasBraces ? end + 1 : end;
+    return negated == hasCaret ? set : set.createComplement();
   }
 
   /** Reads a character, or an escape that stands for one. */
@@ -252,7 +269,11 @@ final class RegexParser {
       case 'r' -> '\r';
       case 't' -> '\t';
       case 'v' -> '\13';
-      case 'x' -> readNumber(16, MAX_PATTERN_LENGTH, Character.MAX_CODE_POINT);
+      case 'x' -> {
+        boolean hasBraces = acceptText("{");
+        int codePoint = readNumber(16, MAX_PATTERN_LENGTH, Character.MAX_CODE_POINT);
+        yield !hasBraces || acceptText("}") ? codePoint : -1;
+      }
       case '0' -> Math.max(0, readNumber(8, 2, Character.MAX_CODE_POINT));
       default -> -1;
     };

@@ -1,0 +1,130 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.IndexExpressions;
+import io.kindb.catalog.SqlException;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCategory;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Recognizes the immutable expressions whose result may have changed with cluster version 4. A
+ * false positive costs a rebuild, and a false negative gives wrong results.
+ */
+record ChangedExpressions(ExpressionBinder binder) {
+  private static final Set<String> COMPARISON_OPERATORS =
+      Set.of("=", "<>", "!=", "<", "<=", ">", ">=");
+
+  /** Patterns without options, named classes and most escapes, which match the same texts. */
+  private static final String SIMPLE_PATTERN =
+      "(?s)(?!.*(\\(\\?|\\[:))(?:[^\\\\]|\\\\[dDwW\\p{Punct}])*+";
+
+  /** Patterns of one class, whose matches also have the same bounds. */
+  private static final String SINGLE_CLASS_PATTERN = "(\\\\[dDwW]|\\[\\^?[\\w .+-]+])\\+?";
+
+  /** JSON paths in which no array index starts with whitespace. */
+  private static final String SIMPLE_PATH = "(?s)(?!.*\\p{javaWhitespace}[-+\\p{Nd}])[^\\\\]*";
+
+  /** Returns whether the index may have entries that differ from those of this release. */
+  static boolean affectsIndex(IndexExpressions expressions) {
+    if (!expressions.hasOlderSemantics()) {
+      return false;
+    }
+    var changes =
+        new ChangedExpressions(
+            BoundIndex.createBinder(BoundIndex.FUNCTIONS, expressions.columns(), 0));
+    try {
+      return expressions.listComputedTexts().stream()
+          .flatMap(text -> StoredExpressions.streamNodes(SqlParser.parseExpression(text)))
+          .anyMatch(changes::isChangedNode);
+    } catch (SqlException _) {
+      return true; // It was valid when it was stored. OutdatedKey reports the error.
+    }
+  }
+
+  private boolean isChangedNode(Expression node) {
+    return switch (node) {
+      case Expression.BinaryOperation operation ->
+          isChangedCall(operation.operator(), node.getChildren()) || isChangedConversion(node);
+      case Expression.FunctionCall call ->
+          isChangedCall(call.name().name(), call.arguments()) || isChangedConversion(node);
+      case Expression.Cast _ -> isChangedConversion(node);
+      case Expression.ArrayComparison comparison ->
+          !COMPARISON_OPERATORS.contains(comparison.operator());
+      case Expression.InList _ -> hasMixedTypes(node.getChildren().stream());
+      case Expression.Case(Expression operand, var branches, _) when operand != null ->
+          hasMixedTypes(
+              Stream.concat(
+                  Stream.of(operand), branches.stream().map(Expression.Case.When::condition)));
+      case Expression.RowConstructor row ->
+          row.fields().stream().anyMatch(Expression.RowConstructor.class::isInstance);
+      default -> false;
+    };
+  }
+
+  private boolean isChangedCall(String name, List<Expression> arguments) {
+    return switch (name) {
+      case "~*", "!~*" -> true;
+      case "~", "!~" -> !matchesLiteral(arguments.getLast(), SIMPLE_PATTERN);
+      case "substring", "regexp_match", "regexp_replace" ->
+          !(resolveType(arguments.get(1)).isInteger()
+              || (matchesLiteral(arguments.get(1), SINGLE_CLASS_PATTERN)
+                  && arguments.stream().skip(3).allMatch(flags -> matchesLiteral(flags, "g"))));
+      case "encode" -> !matchesLiteral(arguments.getLast(), "hex|escape");
+      case "nullif" -> hasMixedTypes(arguments.stream());
+      case "#>",
+          "#>>",
+          "#-",
+          "jsonb_set",
+          "json_extract_path",
+          "json_extract_path_text",
+          "jsonb_extract_path",
+          "jsonb_extract_path_text" ->
+          !arguments.stream().skip(1).allMatch(path -> matchesLiteral(path, SIMPLE_PATH));
+      default -> false;
+    };
+  }
+
+  /** The text of a float, and the conversions to {@code name} and {@code "char"}, have changed. */
+  private boolean isChangedConversion(Expression node) {
+    SqlType type = resolveType(node).getScalarType();
+    return type == SqlType.NAME
+        || type == SqlType.INTERNAL_CHAR
+        || (type != SqlType.BOOLEAN
+            && type.getCategory() != TypeCategory.NUMERIC
+            && node.getChildren().stream()
+                .anyMatch(child -> resolveType(child).getScalarType().isFloat()));
+  }
+
+  /** Types between which the conversion is exact count as one. */
+  private boolean hasMixedTypes(Stream<Expression> operands) {
+    return operands
+            .map(this::resolveType)
+            .filter(type -> type != SqlType.UNKNOWN)
+            .map(type -> type.isInteger() ? SqlType.NUMERIC : type)
+            .map(type -> type == SqlType.VARCHAR ? SqlType.TEXT : type)
+            .map(SqlType::getOid)
+            .distinct()
+            .count()
+        > 1;
+  }
+
+  /** An empty array has no type apart from its cast. */
+  private SqlType resolveType(Expression node) {
+    return node instanceof Expression.ArrayConstructor array && array.elements().isEmpty()
+        ? SqlType.UNKNOWN
+        : binder.bind(node).type();
+  }
+
+  /** Also accepts a literal with the cast to text or text[] that a dump gives it. */
+  private boolean matchesLiteral(Expression node, String pattern) {
+    return node instanceof Expression.Cast cast
+        ? resolveType(cast).getScalarType() == SqlType.TEXT
+            && matchesLiteral(cast.operand(), pattern)
+        : node instanceof Expression.Literal literal && literal.text().matches(pattern);
+  }
+}
