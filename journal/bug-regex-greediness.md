@@ -15,6 +15,6 @@ forwards, and takes the preferred common position.
 preference. With that rule, 50,000 random patterns agreed, on five texts each.
 
 **Cost.** Groups take further passes over the match, which count as steps. An expression index on `regexp_replace`, `regexp_match` or
-`substring` may hold entries of the old rule, and must be created again.
+`substring` may hold entries of the old rule, and is [rebuilt](bug-upgrade-changed-stored-expressions.md).
 
 **Tests.** `RandomRegexTest` and `sql/compatible/regex_preferences.test`. Both compare with PostgreSQL, and both failed before the fix.

@@ -112,7 +112,7 @@ public final class IndexRebuilder {
                         && older.index.isOutdated())
             .min(
                 Comparator.comparing((TableIndex older) -> !older.index.isUnique())
-                    .thenComparing(older -> older.index.getIndex().id()));
+                    .thenComparingInt(older -> older.index.getIndex().id()));
     running = next.isPresent();
     if (next.isPresent()) {
       boolean canRebuild =

@@ -59,6 +59,13 @@ public sealed interface RowWrite {
     }
   }
 
+  /** Returns the write of ON DELETE SET NULL. As in a cascade step, no index can refuse it (I9). */
+  static Put createSetNull(
+      TableSchema table, Row oldRow, @Nullable Object[] values, RandomGenerator random) {
+    Row row = table.updateRowWithoutLimits(oldRow, values, Row.generateStamp(random));
+    return new Put(table, oldRow, row, table.getRowCodec().encodePayload(row));
+  }
+
   /** Returns the write that gives {@code oldRow}, or else a new row, these values. */
   static Put createPut(
       TableSchema table, @Nullable Row oldRow, @Nullable Object[] values, RandomGenerator random) {

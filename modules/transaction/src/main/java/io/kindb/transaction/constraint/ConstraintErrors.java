@@ -103,6 +103,12 @@ public final class ConstraintErrors {
     createRowValidator(table).accept(values);
   }
 
+  /** As {@link #checkActionResult}, without the validated CHECKs: none reads a cleared column. */
+  void checkSetNullResult(Table table, @Nullable Object[] values) {
+    createRowValidator(table, check -> !check.validated() || check.state() != ElementState.PUBLIC)
+        .accept(values);
+  }
+
   /** Returns those of {@code rows} that violate a public CHECK constraint of {@code table}. */
   List<Row> selectCheckViolations(Table table, List<Row> rows) {
     Predicate<@Nullable Object[]> isValid =
@@ -115,8 +121,16 @@ public final class ConstraintErrors {
 
   /** Returns a function that throws if a row's values violate a NOT NULL or CHECK constraint. */
   public Consumer<@Nullable Object[]> createRowValidator(Table table) {
+    return createRowValidator(table, _ -> true);
+  }
+
+  private Consumer<@Nullable Object[]> createRowValidator(
+      Table table, Predicate<CheckConstraint> checkFilter) {
     List<CheckConstraint> checks =
-        table.checks().stream().filter(check -> check.state().isWritable()).toList();
+        table.checks().stream()
+            .filter(check -> check.state().isWritable())
+            .filter(checkFilter)
+            .toList();
     List<Predicate<@Nullable Object[]>> predicates =
         checks.stream().map(check -> evaluator.compileCheck(table, check)).toList();
     return values -> {

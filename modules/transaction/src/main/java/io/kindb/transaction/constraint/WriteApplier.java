@@ -61,7 +61,8 @@ public final class WriteApplier {
       Row row,
       @Nullable Object[] values,
       @Nullable Edge deletingEdge,
-      int actionCount) {}
+      int actionCount,
+      boolean onlySetsNull) {}
 
   private final WriteScope scope;
   private final WriteBuffer buffer;
@@ -356,7 +357,8 @@ public final class WriteApplier {
     for (Row child : children) {
       Outcome earlier =
           outcomes.getOrDefault(
-              child.key(), new Outcome(action.edge.getChild(), child, child.values(), null, 0));
+              child.key(),
+              new Outcome(action.edge.getChild(), child, child.values(), null, 0, true));
       if (earlier.row.version() != child.version()) {
         throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
       }
@@ -381,7 +383,12 @@ public final class WriteApplier {
               ? edge.clearReference(values)
               : getUpdateActions().computeValues(edge, action.oldParent, action.newParent, values);
     }
-    return new Outcome(earlier.table, earlier.row, values, deletingEdge, earlier.actionCount + 1);
+    boolean onlySetsNull =
+        earlier.onlySetsNull
+            && action.newParent == null
+            && edge.getDeleteBehavior() == DeleteBehavior.SET_NULL;
+    return new Outcome(
+        earlier.table, earlier.row, values, deletingEdge, earlier.actionCount + 1, onlySetsNull);
   }
 
   private UpdateActions getUpdateActions() {
@@ -404,6 +411,10 @@ public final class WriteApplier {
       return new RowWrite.Delete(outcome.table, outcome.row);
     }
     blockerCheck.checkUpdatedRow(outcome.table, outcome.row);
+    if (outcome.onlySetsNull && !outcome.table.checksNetEffect()) {
+      scope.errors().checkSetNullResult(outcome.table.getTable(), outcome.values);
+      return RowWrite.createSetNull(outcome.table, outcome.row, outcome.values, scope.random());
+    }
     scope.errors().checkActionResult(outcome.table.getTable(), outcome.values);
     return RowWrite.createPut(outcome.table, outcome.row, outcome.values, scope.random());
   }
