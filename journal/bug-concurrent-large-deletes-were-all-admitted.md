@@ -17,5 +17,6 @@ and only `statement_timeout` limits that. Each permit is free again after at mos
 Version 4 has one more request and abort reason.
 
 **Still open.** A large tree below fewer than 64 children gets no estimate, and the sample can miss a single large branch. Those deletes have only the limit of their loop.
+`CascadePermitTest.largeTreesBelowOneChildRunTwoAtATime` is expected to fail.
 
 **Test.** `CascadePermitTest`, `CascadePermitTableTest` and `CascadeDeadlineTest.burstOfDeletesWithManyGrandchildrenIsDelayed`.

@@ -9,8 +9,10 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The limit on large cascades holds for the whole cluster, wherever their roots are (I11). */
@@ -22,21 +24,20 @@ class CascadePermitTest {
   private final Simulation simulation = cluster.getSimulation();
   private final SimulatedConnection connection = cluster.connect(0);
 
-  @Test
-  void largeDeletesRunTwoAtATimeAndSmallOnesPassThem() {
+  @BeforeEach
+  void createTables() {
     connection.query(
         """
         CREATE TABLE workspaces (id int PRIMARY KEY);
         CREATE TABLE projects (id int PRIMARY KEY, workspace_id int REFERENCES workspaces ON DELETE CASCADE);
         CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE)""");
-    IntStream.range(0, LARGE_WORKSPACE_COUNT).forEach(id -> createWorkspace(id, 34_000));
-    createWorkspace(LARGE_WORKSPACE_COUNT, 2_000);
-    simulation.setCallDelay(
-        request ->
-            request instanceof PartitionRequest.Envelope envelope
-                    && envelope.request() instanceof PartitionRequest.ApplySteps
-                ? 600_000
-                : 0);
+  }
+
+  @Test
+  void largeDeletesRunTwoAtATimeAndSmallOnesPassThem() {
+    IntStream.range(0, LARGE_WORKSPACE_COUNT).forEach(id -> createWorkspace(id, 100, 34_000));
+    createWorkspace(LARGE_WORKSPACE_COUNT, 100, 2_000);
+    blockSteps();
 
     List<Promise<SqlResult>> deletes =
         IntStream.range(0, 3).mapToObj(id -> startDelete(id, 0)).toList();
@@ -58,15 +59,37 @@ class CascadePermitTest {
     assertThat(connection.query("SELECT id FROM tasks")).isEmpty();
   }
 
-  private void createWorkspace(int workspaceId, int taskCount) {
+  @Test
+  @ExpectedFailure("a delete with fewer than 64 children gets no size estimate")
+  void largeTreesBelowOneChildRunTwoAtATime() {
+    IntStream.range(0, 3).forEach(id -> createWorkspace(id, 1, 34_000));
+    blockSteps();
+
+    List<Promise<SqlResult>> deletes =
+        IntStream.range(0, 3).mapToObj(id -> startDelete(id, 0)).toList();
+    simulation.runFor(1_000);
+
+    assertThat(deletes).filteredOn(Promise::isDone).hasSize(2);
+  }
+
+  private void blockSteps() {
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.ApplySteps
+                ? 600_000
+                : 0);
+  }
+
+  private void createWorkspace(int workspaceId, int projectCount, int taskCount) {
     connection.query("INSERT INTO workspaces VALUES (%d)".formatted(workspaceId));
     connection.query(
-        "INSERT INTO projects SELECT %d * 100 + n, %<d FROM generate_series(0, 99) n"
-            .formatted(workspaceId));
+        "INSERT INTO projects SELECT %d * 100 + n, %<d FROM generate_series(0, %d - 1) n"
+            .formatted(workspaceId, projectCount));
     for (int firstId = 0; firstId < taskCount; firstId += 2_000) {
       connection.query(
-          "INSERT INTO tasks SELECT %d * 100000 + n, %<d * 100 + n %% 100 FROM generate_series(%d, %<d + 1999) n"
-              .formatted(workspaceId, firstId));
+          "INSERT INTO tasks SELECT %d * 100000 + n, %<d * 100 + n %% %d FROM generate_series(%d, %<d + 1999) n"
+              .formatted(workspaceId, projectCount, firstId));
     }
   }
 
