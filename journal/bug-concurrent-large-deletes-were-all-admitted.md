@@ -12,8 +12,11 @@ since it repeats the statement's checks, and ends with 40001 after 70 s.
 
 With the fix, the six deletes returned after 55, 68, 98, 119, 129 and 138 s, at a load average of 81 on 32 cores. So two at a time can still exceed 60 s on overloaded CPUs.
 
+A model tester then saw 13 deletes commit within 49 s on 16 overloaded nodes with four permits, after a node was killed. The first version gave up after 5 s without an estimate or an answer,
+and lost its permits at leader changes. The timeouts are now longer, and permits outlast leaders. That run was not repeated.
+
 **Cost.** A delete with at least 64 children that may have children pays at least one refused commit, and a round of reads for each level. A large delete keeps its locks while it waits,
-and only `statement_timeout` limits that. Each permit is free again after at most 60 s. At the start of a burst, a loop's third delete in a table waits for one of the first two, for about 2 s at most.
+and only `statement_timeout` limits that. Each permit is free again after 300 s, or 60 s after its holder has failed. At the start of a burst, a loop's third delete in a table waits for one of the first two, for about 2 s at most.
 Version 4 has one more request and abort reason.
 
 **Still open.** A large tree below fewer than 64 children gets no estimate, and the sample can miss a single large branch. Those deletes have only the limit of their loop.

@@ -18,7 +18,7 @@ final class CascadePermitClient {
 
   private static final int NODES_PER_PERMIT = 4;
   private static final long POLL_INTERVAL_MILLIS = 100;
-  private static final long REQUEST_TIMEOUT_MILLIS = 5_000;
+  private static final long REQUEST_TIMEOUT_MILLIS = 30_000;
 
   private final Gateway gateway;
   private final TransactionId age;

@@ -33,21 +33,18 @@ final class CascadeSizeEstimator {
 
   private static final int PAGE_SIZE = 1_024;
   private static final int MAX_DEPTH = 8;
-  private static final long TIMEOUT_MILLIS = 5_000;
 
   /** A child range that represents {@code weight} ranges of its level. */
   private record Range(Edge edge, byte[] prefix, double weight) {}
 
   private final Gateway gateway;
   private final Schema schema;
-  private final long deadlineMillis;
   private final Map<Integer, List<Range>> nextRangesByForeignKeyId = new TreeMap<>();
   private double stepCount;
 
   CascadeSizeEstimator(Gateway gateway, Schema schema) {
     this.gateway = gateway;
     this.schema = schema;
-    deadlineMillis = gateway.loop().getMonotonicMillis() + TIMEOUT_MILLIS;
   }
 
   /**
@@ -103,7 +100,7 @@ final class CascadeSizeEstimator {
             0);
     return gateway
         .router()
-        .send(partitionId, request, deadlineMillis)
+        .send(partitionId, request)
         .then(
             response -> {
               if (!(response instanceof PartitionResponse.Page page)) {

@@ -48,15 +48,25 @@ class CascadePermitTest {
     assertThat(simulation.await(startDelete(3, 1_000)).getSqlState())
         .isEqualTo(SqlState.QUERY_CANCELED);
 
-    // Stalled cascades stop counting 60 s after their commits.
-    simulation.runUntil(() -> deletes.stream().allMatch(Promise::isDone), 31_000);
+    // The permits outlast the leaders of their roots and of the permit table.
+    for (int index = 0; index < NODE_COUNT; index++) {
+      if (index >= deletes.size() || deletes.get(index).isDone()) {
+        cluster.killNode(index);
+        cluster.startNode(index);
+        simulation.runFor(6_000);
+      }
+    }
+    assertThat(deletes).filteredOn(Promise::isDone).hasSize(2);
+
+    // Stalled cascades stop counting 300 s after the grant.
+    simulation.runUntil(() -> deletes.stream().allMatch(Promise::isDone), 301_000);
     deletes.forEach(delete -> delete.getValue().requireSuccess());
     simulation.setCallDelay(_ -> 0);
-    simulation.await(startDelete(3, 1_000)).requireSuccess();
+    simulation.await(startDelete(3, 50_000)).requireSuccess();
     simulation.runUntil(
         () -> cluster.listBacklogs().stream().allMatch(backlog -> backlog.tombstoneCount() == 0),
         60_000);
-    assertThat(connection.query("SELECT id FROM tasks")).isEmpty();
+    assertThat(cluster.connect(0).query("SELECT id FROM tasks")).isEmpty();
   }
 
   @Test

@@ -10,10 +10,16 @@ import java.util.TreeMap;
  * transaction is served first. It is not replicated: a new leader learns it from the next renewals.
  */
 final class CascadePermitTable {
-  private static final long LEASE_MILLIS = 10_000;
+  private static final long WAITER_LEASE_MILLIS = 10_000;
+
+  /** The cascade of a failed holder continues under another leader. */
+  private static final long HOLDER_LEASE_MILLIS = 60_000;
+
+  /** A new leader grants nothing until the holders have had this long to renew. */
+  private static final long RECOVERY_MILLIS = 3_000;
 
   /** A stalled cascade stops counting after this long, so every wait for a permit ends. */
-  private static final long MAX_HOLD_MILLIS = 60_000;
+  private static final long MAX_HOLD_MILLIS = 300_000;
 
   private static final class Lease {
     boolean granted;
@@ -22,10 +28,20 @@ final class CascadePermitTable {
   }
 
   private final SortedMap<TransactionId, Lease> leasesByAge = new TreeMap<>();
+  private final long startMillis;
+
+  CascadePermitTable(long startMillis) {
+    this.startMillis = startMillis;
+  }
 
   /** Returns whether the transaction of {@code request} holds a permit afterwards. */
   boolean updatePermit(UpdateCascadePermit request, long nowMillis) {
-    leasesByAge.values().removeIf(lease -> nowMillis - lease.renewalMillis > LEASE_MILLIS);
+    leasesByAge
+        .values()
+        .removeIf(
+            lease ->
+                nowMillis - lease.renewalMillis
+                    > (lease.granted ? HOLDER_LEASE_MILLIS : WAITER_LEASE_MILLIS));
     if (request.action() == UpdateCascadePermit.Action.RELEASE) {
       leasesByAge.remove(request.age());
       return false;
@@ -34,7 +50,8 @@ final class CascadePermitTable {
     lease.renewalMillis = nowMillis;
     if (!lease.granted
         && (request.action() == UpdateCascadePermit.Action.RENEW
-            || countPredecessors(request.age(), nowMillis) < request.permitCount())) {
+            || (nowMillis - startMillis >= RECOVERY_MILLIS
+                && countPredecessors(request.age(), nowMillis) < request.permitCount()))) {
       lease.granted = true;
       lease.grantMillis = nowMillis;
     }

@@ -1,5 +1,8 @@
 package io.kindb.partition.leader;
 
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
@@ -23,10 +26,18 @@ public final class CascadePermits {
     boolean granted;
 
     /** The cascade of the last admitted attempt. */
-    CascadeAdmission.@Nullable Cascade cascade;
+    private CascadeAdmission.@Nullable Cascade cascade;
 
+    private @Nullable Tombstone tombstone;
     private long lastAttemptMillis;
+    private boolean awaitsRoots;
     private boolean released;
+
+    /** {@code admittedTombstone} is one of the admitted attempt's tombstones. */
+    void recordAdmission(CascadeAdmission.Cascade admittedCascade, Tombstone admittedTombstone) {
+      cascade = admittedCascade;
+      tombstone = admittedTombstone;
+    }
   }
 
   private final EventLoop loop;
@@ -62,10 +73,18 @@ public final class CascadePermits {
   /** Returns whether {@code permit} is released. */
   private boolean releaseIfUnused(Permit permit) {
     CascadeAdmission.Cascade cascade = permit.cascade;
-    if (cascade == null || cascade.holders.isEmpty()) {
-      permit.released |=
-          (cascade != null && cascade.committed)
-              || loop.getMonotonicMillis() - permit.lastAttemptMillis > IDLE_TIMEOUT_MILLIS;
+    if (permit.awaitsRoots || (cascade != null && !cascade.holders.isEmpty())) {
+      return permit.released;
+    }
+    if (cascade != null && cascade.committed) {
+      // The roots have completed, or have a new leader.
+      permit.awaitsRoots = true;
+      Tombstone tombstone = requireNonNull(permit.tombstone);
+      executor
+          .awaitRoots(tombstone.cascadeId(), new int[] {Keys.getPartitionId(tombstone.rowKey())})
+          .onValue(_ -> permit.released = true);
+    } else {
+      permit.released |= loop.getMonotonicMillis() - permit.lastAttemptMillis > IDLE_TIMEOUT_MILLIS;
     }
     return permit.released;
   }

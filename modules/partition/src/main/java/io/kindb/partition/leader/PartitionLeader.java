@@ -39,7 +39,7 @@ public final class PartitionLeader {
   private final ReadHandler reads;
   private final RowLockHandler rowLocks;
   private final TombstoneTracker tombstones;
-  private final CascadePermitTable cascadePermits = new CascadePermitTable();
+  private final CascadePermitTable cascadePermits;
   private final OutcomeSweeper sweeper;
   private final Participant participant;
   private final StepHandler steps;
@@ -63,6 +63,7 @@ public final class PartitionLeader {
     rowLocks = new RowLockHandler(leadership, fence);
     var cleanup = new CleanupWriter(leadership);
     var subtrees = new SubtreeRemover(leadership, fence, cleanup, this::awaitEvaluatedAttempts);
+    cascadePermits = new CascadePermitTable(leadership.getMonotonicMillis());
     tombstones = new TombstoneTracker(leadership, cleanup, subtrees);
     staleEntries = new StaleEntryQueue(leadership);
     sequences = new SequenceAllocator(leadership);

@@ -137,7 +137,9 @@ final class PrepareEvaluator {
       return AbortReason.CASCADE_BACKLOG;
     }
     if (permit != null) {
-      permit.cascade = context.cascadeAdmission().findCascade(request.id());
+      permit.recordAdmission(
+          requireNonNull(context.cascadeAdmission().findCascade(request.id())),
+          tombstones.getFirst());
     }
     return null;
   }

@@ -8,7 +8,7 @@ import io.kindb.partition.protocol.TransactionId;
 import org.junit.jupiter.api.Test;
 
 class CascadePermitTableTest {
-  private final CascadePermitTable table = new CascadePermitTable();
+  private final CascadePermitTable table = new CascadePermitTable(-10_000);
 
   @Test
   void releasedPermitGoesToTheOldestWaiter() {
@@ -24,8 +24,15 @@ class CascadePermitTableTest {
   void permitOfAnEarlierLeaderCountsUntilItsLeaseExpires() {
     assertThat(updatePermit(1, Action.ACQUIRE, 0)).isTrue();
     assertThat(updatePermit(2, Action.RENEW, 5_000)).isTrue();
-    assertThat(updatePermit(3, Action.ACQUIRE, 11_000)).isFalse();
-    assertThat(updatePermit(3, Action.ACQUIRE, 16_000)).isTrue();
+    assertThat(updatePermit(3, Action.ACQUIRE, 61_000)).isFalse();
+    assertThat(updatePermit(3, Action.ACQUIRE, 66_000)).isTrue();
+  }
+
+  @Test
+  void newLeaderWaitsForRenewalsBeforeItGrants() {
+    assertThat(updatePermit(1, Action.ACQUIRE, -10_000)).isFalse();
+    assertThat(updatePermit(2, Action.RENEW, -9_500)).isTrue();
+    assertThat(updatePermit(1, Action.ACQUIRE, 0)).isFalse();
   }
 
   private boolean updatePermit(int age, Action action, long nowMillis) {
