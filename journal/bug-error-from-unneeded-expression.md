@@ -11,6 +11,6 @@ a filter on rows beyond LIMIT, gave 22012.
 filtered again row by row, so the error appears only if its row is reached. That second pass is the only cost.
 
 **What failed.** An independent model tester (fixes of SQL) broke the first version twice. A condition that ran first raised its own error, although an inner condition guarded it; the early
-test now only skips work. And EXISTS dropped a `nextval` of a FROM subquery; it now keeps any list with an effect.
+test now only skips work. And EXISTS dropped a `nextval` of a FROM subquery; keeping every list with an effect was wrong too, as another tester showed. A plain query over tables now loses its list, and any other query only a list without effects.
 
 **Test.** `sql/compatible/unneeded_expressions.test`, which also runs on PostgreSQL. It failed before the fix.

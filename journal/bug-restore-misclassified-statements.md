@@ -10,6 +10,8 @@ ignored a script's ROLLBACK.
 **Fix.** The default is reversed: only a constant setting is repeated, and after any other mention of `set_config` the rows load on the script's own connection. Comments no longer affect the
 classification. The check runs DO, and represents the script's blocks by savepoints.
 
+Another tester then found that DISCARD ALL did not reach the loading connections. It now does, and `discardAllResetsTheSettingsOfRows` failed before that.
+
 **Cost.** Such a script loads without parallel jobs.
 
 **Tests.** `RestoreScriptTest.computedSettingRunsOnceAndAppliesToRows` and four cases of `truncatedOrUnsupportedScriptChangesNothing` failed before the fix.

@@ -154,6 +154,18 @@ class RestoreScriptTest {
     assertThat(cluster.queryNumbers(0, "SELECT nextval('archive.calls')")).containsExactly(3L);
   }
 
+  @Test
+  void discardAllResetsTheSettingsOfRows() throws Exception {
+    restoreScript(
+        """
+        CREATE SCHEMA archive; SET search_path = archive; CREATE TABLE tasks (id int); DISCARD ALL;
+        COPY tasks FROM stdin;
+        1
+        \\.
+        """);
+    assertThat(listTaskIds()).containsExactly(1L, 100L);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -11,6 +11,7 @@ enum StatementKind {
   /** Has a constant value, so it can be repeated on other connections. */
   SETTING(
       "(RE)?SET\\b(?!\\s+CONSTRAINTS\\b)|SELECT\\s+(pg_catalog\\.)?set_config\\((\\s*'[^']*'\\s*,){2}\\s*(true|false)\\s*\\)$"),
+  DISCARD("DISCARD\\b"),
   QUERY("SELECT\\b"),
   CHAINED_END("(COMMIT|END|ROLLBACK|ABORT)\\b.*\\bAND\\s+CHAIN"),
   BEGIN("(BEGIN|START)\\b"),
@@ -40,7 +41,7 @@ enum StatementKind {
   /** Transaction control decides which earlier settings last. */
   boolean affectsSettings() {
     return switch (this) {
-      case SETTING, BEGIN, SAVEPOINT, ROLLBACK_TO_SAVEPOINT, ROLLBACK, COMMIT -> true;
+      case SETTING, DISCARD, BEGIN, SAVEPOINT, ROLLBACK_TO_SAVEPOINT, ROLLBACK, COMMIT -> true;
       case TEXT_COPY, COPY_WITH_OPTIONS, CHAINED_END, DEFINITION, QUERY, OTHER -> false;
     };
   }

@@ -68,6 +68,9 @@ final class SupportCheck {
           inBlock = false;
         }
         case SAVEPOINT, ROLLBACK_TO_SAVEPOINT -> definitions.add(new Definition(sql, lineNumber));
+        case DISCARD ->
+            definitions.add(
+                new Definition(sql.replaceFirst("(?is)DISCARD.*ALL", "RESET ALL"), lineNumber));
         case OTHER -> {}
       }
     }

@@ -2,11 +2,14 @@ package io.kindb.sql.plan;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.Query;
+import io.kindb.sql.execution.Aggregate;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.SetMembership;
 import io.kindb.sql.execution.Subquery;
+import io.kindb.sql.execution.Window;
 import io.kindb.sql.expression.BoundArrayComparison;
 import io.kindb.sql.expression.BoundComparison;
 import io.kindb.sql.expression.BoundConstant;
@@ -18,10 +21,12 @@ import java.util.List;
 /** Plans one subquery of an expression, and binds the slot through which its value is read. */
 final class SubqueryBinder {
   private final PlanContext context;
+  private final Query query;
   private final QueryPlan plan;
   private final List<BoundExpression> arguments;
 
   SubqueryBinder(ClauseBinder clause, Query query) {
+    this.query = query;
     context = clause.getContext();
     Environment nested = Environment.createNested(clause);
     plan = context.planSubquery(nested, query).resolveUnknownTypes(context);
@@ -30,12 +35,30 @@ final class SubqueryBinder {
 
   BoundExpression bindExists() {
     Operator rows =
-        plan.operator() instanceof Project selectList
-                && selectList.expressions().stream().allMatch(context::isRepeatable)
+        plan.operator() instanceof Project selectList && isUnneeded(selectList)
             ? selectList.input()
             : plan.operator();
     return context.addSlot(
         new Subquery(Subquery.Kind.EXISTS, rows, SqlType.BOOLEAN, arguments), SqlType.BOOLEAN, -1);
+  }
+
+  /**
+   * PostgreSQL skips even the effects of a plain query's list, but not those of a FROM subquery.
+   */
+  private boolean isUnneeded(Project selectList) {
+    boolean isPlain =
+        query.body() instanceof Query.Select select
+            && select.having() == null
+            && query.offset() == null
+            && !(selectList.input() instanceof Aggregate || selectList.input() instanceof Window)
+            && select.from().stream().allMatch(SubqueryBinder::namesOnlyTables);
+    return isPlain || selectList.expressions().stream().allMatch(context::isRepeatable);
+  }
+
+  private static boolean namesOnlyTables(FromItem item) {
+    return item instanceof FromItem.Join join
+        ? namesOnlyTables(join.left()) && namesOnlyTables(join.right())
+        : item instanceof FromItem.Relation;
   }
 
   BoundExpression bindScalar() {
