@@ -121,6 +121,26 @@ class CascadeDeadlineTest {
     assertThat(simulation.tryRunUntil(this::isIdle, 60_000)).isTrue();
   }
 
+  @Test
+  @ExpectedFailure("a cascade is admitted even if the cluster cannot apply its steps in 60 s")
+  void wideCascadeOnASlowClusterEndsWithin60Seconds() {
+    connection.query("CREATE TABLE parents (id int PRIMARY KEY)");
+    connection.query(
+        "CREATE TABLE children (id text PRIMARY KEY, parent_id int REFERENCES parents ON DELETE CASCADE)");
+    connection.query("INSERT INTO parents VALUES (1)");
+    for (int firstId = 0; firstId < 28_000; firstId += 250) {
+      connection.query(
+          "INSERT INTO children SELECT n::text || repeat('x', 2000), 1 FROM generate_series(%d, %<d + 249) n"
+              .formatted(firstId));
+    }
+    // Slow steps and long keys replace the millions of rows that a real cluster needs for 60 s.
+    delaySteps(5_000);
+
+    simulation.await(startDelete(1));
+
+    assertThat(simulation.tryRunUntil(this::isIdle, 60_000)).isTrue();
+  }
+
   private void createChain(int depth) {
     connection.query(
         "CREATE TABLE parents (id int PRIMARY KEY, parent_id int REFERENCES parents ON DELETE CASCADE)");
