@@ -12,9 +12,11 @@ Each statement has its own snapshot, and an additive block was never checked.
 
 ## Fix
 
-`COMMIT` fails with 40001 if the block has created a table, its first read of a source was a query, and a later read met a newer row.
+`COMMIT` fails with 40001 if the block has copied from a source, and then updated a row that is newer than the copy.
 
-This is partial. Two fills of one block can still read different values of a row. No write is lost, but no serial order gives that result.
+The first fix required a new table, and the copy to be the source's first read. A second independent model tester (fixes of locks and migrations) showed the bug again with a fill before the copy, and with an existing target table.
+
+This is partial. Two fills or two copies of one block can still read different rows. No write is lost, but no serial order gives that result.
 
 ## Alternatives
 
@@ -22,8 +24,8 @@ Failing every block that meets a newer row would refuse any two fills under traf
 
 ## Cost
 
-Such a block needs `LOCK TABLE` under traffic.
+Such a block needs `LOCK TABLE` under traffic. Statements after a fill still take a certain snapshot, until one has queried the table; that was not timed.
 
 ## Test
 
-`CopyMigrationTest.rowThatTheCopyMissedIsNotMarkedAsCopied`. `fillsOfOneBlockReadTheSameValues` is expected to fail.
+`CopyMigrationTest.rowThatTheCopyMissedIsNotMarkedAsCopied`. `fillsOfOneBlockReadTheSameValues` and `copiesOfOneBlockReadTheSameRows` are expected to fail.

@@ -22,4 +22,4 @@ More blocks get 40001 under traffic, and need `LOCK TABLE`: for example `ALTER T
 
 `CopyMigrationTest.updateOfReplacedDataIsNotLost`, and `MigrationInterleavingTest`, which compares random interleavings with their serial orders. On the released code, 37 of its 200 seeds fail. `additiveBlockCommitsBesideWriters` covers what must stay online.
 
-Seed 100713 later showed a block that failed with 23505 for a row that another session had inserted after its read. A duplicate in a copy source now runs the check first, and gives 40001.
+Seed 100713 later showed a block that failed with 23505 for a row that another session had inserted after its read. Such a duplicate now gives 40001 (`DuplicateKeyCheck`).

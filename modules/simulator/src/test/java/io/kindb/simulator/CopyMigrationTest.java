@@ -78,14 +78,83 @@ class CopyMigrationTest {
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
-  @Test
-  void rowThatTheCopyMissedIsNotMarkedAsCopied() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE roles SET level = 5 WHERE id = 2 | (1, 3)         | UNIQUE_VIOLATION
+          UPDATE roles SET level = 5              | (1, 3)         | UNIQUE_VIOLATION
+          UPDATE roles SET level = 5              | (3, 1)         | UNIQUE_VIOLATION
+          INSERT INTO roles VALUES (4, 4)         | (3, 3), (3, 3) | UNIQUE_VIOLATION
+          INSERT INTO roles VALUES (4, 4)         | (3, 4)         | SERIALIZATION_FAILURE
+          UPDATE roles SET code = 3 WHERE id = 2  | (3, 3)         | SERIALIZATION_FAILURE
+          """)
+  void duplicateIsRetryableOnlyIfTheKeyIsNewerThanTheFirstRead(
+      String write, String values, SqlState expected) {
     migration.query(
-        "BEGIN; ALTER TABLE tasks ADD is_copied bool; CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks");
+        "CREATE TABLE roles (id int PRIMARY KEY, code int UNIQUE, level int); INSERT INTO roles VALUES (1, 1), (2, 2)");
+    migration.query("BEGIN; ALTER TABLE roles ADD rank int; UPDATE roles SET rank = level");
+    other.query(write);
+    migration.query("SAVEPOINT seed");
+
+    assertThat(migration.awaitResult("INSERT INTO roles VALUES " + values).getSqlState())
+        .isEqualTo(expected);
+    migration.query("ROLLBACK TO seed; COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks",
+        "CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks; SAVEPOINT s",
+        "CREATE TABLE copies (id int); SELECT id FROM tasks; INSERT INTO copies VALUES (1)",
+        "UPDATE tasks SET is_copied = false; CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks",
+        "INSERT INTO projects SELECT id + 10 FROM tasks"
+      })
+  void rowThatTheCopyMissedIsNotMarkedAsCopied(String copy) {
+    String copyBlock = "BEGIN; ALTER TABLE tasks ADD is_copied bool; " + copy;
+    migration.query(copyBlock);
     other.query("INSERT INTO tasks VALUES (0)");
     migration.query("UPDATE tasks SET is_copied = true");
 
     assertCommitIsRefused();
+    migration.query(copyBlock + "; UPDATE tasks SET is_copied = true; COMMIT");
+  }
+
+  @Test
+  void rowInsertedBetweenAFillAndTheCopyIsCopied() {
+    migration.query(
+        "BEGIN; ALTER TABLE tasks ADD is_copied bool; UPDATE tasks SET is_copied = false");
+    other.query("INSERT INTO tasks VALUES (0)");
+    migration.query(
+        "CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks; UPDATE tasks SET is_copied = true; COMMIT");
+
+    assertThat(other.query("SELECT count(*) FROM copies")).containsExactly(List.of(TASK_COUNT + 1));
+  }
+
+  @Test
+  void copyInBatchesCommitsBesideAnUpdate() {
+    migration.query(
+        "BEGIN; CREATE TABLE copies (id int PRIMARY KEY REFERENCES tasks); INSERT INTO copies SELECT id FROM tasks WHERE id <= 1");
+    other.query("UPDATE tasks SET points = 2 WHERE id = 2");
+    migration.query("INSERT INTO copies SELECT id FROM tasks WHERE id > 1; COMMIT");
+
+    assertThat(other.query("SELECT count(*) FROM copies")).containsExactly(List.of(TASK_COUNT));
+  }
+
+  @Test
+  @ExpectedFailure("the second copy of an additive block sees a write that the first has missed")
+  void copiesOfOneBlockReadTheSameRows() {
+    migration.query(
+        """
+        BEGIN; CREATE TABLE first (id int REFERENCES tasks); CREATE TABLE second (id int);
+        INSERT INTO first SELECT id FROM tasks""");
+    other.query("INSERT INTO tasks VALUES (0)");
+    migration.query("INSERT INTO second SELECT id FROM tasks; COMMIT");
+
+    assertThat(other.query("SELECT count(*) FROM second"))
+        .isEqualTo(other.query("SELECT count(*) FROM first"));
   }
 
   @Test

@@ -199,6 +199,40 @@ class MigrationLockTest {
     assertThat(simulation.await(blocked).requireSuccess().getRowCount()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM tasks WHERE id = 77",
+        "UPDATE tasks SET points = 3 WHERE id = 77",
+        "SELECT FROM tasks WHERE id = 77 FOR UPDATE"
+      })
+  void lookupOfAnAbsentRowDoesNotWaitForALockedTable(String lookup) {
+    holder.query("BEGIN; SELECT FROM tasks WHERE id = 1 FOR UPDATE");
+    migration.query("BEGIN; LOCK TABLE tasks");
+    Promise<SqlResult> update = migration.execute("UPDATE tasks SET points = 2; COMMIT");
+    simulation.runFor(500);
+
+    assertThat(holder.awaitResult(lookup + "; COMMIT").error()).isNull();
+    simulation.await(update).requireSuccess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; DELETE FROM tasks WHERE id = 1",
+        "BEGIN; UPDATE tasks SET points = 2 WHERE id = 1"
+      })
+  void writeThatWaitsForARowLockOfTheMigrationFindsAReinsertedRow(String write) {
+    awaitTableEpochs();
+    migration.query(
+        "BEGIN; ALTER TABLE tasks ADD score int; DELETE FROM tasks; INSERT INTO tasks VALUES (1)");
+    Promise<SqlResult> blocked = holder.execute(write);
+    simulation.runFor(1_000);
+    migration.query("COMMIT");
+
+    assertThat(simulation.await(blocked).requireSuccess().getRowCount()).isEqualTo(1);
+  }
+
   @Test
   void bufferedReinsertOfACopiedValueFails() {
     assertWriteFails(

@@ -3,6 +3,7 @@ package io.kindb.transaction.execution;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.ElementState;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowPatch;
@@ -170,11 +171,19 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public void insertRow(TableSchema table, @Nullable Object[] values) {
+    for (TableSchema source : readTables) {
+      if (source.getId() != table.getId() && isCopySource(source)) {
+        state.getTransactionSchema().getCopySources().recordInsertSource(source.getId());
+      }
+    }
     writes.addWrite(RowWrite.createPut(table, null, values, state.getGateway().loop().getRandom()));
   }
 
   @Override
   public void updateRow(TableSchema table, Row row, @Nullable Object[] values) {
+    if (isCopySource(table)) {
+      state.getTransactionSchema().getCopySources().recordUpdate(table.getId(), row);
+    }
     writes.addWrite(
         RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom())
             .withFillStamp(state.getTransactionSchema().getFillStamp()));
@@ -273,7 +282,8 @@ final class BodyAttempt implements RowAccess {
   public Promise<List<@Nullable Row>> getRowToLock(
       TableSchema table, @Nullable Object[] keyValues, RowLockMode mode) {
     byte[] key = table.getPrimaryKeyCodec().encodePrefix(keyValues);
-    if (key == null) {
+    // In a read-only table, lockRows waits if the row exists.
+    if (key == null || table.getTable().state() == ElementState.READ_ONLY) {
       return getRows(table, List.<Object[]>of(keyValues));
     }
     state.checkLockable(table);

@@ -40,12 +40,16 @@ final class CopySources {
   private final Set<Integer> lockedTableIds = new TreeSet<>();
 
   /**
-   * The tables whose values may have left their rows. In any other, a delete removes the copy too.
+   * The tables whose values may have left their rows, with the timestamp of the first such read. In
+   * any other, a delete removes the copy too.
    */
-  private final Set<Integer> exportedTableIds = new TreeSet<>();
+  private final Map<Integer, Long> exportTimestampsByTableId = new TreeMap<>();
 
-  /** Those of {@link #exportedTableIds} whose first read was such a read. */
-  private final Set<Integer> firstExportedTableIds = new TreeSet<>();
+  /** The tables that an INSERT into another table has read. */
+  private final Set<Integer> insertSourceIds = new TreeSet<>();
+
+  /** The tables in which the block has updated a row that is newer than their first export. */
+  private final Set<Integer> outdatedExportIds = new TreeSet<>();
 
   private Map<Integer, Integer> baseIdsByTableId = Map.of();
 
@@ -93,13 +97,21 @@ final class CopySources {
     return getTableIds().stream().filter(this::isTracked).toList();
   }
 
-  /** Returns whether the first read may have copied the table, and a later one saw a newer row. */
-  boolean hasOutdatedExport(int tableId) {
-    return firstExportedTableIds.contains(tableId) && writtenTableIds.contains(tableId);
+  /**
+   * Returns whether the block may have copied the table, and has then updated a row that the copy
+   * has missed, for example to mark it as copied.
+   *
+   * @param writesNewTable whether the block has written a table that it created. Any query counts
+   *     as a copy then, since the client may have inserted its result.
+   */
+  boolean hasOutdatedExport(int tableId, boolean writesNewTable) {
+    return outdatedExportIds.contains(tableId)
+        && (writesNewTable || insertSourceIds.contains(tableId));
   }
 
-  boolean hasUnreadTable() {
-    return !getTableIds().containsAll(baseIdsByTableId.values());
+  /** Returns whether some table has been read at most in place. */
+  boolean hasUnexportedTable() {
+    return !exportTimestampsByTableId.keySet().containsAll(baseIdsByTableId.values());
   }
 
   /**
@@ -109,12 +121,21 @@ final class CopySources {
    */
   void recordRead(int viewedId, Snapshot snapshot, boolean isInPlace) {
     int tableId = getBaseId(viewedId);
-    if (!isInPlace && !firstSnapshotsByTableId.containsKey(tableId)) {
-      firstExportedTableIds.add(tableId);
-    }
     firstSnapshotsByTableId.computeIfAbsent(tableId, _ -> snapshot.createCopy());
     if (!isInPlace) {
-      exportedTableIds.add(tableId);
+      exportTimestampsByTableId.computeIfAbsent(tableId, _ -> snapshot.getTimestamp());
+    }
+  }
+
+  void recordInsertSource(int viewedId) {
+    insertSourceIds.add(getBaseId(viewedId));
+  }
+
+  /** Notes that the block updates {@code row}, which is the version that its statement has read. */
+  void recordUpdate(int tableId, Row row) {
+    if (isConcurrentWrite(tableId, row)
+        && row.version() > exportTimestampsByTableId.getOrDefault(tableId, Long.MAX_VALUE)) {
+      outdatedExportIds.add(tableId);
     }
   }
 
@@ -153,7 +174,7 @@ final class CopySources {
             })
         .then(
             rowCount ->
-                exportedTableIds.contains(table.getId())
+                exportTimestampsByTableId.containsKey(table.getId())
                     ? checkRowCount(table.getTable(), rowCount, readerFactory)
                     : Promise.done());
   }
@@ -165,11 +186,23 @@ final class CopySources {
   /** Each remaining row existed at the first read, so equal counts exclude a delete. */
   private Promise<Unit> checkRowCount(
       Table table, long rowCount, Function<@Nullable Snapshot, KeyReader> readerFactory) {
-    KeyReader keys = readerFactory.apply(firstSnapshotsByTableId.get(table.id()));
-    return TableScan.countRows(keys, table.id())
+    return checkFirstSnapshot(
+        table,
+        readerFactory,
+        keys -> TableScan.countRows(keys, table.id()).map(firstCount -> firstCount == rowCount));
+  }
+
+  /**
+   * Fails with SQLSTATE 40001 unless {@code condition} holds at the first read of {@code table}.
+   */
+  Promise<Unit> checkFirstSnapshot(
+      Table table,
+      Function<@Nullable Snapshot, KeyReader> readerFactory,
+      Function<KeyReader, Promise<Boolean>> condition) {
+    return condition
+        .apply(readerFactory.apply(firstSnapshotsByTableId.get(table.id())))
         .handle(
-            firstCount ->
-                firstCount == rowCount ? Promise.done() : Promise.failed(createError(table)),
+            isSatisfied -> isSatisfied ? Promise.done() : Promise.failed(createError(table)),
             failure ->
                 Promise.failed(
                     failure instanceof RetryException retry
@@ -178,7 +211,8 @@ final class CopySources {
                         : failure));
   }
 
-  private boolean isConcurrentWrite(int tableId, Row row) {
+  /** Returns whether another session wrote {@code row} after the first read of its table. */
+  boolean isConcurrentWrite(int tableId, Row row) {
     Snapshot snapshot = firstSnapshotsByTableId.get(tableId);
     return snapshot != null
         && row.version() > snapshot.getTimestamp()

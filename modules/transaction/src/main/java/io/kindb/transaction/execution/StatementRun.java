@@ -132,7 +132,7 @@ final class StatementRun<T> {
     bodyAttempt = attempt;
     return supersededCount >= MAX_SUPERSEDED_COUNT
             || (kind == StatementKind.IN_BLOCK
-                && (isRepeatableRead() || state.getTransactionSchema().hasUnreadCopySource()))
+                && (isRepeatableRead() || state.getTransactionSchema().hasUnexportedCopySource()))
         ? attempt.getKeyReader().requireCertainty().then(_ -> body.run(attempt))
         : body.run(attempt);
   }
@@ -193,13 +193,17 @@ final class StatementRun<T> {
     if (state.getTransactionSchema().awaitsConstraint(schema, error)) {
       return Promise.failed(new RetryException(Reason.SCHEMA_CHANGING));
     }
+    return confirmVersion().then(_ -> Promise.failed(failure));
+  }
+
+  private Promise<Unit> checkDuplicateKey(RuntimeException failure) {
     TransactionSchema staging = state.getTransactionSchema();
-    Promise<Unit> checked =
-        error.getSqlState() == SqlState.UNIQUE_VIOLATION && staging.isStaging()
-            ? staging.checkInsertTargets(
-                requireNonNull(bodyAttempt).getWrites().getWrites(), settings.cancellation())
-            : Promise.done();
-    return checked.then(_ -> confirmVersion()).then(_ -> Promise.failed(failure));
+    return failure instanceof SqlException error
+            && error.getSqlState() == SqlState.UNIQUE_VIOLATION
+            && staging.isStaging()
+        ? staging.checkInsertTargets(
+            requireNonNull(bodyAttempt).getWrites().getWrites(), settings.cancellation())
+        : Promise.done();
   }
 
   private static boolean isIndependentOfCatalog(SqlState sqlState) {
@@ -231,7 +235,7 @@ final class StatementRun<T> {
     Promise<Unit> retried =
         failure instanceof RetryException retry
             ? Promise.start(() -> prepareRetry(schema, retry))
-            : Promise.failed(failure);
+            : checkDuplicateKey(failure).then(_ -> Promise.failed(failure));
     return retried.handle(
         _ -> Promise.of(true),
         error -> state.releaseStatementLocks(0).then(_ -> Promise.failed(error)));

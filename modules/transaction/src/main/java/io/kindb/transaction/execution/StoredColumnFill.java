@@ -86,6 +86,7 @@ final class StoredColumnFill implements ColumnFill {
     var declined = new BitSet();
     var stored = new ArrayList<Assignment>();
     for (int index = 0; index < rows.size(); index++) {
+      getSources().recordUpdate(table.getId(), rows.get(index));
       if (isHeldByBlock(rows.get(index))) {
         declined.set(index);
       } else {

@@ -11,7 +11,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
-import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetrySchedule;
 import io.kindb.kvclient.read.KeyReader;
@@ -182,25 +181,16 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   /** Returns whether the next statement needs a certain snapshot, for {@link CopySources}. */
-  boolean hasUnreadCopySource() {
-    return copySources != null && copySources.hasUnreadTable();
+  boolean hasUnexportedCopySource() {
+    return copySources != null && copySources.hasUnexportedTable();
   }
 
-  /**
-   * Fails with SQLSTATE 40001 if {@code writes} insert into a copy source that another session has
-   * written. The commit would fail then, and a duplicate key may be a mere consequence.
-   */
+  /** Runs the {@link DuplicateKeyCheck} for {@code writes}, which must not be buffered. */
   Promise<Unit> checkInsertTargets(List<RowWrite> writes, Cancellation cancellation) {
-    List<Integer> tableIds =
-        writes.stream()
-            .filter(write -> write.getOldRow() == null)
-            .map(write -> write.table().getId())
-            .distinct()
-            .filter(this::isCopySource)
-            .map(getCopySources()::getBaseId)
-            .filter(getCopySources().listSourceIds()::contains)
-            .toList();
-    return Parallel.forEach(tableIds, tableId -> checkCopySource(tableId, cancellation));
+    var check =
+        new DuplicateKeyCheck(
+            getCopySources(), state.getBuffer(), createReaderFactory(cancellation));
+    return retryReads(() -> check.checkWrites(writes), cancellation);
   }
 
   void close() {
@@ -380,9 +370,12 @@ final class TransactionSchema implements SchemaStaging {
   @Override
   public SortedMap<Integer, SourceChange> describeCopySources() {
     var changesByTableId = new TreeMap<Integer, SourceChange>();
-    boolean createsTable = !changedTableIds.stream().allMatch(getCopySources()::isTracked);
+    boolean writesNewTable =
+        changedTableIds.stream()
+            .anyMatch(
+                id -> !getCopySources().isTracked(id) && state.getBuffer().mayHaveChanges(id));
     for (int tableId : getCopySources().listSourceIds()) {
-      boolean hasOutdatedCopy = createsTable && getCopySources().hasOutdatedExport(tableId);
+      boolean hasOutdatedCopy = getCopySources().hasOutdatedExport(tableId, writesNewTable);
       changesByTableId.put(tableId, hasOutdatedCopy ? SourceChange.INSERTS : SourceChange.NONE);
     }
     if (changesByTableId.isEmpty()) {
@@ -402,14 +395,8 @@ final class TransactionSchema implements SchemaStaging {
   @Override
   public Promise<Unit> checkCopySource(int tableId, Cancellation cancellation) {
     TableSchema table = requireNonNull(base).getTable(tableId);
-    Function<@Nullable Snapshot, KeyReader> readerFactory =
-        snapshot ->
-            new KeyReader(
-                state.getGateway(),
-                selectSchema(StatementKind.IN_BLOCK),
-                snapshot,
-                state.createCancellationCheck(cancellation));
-    return retryReads(() -> getCopySources().checkTable(table, readerFactory), cancellation);
+    return retryReads(
+        () -> getCopySources().checkTable(table, createReaderFactory(cancellation)), cancellation);
   }
 
   @Override
@@ -439,6 +426,15 @@ final class TransactionSchema implements SchemaStaging {
                 settings,
                 _ -> check.apply(state.createWriteScope(getCurrent(), settings.cancellation())))
             .execute();
+  }
+
+  private Function<@Nullable Snapshot, KeyReader> createReaderFactory(Cancellation cancellation) {
+    return snapshot ->
+        new KeyReader(
+            state.getGateway(),
+            selectSchema(StatementKind.IN_BLOCK),
+            snapshot,
+            state.createCancellationCheck(cancellation));
   }
 
   private boolean retainsCatalog() {
