@@ -6,6 +6,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.netty.AcknowledgementTimer;
 import io.kindb.runtime.netty.KeepAlive;
 import io.kindb.sql.session.CancelKey;
 import io.kindb.sql.session.ConnectionSettings;
@@ -44,6 +45,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   private final QueryProcessor processor;
 
   private final ClientTimer timer;
+  private final AcknowledgementTimer acknowledgementTimer;
   private final Runnable flushTask;
   private ConnectionSettings settings;
   private boolean isMessageRunning;
@@ -69,6 +71,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     session = openSession.apply(endpoint);
     processor = new QueryProcessor(session, endpoint, writer, input);
     flushTask = writer.output()::flush;
+    acknowledgementTimer = new AcknowledgementTimer(channel);
     timer = new ClientTimer(channel, loop, this::terminate);
     settings = session.getConnectionSettings();
   }
@@ -107,9 +110,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     long byteCount = channel.isWritable() ? 0 : BYTES_PER_UNSENT_BYTE * timer.countUnsentBytes();
     exceedsOutputMemory = !outputMemory.tryResize(byteCount);
     outputMemory.forceResize(byteCount);
-    if (channel.isActive()) {
-      applyUserTimeout();
-    }
     updateTimeout();
   }
 
@@ -125,6 +125,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   public void channelInactive(ChannelHandlerContext context) {
     isClosed = true;
     timer.stop();
+    acknowledgementTimer.cancelCheck();
     outputMemory.close();
     session.close();
     endpoint.interruptWait(
@@ -234,23 +235,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   private void applyKeepAlive() {
-    createKeepAlive().applyTo(channel);
-    applyUserTimeout();
-  }
-
-  /** A client that only reads slowly is left to {@code client_stall_timeout}. */
-  private void applyUserTimeout() {
-    KeepAlive keepAlive = createKeepAlive();
-    keepAlive.setUserTimeout(
-        channel,
-        channel.isWritable() && !settings.allowsStallBeyond(keepAlive.computeTimeoutMillis()));
-  }
-
-  private KeepAlive createKeepAlive() {
-    return new KeepAlive(
-        settings.keepAliveIdleSeconds(),
-        settings.keepAliveIntervalSeconds(),
-        settings.keepAliveProbeCount());
+    var keepAlive =
+        new KeepAlive(
+            settings.keepAliveIdleSeconds(),
+            settings.keepAliveIntervalSeconds(),
+            settings.keepAliveProbeCount());
+    keepAlive.applyTo(channel);
+    acknowledgementTimer.setTimeout(keepAlive.computeTimeoutMillis());
   }
 
   @Override

@@ -15,20 +15,6 @@ public record KeepAlive(int idleSeconds, int intervalSeconds, int probeCount) {
     return 1_000 * (idleSeconds + (long) intervalSeconds * probeCount);
   }
 
-  /**
-   * Sets whether unacknowledged data, which suspends the probes, has the same timeout. Linux also
-   * applies it to a live peer whose receive window stays closed. Only epoll has this option.
-   */
-  public void setUserTimeout(Channel channel, boolean enabled) {
-    if (channel instanceof EpollSocketChannel) {
-      channel
-          .config()
-          .setOption(
-              EpollChannelOption.TCP_USER_TIMEOUT,
-              enabled ? Math.clamp(computeTimeoutMillis(), 0, Integer.MAX_VALUE) : 0);
-    }
-  }
-
   /** Sets the socket options, on epoll and on NIO. */
   public void applyTo(Channel channel) {
     ChannelConfig config = channel.config();

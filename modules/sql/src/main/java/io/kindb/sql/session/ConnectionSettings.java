@@ -13,17 +13,6 @@ public record ConnectionSettings(
 
   private static final int MAX_PROBE_COUNT = 127;
 
-  private static final long DEFAULT_STALL_TIMEOUT_MILLIS = 60_000;
-
-  /**
-   * Returns whether the session has disabled its stall timeout, or raised it above both its default
-   * and {@code durationMillis}.
-   */
-  public boolean allowsStallBeyond(long durationMillis) {
-    return stallTimeoutMillis == 0
-        || stallTimeoutMillis > Math.max(DEFAULT_STALL_TIMEOUT_MILLIS, durationMillis);
-  }
-
   static ConnectionSettings extractFrom(Settings settings) {
     return new ConnectionSettings(
         getMillis(settings, Setting.IDLE_SESSION_TIMEOUT),
