@@ -34,6 +34,25 @@ class DumpTest {
       INSERT INTO links VALUES (-1, 7), (-2, 99);
       ALTER TABLE links ADD FOREIGN KEY (root_id) REFERENCES roots ON DELETE CASCADE NOT VALID""";
 
+  private static final String DANGLING_LINKS =
+      """
+      CREATE TABLE roots (id integer PRIMARY KEY);
+      CREATE TABLE links (id integer PRIMARY KEY, root_id integer);
+      INSERT INTO links SELECT -i, i FROM generate_series(1, 20) i;
+      INSERT INTO links SELECT i, 99 FROM generate_series(1, 10000) i;
+      INSERT INTO links SELECT i, 99 FROM generate_series(10001, 20000) i;
+      INSERT INTO links SELECT i, 99 FROM generate_series(20001, 30000) i;
+      ALTER TABLE links ADD FOREIGN KEY (root_id) REFERENCES roots ON DELETE CASCADE NOT VALID""";
+
+  /** Each step needs the previous one, so the cascade outlasts the first query of a snapshot. */
+  private static final String CHAIN =
+      """
+        INSERT INTO roots VALUES (99999);
+        CREATE TABLE chain (id integer PRIMARY KEY, root_id integer REFERENCES roots ON DELETE CASCADE,
+          previous_id integer REFERENCES chain ON DELETE CASCADE);
+        INSERT INTO chain VALUES (0, 99999, NULL);
+        INSERT INTO chain SELECT i, NULL, i - 1 FROM generate_series(1, 3000) i""";
+
   private static final String START_CASCADE =
       """
       INSERT INTO roots VALUES (99);
@@ -142,6 +161,76 @@ class DumpTest {
     assertThat(countLinksDumpedDuringCascades(Integer.MAX_VALUE)).isEqualTo(1);
   }
 
+  @Test
+  void dumpsWhileDanglingRowsAreDeleted() throws Exception {
+    runSql(DANGLING_LINKS);
+    String dump = createInterceptedDump(DumpTest::beginAfterDanglingRowDelete);
+    assertThat(dump.lines().filter(line -> line.startsWith("-")))
+        .contains("-20\t20")
+        .doesNotContain("-1\t1");
+  }
+
+  /** The fifth snapshot is the first that earlier surveys can confirm. */
+  @Test
+  void omitsDoomedRowsOfAKeyThatGrowsAfterEarlierSurveys() throws Exception {
+    runSql(DANGLING_LINKS);
+    runSql("DELETE FROM links WHERE id > 15000;\nDELETE FROM links WHERE id > 0");
+    String dump =
+        createInterceptedDump(
+            (statement, beginSql, snapshotNumber) -> {
+              if (snapshotNumber == 5) {
+                runSql(START_CASCADE.replace("99", "20"));
+              }
+              beginAfterDanglingRowDelete(statement, beginSql, snapshotNumber);
+            });
+    assertThat(dump.lines().filter(line -> line.endsWith("\t20")).count()).isZero();
+  }
+
+  @Test
+  void omitsDoomedRowsOfAConfirmedKeyWhoseCascadeIsRunning() throws Exception {
+    runSql(DANGLING_LINKS);
+    runSql(CHAIN);
+    assertThat(countRowsDumpedAfterLateCascade("SELECT 1")).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("a cascade that ends between the snapshot and the next query is not detected")
+  void omitsDoomedRowsOfAConfirmedKeyWhoseCascadeEndsJustAfterTheSnapshot() throws Exception {
+    for (int index = 0; index < 5; index++) {
+      runSql(DANGLING_LINKS);
+      // The INSERT waits for the end of the key's cascade.
+      assertThat(countRowsDumpedAfterLateCascade("INSERT INTO roots VALUES (99)")).isZero();
+      dropTables();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("a running cascade of an unrelated parent makes the dump abandon its snapshot")
+  void keepsSnapshotDuringUnrelatedCascadeWhileDanglingRowsAreDeleted() throws Exception {
+    runSql(DANGLING_LINKS);
+    runSql(CHAIN);
+    String dump =
+        createInterceptedDump(
+            (statement, beginSql, snapshotNumber) -> {
+              if (snapshotNumber == 5) {
+                runSql("SET cascade_wait = 0;\nDELETE FROM roots");
+              }
+              beginAfterDanglingRowDelete(statement, beginSql, snapshotNumber);
+            });
+    assertThat(dump.lines().filter(line -> line.startsWith("-"))).contains("-6\t6");
+  }
+
+  @Test
+  void storesEachDanglingKeyOnce() throws Exception {
+    runSql("CREATE TABLE roots (id integer PRIMARY KEY);\nCREATE TABLE t (id integer PRIMARY KEY)");
+    for (int start = 0; start < 300_000; start += 10_000) {
+      runSql("INSERT INTO t SELECT generate_series(%d, %d)".formatted(start, start + 9_999));
+    }
+    runSql("ALTER TABLE t ADD FOREIGN KEY (id) REFERENCES roots ON DELETE CASCADE NOT VALID");
+    assertThat(runDumpProcess("-Xmx48m", "--file " + directory.resolve("dump.sql")))
+        .contains("Dumped 300,000 rows");
+  }
+
   /** The two keys have the same 64-bit komihash. */
   @Test
   void omitsDoomedRowsWhoseKeyHasTheHashOfAnotherParent() throws Exception {
@@ -167,22 +256,23 @@ class DumpTest {
 
   @Test
   void readsPasswordFromAPipe() throws Exception {
-    assertThat(runDumpProcess("en", "--password-file <(echo secret)")).contains("Dumped 0 rows");
+    assertThat(runDumpProcess("-Duser.language=en", "--password-file <(echo secret)"))
+        .contains("Dumped 0 rows");
   }
 
   @Test
   void dumpsInALocaleWithOtherDigits() throws Exception {
     runSql("CREATE TABLE t (id integer PRIMARY KEY, a integer REFERENCES t ON DELETE CASCADE)");
-    assertThat(runDumpProcess("fa", "")).contains("Dumped 0 rows");
+    assertThat(runDumpProcess("-Duser.language=fa", "")).contains("Dumped 0 rows");
   }
 
-  private static String runDumpProcess(String language, String options) throws Exception {
+  private static String runDumpProcess(String jvmOptions, String options) throws Exception {
     return Programs.runProgram(
         List.of(
             "bash",
             "-c",
-            "\"$0/bin/java\" -cp \"$1\" -Duser.language=%s %s dump --host %s %s"
-                .formatted(language, Main.class.getName(), cluster.getAddress(0), options),
+            "\"$0/bin/java\" -cp \"$1\" %s %s dump --host %s %s"
+                .formatted(jvmOptions, Main.class.getName(), cluster.getAddress(0), options),
             System.getProperty("java.home"),
             System.getProperty("java.class.path")));
   }
@@ -197,10 +287,51 @@ class DumpTest {
 
   /** Runs {@code script} just before each of the dump's first {@code runCount} snapshots. */
   private static String createDumpAfterScript(String script, int runCount) throws Exception {
-    var remainingCount = new AtomicInteger(runCount);
+    return createInterceptedDump(
+        (statement, beginSql, snapshotNumber) -> {
+          if (snapshotNumber <= runCount) {
+            beginDuringCascade(statement, beginSql, script);
+          } else {
+            statement.execute(beginSql);
+          }
+        });
+  }
+
+  /** Counts the links of a root that is created and deleted just before the fifth snapshot. */
+  private static long countRowsDumpedAfterLateCascade(String afterSnapshotScript) throws Exception {
+    String script = "INSERT INTO roots VALUES (99);\nSET cascade_wait = 0;\nDELETE FROM roots";
+    return createInterceptedDump(
+            (statement, beginSql, snapshotNumber) -> {
+              if (snapshotNumber == 5) {
+                runSql(script);
+                statement.execute(beginSql);
+                statement.execute("SELECT 1");
+                runSql(afterSnapshotScript);
+              } else {
+                beginAfterDanglingRowDelete(statement, beginSql, snapshotNumber);
+              }
+            })
+        .lines()
+        .filter(line -> line.endsWith("\t99"))
+        .count();
+  }
+
+  private static void beginAfterDanglingRowDelete(
+      Statement statement, String beginSql, int snapshotNumber) throws SQLException {
+    runSql("DELETE FROM links WHERE id = " + -snapshotNumber);
+    statement.execute(beginSql);
+  }
+
+  private interface BeginInterceptor {
+    void beginSnapshot(Statement statement, String beginSql, int snapshotNumber)
+        throws SQLException;
+  }
+
+  private static String createInterceptedDump(BeginInterceptor interceptor) throws Exception {
+    var snapshotCount = new AtomicInteger();
     var output = new StringWriter();
     Dump.writeDump(
-        () -> interceptBegin(Connection.class, cluster.connect(0), script, remainingCount),
+        () -> interceptBegin(Connection.class, cluster.connect(0), interceptor, snapshotCount),
         output,
         _ -> {});
     return output.toString();
@@ -225,23 +356,19 @@ class DumpTest {
     }
   }
 
-  /**
-   * Returns a proxy of a connection or statement whose next {@code remainingCount} BEGINs follow
-   * {@code script}.
-   */
+  /** Returns a proxy of a connection or statement whose BEGINs {@code interceptor} runs. */
   private static <T> T interceptBegin(
-      Class<T> type, T target, String script, AtomicInteger remainingCount) {
+      Class<T> type, T target, BeginInterceptor interceptor, AtomicInteger snapshotCount) {
     InvocationHandler handler =
         (_, method, arguments) -> {
-          if (method.getName().equals("execute")
-              && arguments[0].toString().startsWith("BEGIN")
-              && remainingCount.getAndDecrement() > 0) {
-            beginDuringCascade((Statement) target, (String) arguments[0], script);
+          if (method.getName().equals("execute") && arguments[0].toString().startsWith("BEGIN")) {
+            interceptor.beginSnapshot(
+                (Statement) target, (String) arguments[0], snapshotCount.incrementAndGet());
             return false;
           }
           Object result = method.invoke(target, arguments);
           return result instanceof Statement statement
-              ? interceptBegin(Statement.class, statement, script, remainingCount)
+              ? interceptBegin(Statement.class, statement, interceptor, snapshotCount)
               : result;
         };
     return type.cast(

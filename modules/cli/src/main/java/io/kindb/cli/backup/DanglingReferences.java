@@ -10,7 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 
 /**
  * The references without a parent that NOT VALID foreign keys allow, and that no cascade removes.
@@ -19,6 +19,10 @@ import java.util.stream.Collectors;
  * new ones, so a key that has no orphans at one snapshot is dangling at no later one. The other
  * keys are <i>candidates</i>. The dump keeps their rows if they still have orphans after the
  * running cascades have ended, and otherwise takes a new snapshot, with fewer candidates.
+ *
+ * <p>Clients that keep deleting dangling rows would fail every such confirmation. So earlier
+ * surveys count instead, if no candidate has gained rows and no running cascade can reach the
+ * parent table.
  */
 final class DanglingReferences {
   /** One confirmation is wrong if the parent was created and deleted again just before it. */
@@ -35,57 +39,108 @@ final class DanglingReferences {
 
   private final ConnectionSource source;
   private final Progress progress;
-  private final Map<SurveyId, Set<String>> candidatesById = new HashMap<>();
+  private final Map<SurveyId, CandidateKeys> candidatesById = new HashMap<>();
+  private Set<Long> cascadeRootOids = Set.of();
 
   DanglingReferences(ConnectionSource source, Progress progress) {
     this.source = source;
     this.progress = progress;
   }
 
-  /**
-   * Returns the candidates among {@code orphanKeys}, which are all keys of {@code reference}
-   * without a parent at the newest snapshot. No other key is a candidate afterwards.
-   */
-  Set<String> selectCandidates(DumpReference reference, Set<String> orphanKeys) {
+  /** Must directly follow the start of {@code snapshot}, since the view shows the newest state. */
+  void recordRunningCascades(SnapshotReader snapshot) throws SQLException {
+    cascadeRootOids = Set.of();
+    if (candidatesById.isEmpty()) {
+      return;
+    }
+    Set<String> rootNames =
+        Set.copyOf(
+            snapshot.queryStrings("SELECT table_name FROM kindb.cascades WHERE error IS NULL"));
+    if (!rootNames.isEmpty()) {
+      Map<Long, String> namesByOid =
+          snapshot.queryMap(
+              "SELECT oid, relname FROM pg_catalog.pg_class",
+              row -> row.getLong(1),
+              row -> row.getString(2));
+      // An unknown name can be that of any table, after a rename.
+      if (namesByOid.values().containsAll(rootNames)) {
+        namesByOid.values().retainAll(rootNames);
+      }
+      cascadeRootOids = namesByOid.keySet();
+    }
+  }
+
+  /** Passes the keys of {@code reference} that have orphans, but are no candidates. */
+  void surveyReference(
+      DumpReference reference, OrphanFinder finder, Consumer<String> doomedKeyConsumer)
+      throws SQLException, IOException {
     var id = new SurveyId(reference);
-    var candidates = new HashSet<>(reference.validated() ? Set.<String>of() : orphanKeys);
-    candidates.retainAll(candidatesById.getOrDefault(id, orphanKeys));
-    candidatesById.put(id, candidates);
-    return candidates;
+    if (reference.validated()) {
+      candidatesById.remove(id);
+      finder.findOrphans(reference, doomedKeyConsumer::accept);
+    } else {
+      candidatesById
+          .computeIfAbsent(id, _ -> new CandidateKeys())
+          .surveySnapshot(reference, finder, doomedKeyConsumer);
+    }
   }
 
   /**
-   * Fails with SQLSTATE 40001 unless later snapshots confirm all candidates of {@code references}.
+   * Fails with SQLSTATE 40001 unless other snapshots confirm all candidates of {@code references}.
    */
   void confirmCandidates(List<DumpReference> references)
       throws SQLException, IOException, InterruptedException {
-    var expectedKeysById = new HashMap<>(candidatesById);
-    expectedKeysById
-        .keySet()
-        .retainAll(references.stream().map(SurveyId::new).collect(Collectors.toSet()));
-    expectedKeysById.values().removeIf(Set::isEmpty);
-    for (int index = 0; index < CONFIRMATION_COUNT && !expectedKeysById.isEmpty(); index++) {
-      if (!surveyLaterSnapshot(expectedKeysById.keySet()).equals(expectedKeysById)) {
+    Set<Long> cascadingOids = findCascadingTables(references);
+    var unconfirmedById = new HashMap<SurveyId, CandidateKeys>();
+    for (DumpReference reference : references) {
+      var id = new SurveyId(reference);
+      CandidateKeys candidates = candidatesById.get(id);
+      if (candidates != null
+          && !candidates.isEmpty()
+          && (candidates.getStableSurveyCount() <= CONFIRMATION_COUNT
+              || cascadingOids.contains(id.parentOid()))) {
+        unconfirmedById.put(id, candidates);
+      }
+    }
+    for (int index = 0; index < CONFIRMATION_COUNT && !unconfirmedById.isEmpty(); index++) {
+      if (!confirmAtLaterSnapshot(unconfirmedById)) {
         throw new SQLException(
             "rows without a parent under a NOT VALID key have changed since the snapshot", "40001");
       }
     }
   }
 
-  private Map<SurveyId, Set<String>> surveyLaterSnapshot(Set<SurveyId> ids)
+  /** Returns the OIDs of the tables from which the recorded cascades can delete rows. */
+  private Set<Long> findCascadingTables(List<DumpReference> references) {
+    var oids = new HashSet<>(cascadeRootOids);
+    boolean hasGrown = true;
+    while (hasGrown) {
+      hasGrown = false;
+      for (DumpReference reference : references) {
+        if (reference.isCascade() && oids.contains(reference.parent().oid())) {
+          hasGrown |= oids.add(reference.child().oid());
+        }
+      }
+    }
+    return oids;
+  }
+
+  private boolean confirmAtLaterSnapshot(Map<SurveyId, CandidateKeys> unconfirmedById)
       throws SQLException, IOException, InterruptedException {
     try (Connection connection = source.openConnection()) {
       awaitRunningCascades(connection);
       var snapshot = new SnapshotReader(connection);
       var finder = new OrphanFinder(snapshot, progress);
-      var keysById = new HashMap<SurveyId, Set<String>>();
+      int confirmedCount = 0;
       for (DumpReference reference : new SchemaReader(snapshot).listReferences()) {
-        var id = new SurveyId(reference);
-        if (ids.contains(id)) {
-          keysById.put(id, selectCandidates(reference, finder.findOrphans(reference)));
+        CandidateKeys candidates = unconfirmedById.get(new SurveyId(reference));
+        if (candidates != null
+            && !reference.validated()
+            && !candidates.surveySnapshot(reference, finder, _ -> {})) {
+          confirmedCount++;
         }
       }
-      return keysById;
+      return confirmedCount == unconfirmedById.size();
     }
   }
 

@@ -42,6 +42,7 @@ public final class Dump {
       throws SQLException, IOException, InterruptedException {
     this.progress = progress;
     snapshot = new SnapshotReader(connection);
+    dangling.recordRunningCascades(snapshot);
     sequenceStatements = SequenceValues.listStatements(snapshot, source);
     schema = new SchemaReader(snapshot);
     pendingDeletes =

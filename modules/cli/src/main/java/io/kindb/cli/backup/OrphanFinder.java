@@ -31,9 +31,9 @@ final class OrphanFinder {
     this.progress = progress;
   }
 
-  /** Returns the key of each such reference. Consecutive calls for one parent share its scan. */
-  Set<String> findOrphans(DumpReference reference) throws SQLException, IOException {
-    var orphanKeys = new HashSet<String>();
+  /** Passes the key of each such row. Consecutive calls for one parent share its scan. */
+  void findOrphans(DumpReference reference, SnapshotReader.LineConsumer consumer)
+      throws SQLException, IOException {
     String activity =
         "Checking %s for cascades from %s"
             .formatted(reference.child().name(), reference.parent().name());
@@ -47,7 +47,7 @@ final class OrphanFinder {
           "(%s WHERE %s)".formatted(source, condition),
           key -> {
             if (!parentKeys.contains(key)) {
-              orphanKeys.add(key);
+              consumer.acceptLine(key);
             }
             progress.addRows(activity, 1);
           });
@@ -60,9 +60,8 @@ final class OrphanFinder {
                   reference.formatJoinCondition(),
                   condition,
                   reference.listParentColumns().getFirst().name()),
-          orphanKeys::add);
+          consumer);
     }
-    return orphanKeys;
   }
 
   /** Returns whether the keys of all parents are in memory. */

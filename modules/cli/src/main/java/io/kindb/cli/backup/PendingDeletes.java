@@ -60,9 +60,7 @@ final class PendingDeletes {
     var deletes = new PendingDeletes(snapshot, references, progress);
     var finder = new OrphanFinder(snapshot, progress);
     for (RemovedKeys foreignKey : deletes.foreignKeys) {
-      Set<String> orphanKeys = finder.findOrphans(foreignKey.reference());
-      orphanKeys.removeAll(dangling.selectCandidates(foreignKey.reference(), orphanKeys));
-      orphanKeys.forEach(foreignKey::addKey);
+      dangling.surveyReference(foreignKey.reference(), finder, foreignKey::addKey);
     }
     dangling.confirmCandidates(references);
     while (deletes.foreignKeys.stream().anyMatch(key -> !key.unvisited().isEmpty())) {
