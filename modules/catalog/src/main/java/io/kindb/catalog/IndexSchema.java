@@ -121,12 +121,15 @@ public final class IndexSchema {
     return computedKey != null && computedKey.isOutdated();
   }
 
-  /** Throws SQLSTATE 55000 if the index is unique, and its entries cannot show every duplicate. */
+  /**
+   * Throws SQLSTATE 55000 if the index is outdated: its entries cannot show every duplicate, and
+   * older nodes would not find a new one.
+   */
   public void checkEnforceable() {
-    if (isUnique() && isOutdated()) {
+    if (isOutdated()) {
       throw new SqlException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-              "unique index \"%s\" must be rebuilt, because its expressions may have other results in this release"
+              "index \"%s\" must be rebuilt, because its expressions may have other results in this release"
                   .formatted(index.name()))
           .withField(
               SqlException.Field.HINT,

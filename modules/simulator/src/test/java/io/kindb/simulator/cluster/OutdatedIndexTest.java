@@ -22,6 +22,8 @@ class OutdatedIndexTest {
           "nullif(day, timestamp '2000-01-01')",
           "(id, (id, label)) = (1, (1, 'a'::text))",
           "document #>> '{\" 1\"}'",
+          "document[' 1']",
+          "label ~ 'a{01}'",
           "code LIKE ANY ('{a}')",
           "ratio::text",
           "(id > 0)::name::text");
@@ -93,6 +95,15 @@ class OutdatedIndexTest {
     assertThat(runQuery(explain)).contains("items_number");
     assertFailure(insert, SqlState.UNIQUE_VIOLATION);
     runQuery("INSERT INTO items VALUES (3, 'item 2')");
+  }
+
+  @Test
+  void indexThatOlderNodesReadGetsNoEntryOfTheNewRules() {
+    runQuery("CREATE INDEX ON items (%s)".formatted(KEY));
+    String insert = "INSERT INTO items VALUES (3, 'item 34')";
+    assertFailure(insert, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+    upgradeNodes();
+    runQuery(insert);
   }
 
   @Test

@@ -19,9 +19,12 @@ record ChangedExpressions(ExpressionBinder binder) {
   private static final Set<String> COMPARISON_OPERATORS =
       Set.of("=", "<>", "!=", "<", "<=", ">", ">=");
 
-  /** Patterns without options, named classes and most escapes, which match the same texts. */
+  /**
+   * Patterns without options, named classes, leading zeros in counts and most escapes, which match
+   * the same texts.
+   */
   private static final String SIMPLE_PATTERN =
-      "(?s)(?!.*(\\(\\?|\\[:))(?:[^\\\\]|\\\\[dDwW\\p{Punct}])*+";
+      "(?s)(?!.*(\\(\\?|\\[:|[{,]0\\d))(?:[^\\\\]|\\\\[dDwW\\p{Punct}])*+";
 
   /** Patterns of one class, whose matches also have the same bounds. */
   private static final String SINGLE_CLASS_PATTERN = "(\\\\[dDwW]|\\[\\^?[\\w .+-]+])\\+?";
@@ -38,8 +41,11 @@ record ChangedExpressions(ExpressionBinder binder) {
         new ChangedExpressions(
             BoundIndex.createBinder(BoundIndex.FUNCTIONS, expressions.columns(), 0));
     try {
-      return expressions.listComputedTexts().stream()
-          .flatMap(text -> StoredExpressions.streamNodes(SqlParser.parseExpression(text)))
+      List<Expression> roots =
+          expressions.listComputedTexts().stream().map(SqlParser::parseExpression).toList();
+      roots.forEach(changes.binder::bind);
+      return roots.stream()
+          .flatMap(StoredExpressions::streamNodes)
           .anyMatch(changes::isChangedNode);
     } catch (SqlException _) {
       return true; // It was valid when it was stored. OutdatedKey reports the error.
@@ -53,6 +59,9 @@ record ChangedExpressions(ExpressionBinder binder) {
       case Expression.FunctionCall call ->
           isChangedCall(call.name().name(), call.arguments()) || isChangedConversion(node);
       case Expression.Cast _ -> isChangedConversion(node);
+      case Expression.Subscript subscript ->
+          !resolveType(subscript.index()).isInteger()
+              && !matchesLiteral(subscript.index(), SIMPLE_PATH);
       case Expression.ArrayComparison comparison ->
           !COMPARISON_OPERATORS.contains(comparison.operator());
       case Expression.InList _ -> hasMixedTypes(node.getChildren().stream());
