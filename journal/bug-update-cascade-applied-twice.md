@@ -14,7 +14,8 @@ reference that shares a column with its row's own key,
 self-references, and ON DELETE actions in the same statement.
 
 A first version let any assigned reference follow its old parent if it equalled that parent's new key. Another model tester showed
-that PostgreSQL gives it to the key's earlier holder.
+that PostgreSQL gives it to the key's earlier holder. The correction still counted every UNIQUE column as part of the row's own
+key, as the next check found; `assigned_reference_in_key_shift.test` failed for `UNIQUE (parent_id, name)`.
 
 **Cost.** A map entry for each row of a wave that has actions. An exchange of keys on a cycle of foreign keys now succeeds, like
 other exchanges. It gave 23505 only because the second move never ended.

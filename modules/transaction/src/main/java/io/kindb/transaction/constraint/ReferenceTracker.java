@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
-import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.buffer.RowWrite;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -115,13 +115,18 @@ final class ReferenceTracker {
     return key != null ? key : requireNonNull(Edges.computeReferencedKey(edge, parent));
   }
 
+  /** A row's own key is the one that a self-reference names, or else its primary key. */
   private static boolean changesOnlyKeyColumns(Edge edge, Versions child) {
+    List<Integer> keyColumnIds =
+        edge.getChild().getId() == edge.getParent().getId()
+            ? edge.getForeignKey().parentColumnIds()
+            : edge.getChild().getTable().primaryKeyColumnIds();
     return edge.getForeignKey().childColumnIds().stream()
         .allMatch(
             id ->
                 Objects.deepEquals(
                         requireNonNull(child.original).values()[id], child.assigned.values()[id])
-                    || RowToLock.hasUniqueColumn(edge.getChild(), id::equals));
+                    || keyColumnIds.contains(id));
   }
 
   private Versions getVersions(Row row) {
