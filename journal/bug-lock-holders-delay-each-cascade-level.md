@@ -14,3 +14,6 @@ cannot add up either, a cascade older than 45 s waits only for transactions youn
 
 **Test.** `RowLockFaultTest.holdersOnAllLevelsOfACascadeShareOneDeadline` and `successiveHoldersDoNotExtendTheDeadlineOfACascade`;
 both failed before the fix.
+
+**Still open.** The waits of 200 ms add up if new transactions keep locking the next level of a chain. A model tester found 1,564 of
+2,000 rows left after 65 s. `shortHoldersDoNotExtendTheDeadlineOfADeepCascade` is an expected failure.

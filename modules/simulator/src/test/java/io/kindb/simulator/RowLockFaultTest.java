@@ -311,6 +311,23 @@ class RowLockFaultTest extends RowLockTestBase {
     assertThat(format(client.awaitResult("COMMIT"))).isEqualTo("COMMIT");
   }
 
+  @Test
+  @ExpectedFailure("each new lock holder delays a cascade by 200 ms, at every level")
+  void shortHoldersDoNotExtendTheDeadlineOfADeepCascade() {
+    createChain();
+    client.query("INSERT INTO chain SELECT id, id - 1 FROM generate_series(31, 450) id");
+    String lockFormat = "BEGIN; SELECT FROM chain WHERE id = %d FOR SHARE";
+    client.query(lockFormat.formatted(1));
+    var delete = otherClient.execute("DELETE FROM chain WHERE id = 0");
+    for (int id = 2; id <= 430; id++) {
+      (id % 2 == 0 ? thirdClient : client).awaitResult(lockFormat.formatted(id));
+      (id % 2 == 0 ? client : thirdClient).awaitResult("ROLLBACK");
+      simulation.runFor(150);
+    }
+
+    assertThat(delete.isDone()).isTrue();
+  }
+
   private void createChain() {
     client.query(
         "CREATE TABLE chain (id int PRIMARY KEY, parent_id int REFERENCES chain ON DELETE CASCADE)");
@@ -359,15 +376,27 @@ class RowLockFaultTest extends RowLockTestBase {
     assertThat(countRows("tasks WHERE project_id = 1")).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"ROLLBACK", "ROLLBACK TO start", "COMMIT"})
-  void endOfABlockWaitsForALateRelease(String statement) {
+  private void delayReleases() {
     simulation.setCallDelay(
         request ->
             request instanceof PartitionRequest.Envelope envelope
                     && envelope.request() instanceof PartitionRequest.ReleaseLocks
                 ? 400
                 : 0);
+  }
+
+  @Test
+  void failedImplicitBlockWaitsForALateRelease() {
+    delayReleases();
+    assertThat(format(client.awaitResult(LOCK_ALL + "; SELECT 1 / 0"))).isEqualTo("22012");
+
+    assertThat(otherClient.query("BEGIN; " + LOCK_ALL + " SKIP LOCKED")).hasSize(67);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK", "ROLLBACK TO start", "COMMIT"})
+  void endOfABlockWaitsForALateRelease(String statement) {
+    delayReleases();
     for (String lastStatement : List.of("SELECT 1", "SELECT 1 / 0")) {
       client.awaitResult("BEGIN; SAVEPOINT start; %s; %s".formatted(LOCK_ALL, lastStatement));
       client.query(statement);

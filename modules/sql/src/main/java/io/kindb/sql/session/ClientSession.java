@@ -364,8 +364,15 @@ final class ClientSession implements Session {
         .finishOperation(failure, state.getSettings().getCurrent().getSlowStatementMillis());
     if (failure != null) {
       interruption.cancel("an error");
-
+      boolean endsBlock = !block.isAutocommit() && block.getStatus() == TransactionStatus.IDLE;
       abortTransaction();
+      // No ROLLBACK follows an implicit block. A timeout or a cancellation stays prompt.
+      if (endsBlock
+          && failure instanceof SqlException error
+          && error.getSqlState() != SqlState.QUERY_CANCELED
+          && error.getSqlState() != SqlState.LOCK_NOT_AVAILABLE) {
+        block.awaitReleases();
+      }
     }
     state.getResultMemory().updateSize(0);
     if (state.isClosed()) {

@@ -203,6 +203,11 @@ final class TransactionBlock {
   /** Unlike an error, the client's ROLLBACK is answered only once slow releases have arrived. */
   void rollbackAndAwaitReleases() {
     rollback();
+    awaitReleases();
+  }
+
+  /** Makes {@link #awaitReversal} include the slow releases of the last rollback. */
+  void awaitReleases() {
     addReversal(lockReleases);
   }
 
