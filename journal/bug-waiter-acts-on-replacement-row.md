@@ -17,8 +17,7 @@ A first version also skipped a row that had been renumbered and given its key ba
 update now keeps 24 bits of the creation stamp, by which the waiter recognizes its row.
 
 That tester also showed that DDL just before the holder's commit ran the waiter again. A lookup by primary key now remembers its row
-across attempts. Other statements still act on the replacement if the DDL concerns their tables: the new version may not read the old
-snapshot (I18). `waitingScanSkipsAReplacementAfterAChangeOfItsTable` shows that open case.
+across attempts. Other statements [remember their targets](bug-repeated-waiter-acts-on-inserted-rows.md).
 
 **Cost.** `UPDATE ... WHERE id = 1` can report no row although every committed state had one, as in PostgreSQL. Until format
 version 4 is active, a statement

@@ -20,7 +20,5 @@ miss one.
 **Test.** `RecentWritesTest.waiterSkipsDeletedRowsAndKeepsItsSnapshot`, which failed for key updates and for a node's stop before
 the fix.
 
-**Still open.** If other primary keys of that bucket and partition change during the wait, and the leader forgets one, the statement
-still runs again. `RecentWritesTest.waiterKeepsItsSnapshotAfterKeyUpdatesOfOtherRowsInItsTable` is an expected failure. Skipping the
-row instead would lose the update of a row that has moved. An exact answer needs the moved keys in the replicated state for as long
-as any statement runs, which was not built.
+If other primary keys of that bucket and partition change during the wait, and the leader forgets one, the statement still runs
+again. It then [keeps to its original rows](bug-repeated-waiter-acts-on-inserted-rows.md).

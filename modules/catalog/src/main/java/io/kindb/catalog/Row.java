@@ -49,7 +49,12 @@ public record Row(
    * Returns whether primary-key updates can lead from one of these creation stamps to the other.
    */
   public static boolean hasSameLineage(long creationStamp, long otherStamp) {
-    return ((creationStamp ^ otherStamp) & LINEAGE_MASK) == 0;
+    return getLineage(creationStamp) == getLineage(otherStamp);
+  }
+
+  /** Returns the part of {@code creationStamp} that a primary-key update keeps. */
+  public static long getLineage(long creationStamp) {
+    return creationStamp & LINEAGE_MASK;
   }
 
   /** Returns the creation stamp of this row after the primary-key update that has {@code stamp}. */

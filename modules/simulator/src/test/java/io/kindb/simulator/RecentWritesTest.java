@@ -2,7 +2,6 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +34,6 @@ class RecentWritesTest extends RowLockTestBase {
   }
 
   @Test
-  @ExpectedFailure("a forgotten primary-key update counts for every absent row of its table")
   void waiterKeepsItsSnapshotAfterKeyUpdatesOfOtherRowsInItsTable() {
     client.query("INSERT INTO projects SELECT generate_series(-1000, -1)");
     assertWaiterKeepsItsSnapshot(

@@ -163,9 +163,65 @@ class RowLockRecheckTest extends RowLockTestBase {
   }
 
   @Test
-  @ExpectedFailure("a change of the awaited row's table runs the waiter again, at a new snapshot")
   void waitingScanSkipsAReplacementAfterAChangeOfItsTable() {
     checkReplacementIsSkipped("ALTER TABLE projects ADD extra_%d int", "id > 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    DELETE FROM projects | DELETE 3
+    DELETE FROM projects WHERE id IN (3, 4) | DELETE 1
+    DELETE FROM projects WHERE code IN (30, 40) | DELETE 1
+    UPDATE projects SET counter = 9 WHERE code > 20 | UPDATE 1
+    DELETE FROM projects USING tasks WHERE tasks.id = 11 | 40001
+    DELETE FROM projects WHERE id = (SELECT max(id) FROM projects) | 40001
+    DELETE FROM projects WHERE id IN (SELECT id FROM projects FOR UPDATE) | 40001
+    """)
+  void repeatedWaiterLeavesAnInsertedRow(String statement, String expectedResult) {
+    assertThat(runBehindHolder("INSERT INTO projects VALUES (4, 40, 0)", statement))
+        .isEqualTo(expectedResult);
+    assertThat(client.query("SELECT id FROM projects WHERE id = 4 AND counter = 0")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    counter = 1 | code = 30
+    counter = 1 | id = (SELECT max(id) FROM projects)
+    counter = 1 | id = (SELECT id FROM projects WHERE code = 30 FOR UPDATE)
+    id = 4 | code = 30
+    id = 4 | code = (SELECT 30)
+    """)
+  void repeatedWaiterFindsAnUpdatedRow(String assignment, String condition) {
+    assertThat(
+            runBehindHolder(
+                "UPDATE projects SET %s WHERE id = 3".formatted(assignment),
+                "UPDATE projects SET counter = 9 WHERE " + condition))
+        .isEqualTo("UPDATE 1");
+  }
+
+  @Test
+  @ExpectedFailure("a repeated waiter with a subquery gets 40001 instead of skipping a new row")
+  void repeatedWaiterWithASubquerySkipsAnInsertedRow() {
+    assertThat(
+            runBehindHolder(
+                "INSERT INTO projects VALUES (4)",
+                "DELETE FROM projects WHERE id > (SELECT min(id) FROM projects)"))
+        .isEqualTo("DELETE 2");
+  }
+
+  /** Returns the result of {@code statement}, during whose wait a column is added. */
+  private String runBehindHolder(String holderWrite, String statement) {
+    client.query("BEGIN; SELECT FROM projects WHERE id = 3 FOR UPDATE; " + holderWrite);
+    var waiter = startBlocked(otherClient, statement);
+    thirdClient.query("ALTER TABLE projects ADD extra int");
+    client.query("COMMIT");
+    return format(awaitUnblocked(waiter));
   }
 
   private void checkReplacementIsSkipped(String schemaChangeFormat, String condition) {

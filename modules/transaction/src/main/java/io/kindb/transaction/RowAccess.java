@@ -91,6 +91,9 @@ public interface RowAccess {
    */
   boolean locksWrites();
 
+  /** Returns the filter for one scan of the rows to update or delete, if {@link #locksWrites}. */
+  TargetFilter createTargetFilter(TableSchema table);
+
   /**
    * Locks rows that this attempt read, in their order, until the transaction ends. Yields for each
    * the same object if it is unchanged, its newest version if not, or null if it was deleted or

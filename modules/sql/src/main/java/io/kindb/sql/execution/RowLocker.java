@@ -9,6 +9,7 @@ import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.transaction.RowToLock;
+import io.kindb.transaction.TargetFilter;
 import io.kindb.transaction.WaitPolicy;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,7 +54,10 @@ public record RowLocker(
     RowSource source = openInput(frame, input, mode, Operator.NO_LIMIT);
     Comparator<@Nullable Object[]> order =
         Comparator.comparing(row -> tables.getFirst().getHandle(row).key(), Keys.LOGICAL_ORDER);
-    RowSource runs = source.mergeBatches(frame, MAX_ORDERED_ROW_COUNT);
+    RowSource runs =
+        mode.isReadLock() || findSingleLookup(frame, input) != null
+            ? source.mergeBatches(frame, MAX_ORDERED_ROW_COUNT)
+            : mergeTargets(frame, input, source);
     return () ->
         runs.readBatch()
             .map(
@@ -63,15 +67,61 @@ public record RowLocker(
                 });
   }
 
+  /** Merges the batches of {@code source}, and applies a {@link TargetFilter}. */
+  private RowSource mergeTargets(Frame frame, Operator input, RowSource source) {
+    LockedTable target = tables.getFirst();
+    TargetFilter filter = frame.getRowAccess().createTargetFilter(target.table);
+    Operator scan = removeFilter(input);
+    boolean readsOnlyTargets =
+        (scan instanceof IndexScan || scan instanceof KeyLookup)
+            && frame.getExecution().getSlots().isEmpty();
+    boolean[] isExhausted = {false};
+    RowSource observed =
+        () ->
+            source
+                .readBatch()
+                .map(
+                    batch -> {
+                      isExhausted[0] = batch.isEmpty();
+                      return batch;
+                    });
+    RowSource runs = observed.mergeBatches(frame, MAX_ORDERED_ROW_COUNT);
+    return () ->
+        runs.readBatch()
+            .map(
+                rows -> {
+                  var skippedIndexes =
+                      Set.copyOf(
+                          filter.listSkippedIndexes(
+                              rows.stream().map(target::getHandle).toList(),
+                              readsOnlyTargets && isExhausted[0]));
+                  var keptRows = new ArrayList<@Nullable Object[]>(rows.size());
+                  IntStream.range(0, rows.size())
+                      .filter(index -> !skippedIndexes.contains(index))
+                      .forEach(index -> keptRows.add(rows.get(index)));
+                  return keptRows;
+                });
+  }
+
+  private static Operator removeFilter(Operator input) {
+    return input instanceof Filter filter ? filter.input() : input;
+  }
+
+  private static @Nullable KeyLookup findSingleLookup(Frame frame, Operator input) {
+    return removeFilter(input) instanceof KeyLookup lookup
+            && !lookup.key().hasMultipleValues()
+            && frame.getExecution().getSlots().isEmpty()
+        ? lookup
+        : null;
+  }
+
   /**
    * Opens {@code input}. A lookup of one key asks for its lock on the same request, unless a
    * subquery needs the snapshot that a read would choose.
    */
   RowSource openInput(Frame frame, Operator input, RowLockMode mode, long expectedRowCount) {
-    Operator source = input instanceof Filter filter ? filter.input() : input;
-    if (!(source instanceof KeyLookup lookup)
-        || lookup.key().hasMultipleValues()
-        || !frame.getExecution().getSlots().isEmpty()) {
+    KeyLookup lookup = findSingleLookup(frame, input);
+    if (lookup == null) {
       return expectedRowCount == Operator.NO_LIMIT
           ? input.open(frame, Operator.NO_LIMIT)
           : input.openExpecting(frame, expectedRowCount);

@@ -29,6 +29,7 @@ import io.kindb.transaction.RowCursor;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.ScanRange;
 import io.kindb.transaction.StatementSettings;
+import io.kindb.transaction.TargetFilter;
 import io.kindb.transaction.ValueCursor;
 import io.kindb.transaction.WaitPolicy;
 import io.kindb.transaction.buffer.RowReader;
@@ -62,6 +63,7 @@ final class BodyAttempt implements RowAccess {
   private final Snapshot snapshot;
   private final KeyReader keys;
   private final RowReader reader;
+  private final OriginalTargets originalTargets;
 
   private final int earlierStatementCount;
   private final List<TableSchema> readTables = new ArrayList<>(1);
@@ -88,7 +90,10 @@ final class BodyAttempt implements RowAccess {
       Snapshot snapshot,
       StatementSettings settings,
       AttemptMode.Access access,
-      @Nullable PinnedView pinnedView) {
+      @Nullable PinnedView pinnedView,
+      OriginalTargets originalTargets) {
+    this.originalTargets = originalTargets;
+    originalTargets.beginAttempt(schema);
     this.pinnedView = pinnedView;
     this.state = state;
     this.schema = schema;
@@ -235,6 +240,10 @@ final class BodyAttempt implements RowAccess {
           if (row == null || writes.isWritten(key)) {
             return false;
           }
+          // A subquery may have yielded another key in an earlier attempt.
+          if (!createTargetFilter(table).listSkippedIndexes(List.of(row), false).isEmpty()) {
+            return false;
+          }
           deleteRow(table, row);
           return true;
         });
@@ -257,7 +266,13 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
+  public TargetFilter createTargetFilter(TableSchema table) {
+    return originalTargets.createFilter(table);
+  }
+
+  @Override
   public Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy) {
+    rows.forEach(row -> originalTargets.recordRow(row.row()));
     rows.forEach(row -> state.checkLockable(row.table()));
     List<RowToLock> targets =
         sharesPatchLock()
@@ -407,6 +422,14 @@ final class BodyAttempt implements RowAccess {
 
   @Nullable PinnedView findPinnedView() {
     return pinnedView;
+  }
+
+  /** Keeps later attempts from the rows that are inserted after this one's snapshot. */
+  void freezeTargets() {
+    // A node of cluster version 3 keeps no lineage, so a moved row would count as inserted.
+    if (state.getGateway().clusterVersion().getActive() >= 4) {
+      originalTargets.freezeTargets(schema, snapshot.getTimestamp());
+    }
   }
 
   KeyReader getKeyReader() {

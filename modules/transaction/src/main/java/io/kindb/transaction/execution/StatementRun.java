@@ -39,6 +39,8 @@ final class StatementRun<T> {
   private final StatementKind kind;
   private final StatementSettings settings;
   private final StatementBody<T> body;
+  private final OriginalTargets originalTargets = new OriginalTargets();
+  private final long earlierLockWaitMillis;
   private Snapshot snapshot;
   private AttemptMode mode;
   private @Nullable RetryWait retries;
@@ -65,6 +67,7 @@ final class StatementRun<T> {
     this.kind = kind;
     this.settings = settings;
     this.body = body;
+    earlierLockWaitMillis = state.getLockWaitMillis();
     snapshot =
         isRepeatableRead()
             ? requireNonNull(state.getRepeatableSnapshot())
@@ -128,8 +131,12 @@ final class StatementRun<T> {
       discardResult();
     }
     var attempt =
-        new BodyAttempt(state, schema, snapshot, settings, mode.access(), findPinnedView());
+        new BodyAttempt(
+            state, schema, snapshot, settings, mode.access(), findPinnedView(), originalTargets);
     bodyAttempt = attempt;
+    if (originalTargets.isFrozen()) {
+      attempt.requireLocking();
+    }
     return supersededCount >= MAX_SUPERSEDED_COUNT
             || (kind == StatementKind.IN_BLOCK
                 && (isRepeatableRead() || state.getTransactionSchema().hasUnexportedCopySource()))
@@ -252,7 +259,12 @@ final class StatementRun<T> {
       retries = new RetryWait(state, settings.lockSettings());
     }
     RetryWait wait = retries;
-    return undoAttempt(transition.repetition(), retry)
+    boolean hasBodyFailed = result == null;
+    Promise<Unit> undone = undoAttempt(transition.repetition(), retry);
+    if (hasBodyFailed) {
+      originalTargets.recordFailure(retry.getReason());
+    }
+    return undone
         .then(_ -> checkBlockCanCommit(retry.getReason()))
         .then(
             _ ->
@@ -345,6 +357,9 @@ final class StatementRun<T> {
   private void discardResult() {
     result = null;
     if (!isRepeatableRead() && findPinnedView() == null) {
+      if (bodyAttempt != null && state.getLockWaitMillis() > earlierLockWaitMillis) {
+        bodyAttempt.freezeTargets();
+      }
       snapshot.close();
       snapshot = new Snapshot(state.getGateway());
     }

@@ -1,0 +1,25 @@
+# A waiter that ran again acted on the rows that the holder had inserted
+
+**Found by** independent model testers of recorded histories and of migrations.
+
+**Symptom.** A waiting `UPDATE` or `DELETE` changed the holder's new rows if its table was altered during the wait, or if a leader
+could not rule out that an absent row had got a new primary key.
+
+**Cause.** Both run the statement again at a new snapshot, and the new attempt knew nothing of the first.
+
+**Fix.** `OriginalTargets` keeps the creation stamps that the waiting attempt found, and its timestamp. A later attempt skips a newer
+row with another stamp and lineage, if the first had found all targets in one scan without a join, subquery or sequence. Otherwise
+such a row may be an updated target, and the statement fails with 40001.
+
+**Alternatives.** A new catalog version may not read the old snapshot (I18). Refusing every repeated waiter would fail mutexes
+whenever a column is added. A first version missed deletes by a subquery's key, and autocommit statements that wait in a subquery.
+
+**Cost.** A set entry for each target row; the time was not measured. PostgreSQL needs no 40001, which
+`repeatedWaiterWithASubquerySkipsAnInsertedRow` shows as an expected failure. A lineage has 24 bits, so an inserted row passes for one
+of n moved targets with probability n / 2^24. A match among many new rows therefore gives 40001 too. The fix needs format version 4,
+because older nodes keep no lineage. An autocommit statement that runs again after a deadlock or lost locks is not refused, nor is one
+that has waited for a cascade.
+
+**Test.** `RowLockRecheckTest.waitingScanSkipsAReplacementAfterAChangeOfItsTable` and
+`RecentWritesTest.waiterKeepsItsSnapshotAfterKeyUpdatesOfOtherRowsInItsTable` failed before the fix.
+`repeatedWaiterLeavesAnInsertedRow` and `repeatedWaiterFindsAnUpdatedRow` cover other statement forms.
