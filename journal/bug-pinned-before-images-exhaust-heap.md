@@ -8,6 +8,6 @@
 
 **Fix.** `PinRegistry` reserves them in the class `snapshots`, and refuses a pin that does not fit. Earlier pins stay, so idle blocks cannot end a running dump.
 
-**Cost.** A snapshot whose pin is refused gets 40001 once the history has expired. A before-image that several pins share counts for each.
+**Cost.** A snapshot whose pin is refused gets 40001 once the history has expired.
 
 **Tests.** `PinnedSnapshotMemoryTest` failed before the fix.

@@ -17,11 +17,24 @@ final class Change {
 
   @Nullable Change newer;
 
+  /** The number of pinned states that contain this object. Only the event loop accesses it. */
+  int pinCount;
+
+  private @Nullable Change pinnedCopy;
+
   Change(byte[] key, byte[] previousValue, long commitTimestamp, long voteTimestamp) {
     this.key = key;
     this.previousValue = previousValue;
     this.commitTimestamp = commitTimestamp;
     this.voteTimestamp = voteTimestamp;
+  }
+
+  /** Returns the copy that all pins share. It retains no adjacent change. */
+  Change getPinnedCopy() {
+    if (pinnedCopy == null) {
+      pinnedCopy = new Change(key, previousValue, commitTimestamp, NEVER_UNCERTAIN);
+    }
+    return pinnedCopy;
   }
 
   /** Returns the first change of this key after {@code timestamp}, which this one must be after. */

@@ -54,14 +54,14 @@ public final class PinRegistry {
       return true;
     }
     PinnedState state = factory.get();
-    if (!memory.tryResize(pinnedBytes + state.getSizeBytes())) {
-      state.close();
+    pinnedBytes += state.retainChanges();
+    if (!memory.tryResize(pinnedBytes)) {
+      closeState(state);
       if (pin.statesByPartitionId.isEmpty()) {
         pinsById.remove(pinId);
       }
       return false;
     }
-    pinnedBytes += state.getSizeBytes();
     pin.statesByPartitionId.put(partitionId, state);
     hasPins = true;
     return true;
@@ -117,11 +117,12 @@ public final class PinRegistry {
   }
 
   private void closeAfterReads(PinnedState state) {
-    readsEnded.onValue(
-        _ -> {
-          state.close();
-          pinnedBytes -= state.getSizeBytes();
-          memory.forceResize(pinnedBytes);
-        });
+    readsEnded.onValue(_ -> closeState(state));
+  }
+
+  private void closeState(PinnedState state) {
+    state.close();
+    pinnedBytes -= state.releaseChanges();
+    memory.forceResize(pinnedBytes);
   }
 }

@@ -14,6 +14,7 @@ import java.util.NavigableMap;
  */
 public final class PinnedState implements ChangeSource {
   private static final int OVERHEAD_BYTES = 200;
+  private static final long MAP_ENTRY_BYTES = 40;
   private static final PendingWrites NO_PENDING_WRITES = new PendingWrites();
 
   private final StorageSnapshot storage;
@@ -21,7 +22,6 @@ public final class PinnedState implements ChangeSource {
 
   private final List<KeySpan> unreadableRanges;
   private final long timestamp;
-  private final long sizeBytes;
 
   /** No write that voted by {@code timestamp} may be pending. */
   public PinnedState(StorageSnapshot storage, VersionHistory history, long timestamp) {
@@ -30,20 +30,29 @@ public final class PinnedState implements ChangeSource {
     this.timestamp = timestamp;
     changes = history.copyChangesAfter(timestamp);
     unreadableRanges = history.findUnreadableRanges(timestamp);
-    sizeBytes =
-        OVERHEAD_BYTES
-            + changes.values().stream()
-                .mapToLong(
-                    change ->
-                        (long) HistoryBudget.OVERHEAD_BYTES
-                            + change.key.length
-                            + change.previousValue.length)
-                .sum();
   }
 
-  /** Returns the heap that it retains once the history has evicted its before-images. */
-  long getSizeBytes() {
-    return sizeBytes;
+  /** Counts a reference to each before-image, and returns the heap that no other pin retains. */
+  long retainChanges() {
+    changes.values().forEach(change -> change.pinCount++);
+    return estimateUnsharedBytes();
+  }
+
+  /** Reverts {@link #retainChanges}, and returns the heap that no other pin retains. */
+  long releaseChanges() {
+    long byteCount = estimateUnsharedBytes();
+    changes.values().forEach(change -> change.pinCount--);
+    return byteCount;
+  }
+
+  private long estimateUnsharedBytes() {
+    long byteCount = OVERHEAD_BYTES + changes.size() * MAP_ENTRY_BYTES;
+    for (Change change : changes.values()) {
+      if (change.pinCount == 1) {
+        byteCount += HistoryBudget.OVERHEAD_BYTES + change.key.length + change.previousValue.length;
+      }
+    }
+    return byteCount;
   }
 
   /** Blocks. It may be called from any thread. */

@@ -120,10 +120,7 @@ public final class VersionHistory implements ChangeSource {
     for (Change newest : getChangesAfter(timestamp).values()) {
       if (newest.commitTimestamp > timestamp) {
         Change first = newest.findFirstAfter(timestamp);
-        copy.put(
-            first.key,
-            new Change(
-                first.key, first.previousValue, first.commitTimestamp, Change.NEVER_UNCERTAIN));
+        copy.put(first.key, first.getPinnedCopy());
       }
     }
     return copy;

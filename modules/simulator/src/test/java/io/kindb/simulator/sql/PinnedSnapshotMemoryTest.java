@@ -4,11 +4,36 @@ import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.MemoryClass;
 import java.util.ArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The old row versions that open snapshots retain are within the memory budget. */
 class PinnedSnapshotMemoryTest extends MemoryTestBase {
+  @Test
+  void countsASharedBeforeImageOnceUntilItsLastSnapshotEnds() {
+    other.executeQuery("CREATE TABLE pages (id int PRIMARY KEY, body text)");
+    other.executeQuery("INSERT INTO pages VALUES (1, repeat('x', 500000))");
+    simulation.runFor(1_000);
+    var readers = new ArrayList<RecordingClient>();
+    while (readers.size() < 30) {
+      var reader = new RecordingClient(simulation, cluster.getSessionFactory(0));
+      reader.executeQuery("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM pages");
+      readers.add(reader);
+    }
+    other.executeQuery("UPDATE pages SET body = ''");
+    simulation.runFor(60_000);
+
+    for (RecordingClient reader : readers) {
+      assertThat(getSnapshotBytes()).isBetween(500_000L, 1_000_000L);
+      assertThat(reader.queryValue("SELECT length(body) FROM pages")).isEqualTo("500000");
+      reader.session.close();
+      simulation.runFor(100);
+    }
+    assertThat(getSnapshotBytes()).isZero();
+  }
+
   @Test
   void snapshotsBeyondTheShareFailAndEarlierOnesKeepTheirRows() {
     other.executeQuery("CREATE TABLE files (id int PRIMARY KEY, view_count int, body text)");
@@ -32,5 +57,12 @@ class PinnedSnapshotMemoryTest extends MemoryTestBase {
     other.executeQuery("UPDATE files SET view_count = 0");
     simulation.runFor(60_000);
     assertThat(client.queryValue("SELECT view_count FROM files")).isEqualTo("40");
+  }
+
+  private long getSnapshotBytes() {
+    return IntStream.range(0, 3)
+        .mapToObj(index -> cluster.getMachine(index).getProcess().getMemoryBudget())
+        .mapToLong(budget -> budget.getUsage(MemoryClass.SNAPSHOTS).reservedBytes())
+        .sum();
   }
 }
