@@ -44,6 +44,29 @@ class SessionMemoryTest extends MemoryTestBase {
   }
 
   @Test
+  void executionsOfAnUncachedStatementWaitForMemory() {
+    String sql = "SELECT 5 = ANY ('{%s}'::int[])".formatted(formatList("%d", 60_000));
+    var pool = new ArrayList<RecordingClient>();
+    while (pool.size() < 12) {
+      var connection = new RecordingClient(simulation, cluster.getSessionFactory(0));
+      connection.prepare("large", sql);
+      connection.executePrepared("large", true);
+      connection.session.bind("", "large", new Object[0], new short[0]);
+      pool.add(connection);
+    }
+
+    pool.stream()
+        .map(connection -> connection.session.execute("", 0, /* syncFollows= */ true))
+        .toList()
+        .forEach(simulation::await);
+
+    assertThat(pool)
+        .allSatisfy(
+            connection -> assertThat(connection.rows).containsExactly(List.of("t"), List.of("t")));
+    pool.forEach(connection -> connection.session.close());
+  }
+
+  @Test
   void evictedStatementKeepsItsParameterTypes() {
     client.executeQuery("CREATE TABLE t (id int PRIMARY KEY, amount int)");
     client.prepare("insert", "INSERT INTO t VALUES ($1, $2)");

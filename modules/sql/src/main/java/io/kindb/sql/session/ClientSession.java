@@ -117,10 +117,12 @@ final class ClientSession implements Session {
 
   /** Runs {@code action} on the syntax tree of {@code statement}, which must not be empty. */
   private <T> Promise<T> loadSource(
-      PreparedStatement statement, Function<CachedStatement, Promise<T>> action) {
+      PreparedStatement statement,
+      Interruption interruption,
+      Function<CachedStatement, Promise<T>> action) {
     return lastParsed != null && lastParsed.text.equals(statement.getDefinition().text())
         ? action.apply(lastParsed.source)
-        : engine.getCache().loadPrepared(statement, action);
+        : engine.getCache().loadPrepared(statement, interruption, action);
   }
 
   @Override
@@ -149,7 +151,7 @@ final class ClientSession implements Session {
                     rows ->
                         Promise.of(
                             statement.getPlan(source, state.getNameScope(), rows::getSchema)));
-    return runOperation(interruption, () -> loadSource(statement, confirmation))
+    return runOperation(interruption, () -> loadSource(statement, interruption, confirmation))
         .map(_ -> Unit.VALUE);
   }
 
@@ -193,6 +195,7 @@ final class ClientSession implements Session {
               PreparedStatement statement = objects.getStatement(statementName);
               return loadSource(
                   statement,
+                  interruption,
                   source -> insertGroup.executeAll(statement, source, parameterRows, interruption));
             });
   }
@@ -258,6 +261,7 @@ final class ClientSession implements Session {
     portal.setSavepointNumber(block.getLastSavepointNumber());
     return loadSource(
         portal.getStatement(),
+        portal.getInterruption(),
         source -> {
           portal.setSource(source);
           return dispatcher.startStatement(source.getStatement(), portal, portal.getInterruption());

@@ -37,6 +37,9 @@ final class StatementCache {
   private static final int ENTRY_OVERHEAD_BYTES = 512;
   private static final int TREE_BYTES_PER_WORD = 48;
 
+  /** The holders of the memory may wait for a row lock of the waiting session. */
+  private static final long MEMORY_TIMEOUT_MILLIS = 10_000;
+
   /** A text. {@code parameterTypeOids} is null for a simple query, which cannot have parameters. */
   record Key(String sql, @Nullable List<Integer> parameterTypeOids, boolean isTemplate) {
     static Key ofQuery(String sql) {
@@ -65,6 +68,7 @@ final class StatementCache {
     }
   }
 
+  private final EventLoop loop;
   private final Planner planner;
   private final LargeQueryParser largeQueryParser;
   private final SchemaRegistry schemas;
@@ -77,6 +81,7 @@ final class StatementCache {
   private @Nullable Schema otherSchema;
 
   StatementCache(EventLoop loop, int loopCount, Planner planner, SchemaRegistry schemas) {
+    this.loop = loop;
     this.planner = planner;
     this.schemas = schemas;
     budget = loop.getMemoryBudget();
@@ -107,21 +112,31 @@ final class StatementCache {
 
   /**
    * Runs {@code action} on the tree of {@code statement}. A large one that was evicted is reserved
-   * meanwhile.
+   * meanwhile, and waits for its memory.
    */
   <T> Promise<T> loadPrepared(
-      PreparedStatement statement, Function<CachedStatement, Promise<T>> action) {
+      PreparedStatement statement,
+      Interruption interruption,
+      Function<CachedStatement, Promise<T>> action) {
     Key key = statement.getDefinition().text();
     Entry entry = entries.get(key);
     if (entry != null) {
       return action.apply(entry.statements.getFirst());
     }
     MemoryReservation memory = budget.createReservation(MemoryClass.CLIENT_INPUT);
-    MemoryRefusals.resizeOrRefuse(
-        memory, Math.min(estimatePlannedBytes(key.sql), memory.getLimitBytes()));
-    return Promise.start(() -> loadStatements(key, /* reused= */ true))
-        .then(statements -> action.apply(statements.getFirst()))
-        .andFinally(memory::close);
+    long deadlineMillis = loop.getMonotonicMillis() + MEMORY_TIMEOUT_MILLIS;
+    return memory.runWithSize(
+        loop,
+        Math.min(estimatePlannedBytes(key.sql), memory.getLimitBytes()),
+        () -> {
+          interruption.getCancellation().throwIfCancelled();
+          if (loop.getMonotonicMillis() > deadlineMillis) {
+            throw MemoryRefusals.createRefusal(MemoryClass.CLIENT_INPUT);
+          }
+        },
+        () ->
+            loadStatements(key, /* reused= */ true)
+                .then(statements -> action.apply(statements.getFirst())));
   }
 
   /** Returns the statement of {@code template}, or null if the template does not parse. */
