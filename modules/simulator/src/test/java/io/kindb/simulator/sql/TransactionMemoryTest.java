@@ -2,8 +2,10 @@ package io.kindb.simulator.sql;
 
 import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.kindb.catalog.SqlState;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +61,20 @@ class TransactionMemoryTest extends MemoryTestBase {
     assertThat(client.queryValue("SELECT count(*) FROM events")).isEqualTo("200");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "BEGIN; %s; COMMIT"})
+  void shortEntriesMayExceedTheShare(String format) {
+    client.executeQuery(
+        "CREATE TABLE users (id bigint PRIMARY KEY); CREATE TABLE messages (id bigint PRIMARY KEY,"
+            + " sender_id bigint REFERENCES users, recipient_id bigint REFERENCES users)");
+    client.executeQuery("INSERT INTO users VALUES (1), (2)");
+
+    client.executeQuery(
+        format.formatted("INSERT INTO messages SELECT generate_series(1, 42000), 1, 2"));
+
+    assertThat(client.queryValue("SELECT count(*) FROM messages")).isEqualTo("42000");
+  }
+
   @Test
   void countsDecodedValuesWhileItHoldsThem() {
     client.executeQuery(
@@ -72,6 +88,23 @@ class TransactionMemoryTest extends MemoryTestBase {
     // Outside a block the rows stay encoded, until a duplicate key has to be found among them.
     client.executeQuery(insert);
     assertExceedsLimit(insert);
+  }
+
+  @Test
+  @ExpectedFailure("DO NOTHING holds and counts every value of each conflicting row")
+  void doNothingSkipsManyWideRows() {
+    client.executeQuery("CREATE TABLE articles (id int PRIMARY KEY, body text)");
+    for (int id = 1; id <= 60; id++) {
+      client.executeQuery("INSERT INTO articles VALUES (%d, repeat('x', 500000))".formatted(id));
+    }
+
+    assertThatNoException()
+        .isThrownBy(
+            () ->
+                client.executeQuery(
+                    "INSERT INTO articles SELECT generate_series(1, 60) ON CONFLICT DO NOTHING"));
+
+    assertThat(client.commandTags).containsExactly("INSERT 0 0");
   }
 
   @Test

@@ -5,7 +5,6 @@ import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.kvclient.CommitRequest;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
@@ -27,6 +26,15 @@ public final class TransactionSize {
 
   /** At the gateway and the leader together. The estimate for a row includes one lock. */
   private static final long HEAP_BYTES_PER_LOCK = 300;
+
+  /**
+   * The heap of index entries by which a transaction may exceed its share. It then reserves the
+   * whole share, which at most two transactions of a node can do at a time.
+   */
+  private static final long MAX_EXCESS_BYTES = 16 << 20;
+
+  /** The heap of about five short entries. */
+  private static final long MAX_EXCESS_BYTES_PER_ROW = 480;
 
   private static final long MAX_WAIT_MILLIS = 30_000;
 
@@ -60,36 +68,37 @@ public final class TransactionSize {
     return Math.max(0, HeapSizes.estimateRowBytes(row.values()) - countedBytes);
   }
 
-  /** Returns the heap that the index entries of {@code request} take until it is committed. */
-  public static long estimateEntryBytes(CommitRequest request) {
-    return request.getEntryBytes() * HEAP_BYTES_PER_ENCODED_BYTE;
-  }
-
   /**
    * Allows the transaction to grow to this total size, or throws.
    *
-   * @param otherHeapBytes the heap of its decoded rows and index entries
+   * @param otherHeapBytes the heap of its decoded rows and searched entries
+   * @param entryBytes the encoded size of the index entries that it commits
    */
-  void reserve(long rowCount, long byteCount, long otherHeapBytes) {
+  void reserve(long rowCount, long byteCount, long otherHeapBytes, long entryBytes) {
     checkRowCount(rowCount);
     if (byteCount > MAX_BYTE_COUNT) {
       throw createLimitError("%d bytes".formatted(MAX_BYTE_COUNT));
     }
+    long entryHeapBytes = entryBytes * HEAP_BYTES_PER_ENCODED_BYTE;
     heapBytes =
         rowCount * HEAP_BYTES_PER_ROW
             + byteCount * HEAP_BYTES_PER_ENCODED_BYTE
             + otherHeapBytes
+            + entryHeapBytes
             + Math.max(0, lockCount - rowCount) * HEAP_BYTES_PER_LOCK;
     if (heapBytes > Math.max(MemoryReservation.UNRESERVED_BYTES, getReservedBytes()) && !released) {
-      checkSmallestNode();
-      MemoryRefusals.resizeOrRefuse(getReservation(), heapBytes);
+      long maxExcessBytes = Math.min(MAX_EXCESS_BYTES, rowCount * MAX_EXCESS_BYTES_PER_ROW);
+      long requiredBytes = heapBytes - Math.min(entryHeapBytes, maxExcessBytes);
+      checkSmallestNode(requiredBytes);
+      MemoryRefusals.resizeOrRefuse(
+          getReservation(), Math.clamp(getReservation().getLimitBytes(), requiredBytes, heapBytes));
     }
   }
 
   /** A replica holds all writes to its partition, and any node may have or get one. */
-  private void checkSmallestNode() {
+  private void checkSmallestNode(long requiredBytes) {
     long limitBytes = MemoryClass.WRITE_BUFFERS.computeShareBytes(minBudgetBytes.getAsLong());
-    if (heapBytes > limitBytes) {
+    if (requiredBytes > limitBytes) {
       throw MemoryRefusals.createLimitError(MemoryClass.WRITE_BUFFERS, limitBytes)
           .withField(SqlException.Field.DETAIL, "The node with the least memory sets this limit.");
     }

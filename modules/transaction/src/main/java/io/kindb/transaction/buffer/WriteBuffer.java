@@ -10,6 +10,7 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.Slices;
 import io.kindb.kvclient.read.KeyRange;
@@ -204,14 +205,25 @@ public final class WriteBuffer {
   }
 
   /**
-   * Also counts {@code extraHeapBytes} of decoded rows and index entries. The reservation lasts
-   * until {@link #close}.
+   * Also counts {@code extraHeapBytes} of decoded rows and keys. The reservation lasts until {@link
+   * #close}.
    */
   public void checkCapacity(long extraRowCount, long extraByteCount, long extraHeapBytes) {
+    reserveMemory(extraRowCount, extraByteCount, extraHeapBytes, 0);
+  }
+
+  /** Also counts the index entries of {@code request}. */
+  public void checkCapacity(long extraRowCount, long extraByteCount, CommitRequest request) {
+    reserveMemory(extraRowCount, extraByteCount, 0, request.getEntryBytes());
+  }
+
+  private void reserveMemory(
+      long extraRowCount, long extraByteCount, long extraHeapBytes, long entryBytes) {
     transactionSize.reserve(
         rowCount + extraRowCount,
         byteCount + extraByteCount,
-        decodedBytes + searchedEntryBytes + extraHeapBytes);
+        decodedBytes + searchedEntryBytes + extraHeapBytes,
+        entryBytes);
   }
 
   /** See {@link TransactionSize#awaitBatchMemory}. */

@@ -10,7 +10,6 @@ import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.buffer.KeyMatches;
 import io.kindb.transaction.buffer.RowDelta;
-import io.kindb.transaction.buffer.TransactionSize;
 import io.kindb.transaction.buffer.WriteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,7 +103,7 @@ final class CommitPlan {
                     deltas,
                     delta -> {
                       RowConditions.addDelta(request, delta);
-                      buffer.checkCapacity(0, 0, TransactionSize.estimateEntryBytes(request));
+                      buffer.checkCapacity(0, 0, request);
                     }))
         .map(
             _ -> {

@@ -67,12 +67,12 @@ final class StatementWrites {
       getWrites().add(write);
       decodedBytes += estimateDecodedBytes(write);
     }
-    buffer.checkCapacity(
-        ++writeCount,
-        byteCount,
-        insertPlan == null
-            ? decodedBytes
-            : TransactionSize.estimateEntryBytes(insertPlan.getRequest()));
+    writeCount++;
+    if (insertPlan == null) {
+      buffer.checkCapacity(writeCount, byteCount, decodedBytes);
+    } else {
+      buffer.checkCapacity(writeCount, byteCount, insertPlan.getRequest());
+    }
   }
 
   private static long estimateDecodedBytes(RowWrite write) {
