@@ -202,6 +202,17 @@ class PortalTest extends TwoSessionTestBase {
   }
 
   @Test
+  @ExpectedFailure("a new label counts as another column type")
+  void lockingPortalOutlastsAnAddedEnumLabel() {
+    client.executeQuery("CREATE TYPE mood AS ENUM ('low'); ALTER TABLE t ADD mood mood");
+    suspendPortal("SELECT id FROM t ORDER BY id FOR UPDATE");
+    other.executeQuery("ALTER TYPE mood ADD VALUE 'high'");
+    other.executeQuery("UPDATE t SET mood = 'low' WHERE id = 3");
+
+    assertThatCode(() -> fetchIds("cursor", 0)).doesNotThrowAnyException();
+  }
+
+  @Test
   void lockingPortalRefusesOnlyARowVersionThatLacksADroppedColumn() {
     client.executeQuery("ALTER TABLE t ADD n int DEFAULT 5");
     suspendPortal("SELECT n FROM t ORDER BY id FOR UPDATE");

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -231,11 +232,38 @@ public final class Frame extends SessionEvaluation {
       previous = current;
     }
     return Promise.all(promises)
+        .recover(_ -> repeatRefusedRows(rows, function, promises).then(_ -> Promise.all(promises)))
         .map(
             values -> {
               values.forEach(value -> value.ifPresent(results::add));
               return Unit.VALUE;
             });
+  }
+
+  /**
+   * The subqueries of concurrent rows share the statement's memory. So a row that exceeded a limit
+   * runs again alone, and its result replaces the one in {@code results}.
+   */
+  private <T> Promise<Unit> repeatRefusedRows(
+      List<@Nullable Object[]> rows, RowFunction<T> function, List<Promise<Optional<T>>> results) {
+    boolean repeatable =
+        rows.size() > 1 && execution.getSlots().stream().noneMatch(Slot::hasSideEffects);
+    return Batches.forEachInTurn(
+        IntStream.range(0, repeatable ? rows.size() : 0).boxed().toList(),
+        index -> {
+          results.set(
+              index,
+              results
+                  .get(index)
+                  .recover(
+                      failure ->
+                          failure instanceof SqlException error
+                                  && error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+                              ? new RowEvaluation(this, rows.get(index), new VolatileResults())
+                                  .applyFunction(function)
+                              : Promise.failed(failure)));
+          return results.get(index).map(_ -> Unit.VALUE);
+        });
   }
 
   /** Applies {@code function}, whose result is not null, to the row that has no columns. */
