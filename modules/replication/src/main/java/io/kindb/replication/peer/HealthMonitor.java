@@ -68,6 +68,7 @@ final class HealthMonitor {
     var linkedNodeIds = new ArrayList<Integer>();
     var healthByNodeId = new TreeMap<Integer, NodeHealth>();
     int slowLinkCount = 0;
+    int suspectLinkCount = 0;
     for (var entry : peers.entrySet()) {
       LinkHealth link = entry.getValue().linkHealth;
       link.countTick(tick, entry.getValue().getLiveBoot() != null, hasRecentStall());
@@ -78,11 +79,15 @@ final class HealthMonitor {
       if (!link.isSteadilyDown()) {
         linkedNodeIds.add(entry.getKey());
         slowLinkCount += link.isSlow() ? 1 : 0;
+        suspectLinkCount += link.hasUnexplainedDelay() ? 1 : 0;
         lateLinkCount += link.isRecentlyLate() ? 1 : 0;
       }
     }
     linkCount = linkedNodeIds.size();
-    if (2 * slowLinkCount > linkCount) {
+    // A link with few packets loses few, so any late echo on another one decides a tie.
+    if (2 * slowLinkCount >= linkCount
+        && 2 * suspectLinkCount > linkCount
+        && slowLinkCount >= Math.min(2, linkCount)) {
       linkRecoveryTick = tick + RECOVERY_TICKS;
     }
     if (sampleDisk()) {

@@ -56,6 +56,10 @@ final class LinkHealth {
     return receivedTick;
   }
 
+  boolean hasUnexplainedDelay() {
+    return unexplainedTickBits != 0;
+  }
+
   boolean isSlow() {
     return Integer.bitCount(unexplainedTickBits) >= SLOW_LINK_LATE_TICKS;
   }
