@@ -157,6 +157,7 @@ class RowLockRecheckTest extends RowLockTestBase {
     CREATE TABLE unrelated_%d (id int) | id > 2
     BEGIN; LOCK TABLE holds; TABLE holds; COMMIT | id > 2
     ALTER TABLE projects ADD extra_%d int | id = 3
+    ALTER TABLE projects ADD a_%1$d int; COMMIT; SELECT pg_sleep(2); ALTER TABLE projects ADD b_%1$d int; COMMIT; SELECT pg_sleep(2); ALTER TABLE projects ADD c_%1$d int | id = 3
     """)
   void waiterSkipsAReplacementAfterASchemaChange(String schemaChangeFormat, String condition) {
     checkReplacementIsSkipped(schemaChangeFormat, condition);

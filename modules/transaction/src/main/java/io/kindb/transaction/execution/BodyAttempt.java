@@ -316,11 +316,13 @@ final class BodyAttempt implements RowAccess {
                               keys.recordConfirmation();
                               byte[] value = result.value();
                               return Collections.singletonList(
-                                  value == null
-                                      ? null
-                                      : state.skipReplacement(
-                                          table.getRowCodec().decodeRow(key, value)));
-                            }));
+                                  value == null ? null : table.getRowCodec().decodeRow(key, value));
+                            }))
+        .map(
+            rows -> {
+              Row row = rows.getFirst();
+              return Collections.singletonList(row == null ? null : state.skipReplacement(row));
+            });
   }
 
   @Override

@@ -203,9 +203,9 @@ final class TransactionState {
 
   /** Keeps the locks so far until the transaction ends or rolls back to a savepoint. */
   void retainLocks() {
+    lookedUpRow = null;
     if (locks != null) {
       awaitedRowKeys = null;
-      lookedUpRow = null;
       retainedLockMark = locks.getMark();
     }
   }
