@@ -3,6 +3,7 @@ package io.kindb.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,14 @@ class OutdatedIndexTest {
     assertFailure(insert, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
     upgradeNodes();
     runQuery(insert);
+  }
+
+  @Test
+  @ExpectedFailure("an upgraded node cannot compute the entries that older nodes expect")
+  void acceptsInsertsDuringTheUpgrade() {
+    runQuery("CREATE INDEX ON items (%s)".formatted(KEY));
+    assertThat(cluster.connect(0).awaitResult("INSERT INTO items VALUES (3, 'item 34')").error())
+        .isNull();
   }
 
   @Test
