@@ -14,6 +14,10 @@ such a row may be an updated target, and the statement fails with 40001.
 **Alternatives.** A new catalog version may not read the old snapshot (I18). Refusing every repeated waiter would fail mutexes
 whenever a column is added. A first version missed deletes by a subquery's key, and autocommit statements that wait in a subquery.
 
+A model tester found two regressions of the fix. A fully skipped batch ended the scan, which lost an update
+(`repeatedWaiterContinuesAfterASkippedBatch`). A statement that began behind a migration got 40001 for that migration's new row; it
+now acts on it, as in PostgreSQL (`waiterBehindAMigrationUpdatesItsNewRow`).
+
 **Cost.** A set entry for each target row; the time was not measured. PostgreSQL needs no 40001, which
 `repeatedWaiterWithASubquerySkipsAnInsertedRow` shows as an expected failure. A lineage has 24 bits, so an inserted row passes for one
 of n moved targets with probability n / 2^24. A match among many new rows therefore gives 40001 too. The fix needs format version 4,

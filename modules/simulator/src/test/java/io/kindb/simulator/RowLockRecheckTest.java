@@ -216,6 +216,29 @@ class RowLockRecheckTest extends RowLockTestBase {
         .isEqualTo("DELETE 2");
   }
 
+  @Test
+  void repeatedWaiterContinuesAfterASkippedBatch() {
+    client.query("CREATE TABLE items (list_id int, id int, state int, PRIMARY KEY (list_id, id))");
+    client.query("INSERT INTO items VALUES (1, 100000, 0)");
+    client.query("BEGIN; UPDATE items SET state = 1");
+    var update = startBlocked(otherClient, "BEGIN; UPDATE items SET state = 2 WHERE list_id = 1");
+    thirdClient.query("INSERT INTO items SELECT 1, generate_series(1, 40000)");
+    thirdClient.query("ALTER TABLE items ADD extra int");
+    client.query("COMMIT");
+
+    assertThat(format(simulation.await(update))).isEqualTo("UPDATE 1");
+  }
+
+  @Test
+  void waiterBehindAMigrationUpdatesItsNewRow() {
+    client.query(
+        "BEGIN; ALTER TABLE tasks ADD extra int; UPDATE tasks SET state = 1; INSERT INTO tasks VALUES (14)");
+    var update = startBlocked(otherClient, "UPDATE tasks SET state = 2");
+    client.query("COMMIT");
+
+    assertThat(format(simulation.await(update))).isEqualTo("UPDATE 4");
+  }
+
   /** Returns the result of {@code statement}, during whose wait a column is added. */
   private String runBehindHolder(String holderWrite, String statement) {
     client.query("BEGIN; SELECT FROM projects WHERE id = 3 FOR UPDATE; " + holderWrite);

@@ -58,13 +58,11 @@ public record RowLocker(
         mode.isReadLock() || findSingleLookup(frame, input) != null
             ? source.mergeBatches(frame, MAX_ORDERED_ROW_COUNT)
             : mergeTargets(frame, input, source);
-    return () ->
-        runs.readBatch()
-            .map(
-                rows -> {
-                  rows.sort(order);
-                  return rows;
-                });
+    return runs.mapBatches(
+        rows -> {
+          rows.sort(order);
+          return Promise.of(rows);
+        });
   }
 
   /** Merges the batches of {@code source}, and applies a {@link TargetFilter}. */
@@ -86,21 +84,19 @@ public record RowLocker(
                       return batch;
                     });
     RowSource runs = observed.mergeBatches(frame, MAX_ORDERED_ROW_COUNT);
-    return () ->
-        runs.readBatch()
-            .map(
-                rows -> {
-                  var skippedIndexes =
-                      Set.copyOf(
-                          filter.listSkippedIndexes(
-                              rows.stream().map(target::getHandle).toList(),
-                              readsOnlyTargets && isExhausted[0]));
-                  var keptRows = new ArrayList<@Nullable Object[]>(rows.size());
-                  IntStream.range(0, rows.size())
-                      .filter(index -> !skippedIndexes.contains(index))
-                      .forEach(index -> keptRows.add(rows.get(index)));
-                  return keptRows;
-                });
+    return runs.mapBatches(
+        rows -> {
+          var skippedIndexes =
+              Set.copyOf(
+                  filter.listSkippedIndexes(
+                      rows.stream().map(target::getHandle).toList(),
+                      readsOnlyTargets && isExhausted[0]));
+          var keptRows = new ArrayList<@Nullable Object[]>(rows.size());
+          IntStream.range(0, rows.size())
+              .filter(index -> !skippedIndexes.contains(index))
+              .forEach(index -> keptRows.add(rows.get(index)));
+          return Promise.of(keptRows);
+        });
   }
 
   private static Operator removeFilter(Operator input) {

@@ -1,5 +1,6 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -36,6 +37,7 @@ final class OriginalTargets {
 
   private int scanCount;
   private boolean refusesUnknownRows;
+  private boolean hasAwaitedSchemaChange;
 
   void beginAttempt(Schema attemptSchema) {
     scanCount = 0;
@@ -65,6 +67,7 @@ final class OriginalTargets {
     refusesUnknownRows |= schema != null && reason == RetryException.Reason.KEY_CONFLICT;
     // The rows that the holder of a table lock inserts must not be skipped.
     if (reason == RetryException.Reason.SCHEMA_CHANGING) {
+      hasAwaitedSchemaChange = true;
       completeTableId = 0;
     }
   }
@@ -82,11 +85,22 @@ final class OriginalTargets {
       if (schema == null && isFirstScan && isComplete) {
         completeTableId = table.getId();
       }
-      // A rewritten table has a new id, and its rows have new stamps.
-      return schema == null || schema.findTable(table.getId()) == null
+      return acceptsAllRows(table)
           ? List.of()
           : listUnknownRows(rows, isFirstScan && completeTableId == table.getId());
     };
+  }
+
+  /**
+   * A rewritten table has a new id, and its rows have new stamps. A statement that began behind a
+   * migration's ADD COLUMN acts on that migration's rows, as after PostgreSQL's table lock.
+   */
+  private boolean acceptsAllRows(TableSchema table) {
+    TableSchema original = schema == null ? null : schema.findTable(table.getId());
+    return original == null
+        || (hasAwaitedSchemaChange
+            && original.getTable().columns().stream()
+                .anyMatch(column -> column.state() == ElementState.WRITE_ONLY));
   }
 
   private List<Integer> listUnknownRows(List<Row> rows, boolean canSkip) {
