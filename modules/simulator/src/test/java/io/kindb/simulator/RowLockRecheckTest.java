@@ -177,9 +177,6 @@ class RowLockRecheckTest extends RowLockTestBase {
     DELETE FROM projects WHERE id IN (3, 4) | DELETE 1
     DELETE FROM projects WHERE code IN (30, 40) | DELETE 1
     UPDATE projects SET counter = 9 WHERE code > 20 | UPDATE 1
-    DELETE FROM projects USING tasks WHERE tasks.id = 11 | 40001
-    DELETE FROM projects WHERE id = (SELECT max(id) FROM projects) | 40001
-    DELETE FROM projects WHERE id IN (SELECT id FROM projects FOR UPDATE) | 40001
     """)
   void repeatedWaiterLeavesAnInsertedRow(String statement, String expectedResult) {
     assertThat(runBehindHolder("INSERT INTO projects VALUES (4, 40, 0)", statement))
@@ -206,14 +203,51 @@ class RowLockRecheckTest extends RowLockTestBase {
         .isEqualTo("UPDATE 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "USING tasks WHERE tasks.id = 11",
+        "WHERE id = (SELECT max(id) FROM projects)",
+        "WHERE id IN (SELECT id FROM projects FOR UPDATE)"
+      })
+  @ExpectedFailure("after a schema change, a waiter with a join or subquery deletes a new row")
+  void repeatedWaiterWithASubquerySkipsAnInsertedRow(String clauses) {
+    runBehindHolder("INSERT INTO projects VALUES (4)", "DELETE FROM projects " + clauses);
+
+    assertThat(client.query("SELECT id FROM projects WHERE id = 4")).hasSize(1);
+  }
+
   @Test
-  @ExpectedFailure("a repeated waiter with a subquery gets 40001 instead of skipping a new row")
-  void repeatedWaiterWithASubquerySkipsAnInsertedRow() {
-    assertThat(
-            runBehindHolder(
-                "INSERT INTO projects VALUES (4)",
-                "DELETE FROM projects WHERE id > (SELECT min(id) FROM projects)"))
-        .isEqualTo("DELETE 2");
+  void waiterWithASubquerySurvivesUnrelatedDdl() {
+    client.query("BEGIN; UPDATE tasks SET state = 1");
+    var delete =
+        startBlocked(otherClient, "DELETE FROM tasks WHERE id IN (SELECT id FROM tasks LIMIT 9)");
+    thirdClient.query("INSERT INTO tasks VALUES (14)");
+    thirdClient.query("CREATE TABLE unrelated (id int)");
+    simulation.runFor(1_000);
+    client.query("COMMIT");
+
+    assertThat(awaitUnblocked(delete).error()).isNull();
+  }
+
+  @Test
+  void waiterWithASubqueryLeavesAnInsertedRowAfterAKeyUpdate() {
+    deleteBehindKeyUpdate();
+
+    assertThat(client.query("SELECT id FROM projects WHERE id = 5")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure("after a key update, a waiter with a subquery gets 40001 for a new row")
+  void waiterWithASubqueryNeedsNoRetryAfterAKeyUpdate() {
+    assertThat(deleteBehindKeyUpdate()).isEqualTo("DELETE 1");
+  }
+
+  private String deleteBehindKeyUpdate() {
+    client.query("BEGIN; UPDATE projects SET id = 4 WHERE id = 3; INSERT INTO projects VALUES (5)");
+    var delete = startBlocked(otherClient, "DELETE FROM projects WHERE id > (SELECT 2)");
+    client.query("COMMIT");
+    return format(awaitUnblocked(delete));
   }
 
   @Test

@@ -93,7 +93,7 @@ final class BodyAttempt implements RowAccess {
       @Nullable PinnedView pinnedView,
       OriginalTargets originalTargets) {
     this.originalTargets = originalTargets;
-    originalTargets.beginAttempt(schema);
+    originalTargets.beginAttempt();
     this.pinnedView = pinnedView;
     this.state = state;
     this.schema = schema;

@@ -1,6 +1,5 @@
 package io.kindb.transaction.execution;
 
-import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -18,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * new snapshot, and must not update or delete the rows that the lock's holder has inserted.
  *
  * <p>A row is <i>unknown</i> if that attempt did not find it and it is newer than that snapshot. It
- * is skipped if the attempt had found all its targets. Otherwise it may be an updated target too.
+ * is skipped if the attempt had found all its targets. Otherwise it may be an updated target too:
+ * it is refused after a possible primary-key update, and else accepted.
  */
 final class OriginalTargets {
   /** A lineage has 24 bits. With more pairs of known and unknown rows, a match proves no move. */
@@ -39,13 +39,11 @@ final class OriginalTargets {
   private boolean refusesUnknownRows;
   private boolean hasAwaitedSchemaChange;
 
-  void beginAttempt(Schema attemptSchema) {
+  void beginAttempt() {
     scanCount = 0;
     if (schema == null) {
       creationStamps.clear();
       completeTableId = 0;
-    } else {
-      refusesUnknownRows |= attemptSchema.getVersion() != schema.getVersion();
     }
   }
 
@@ -67,8 +65,7 @@ final class OriginalTargets {
     refusesUnknownRows |= schema != null && reason == RetryException.Reason.KEY_CONFLICT;
     // The rows that the holder of a table lock inserts must not be skipped.
     if (reason == RetryException.Reason.SCHEMA_CHANGING) {
-      hasAwaitedSchemaChange = true;
-      completeTableId = 0;
+      hasAwaitedSchemaChange |= schema != null;
     }
   }
 
@@ -91,16 +88,10 @@ final class OriginalTargets {
     };
   }
 
-  /**
-   * A rewritten table has a new id, and its rows have new stamps. A statement that began behind a
-   * migration's ADD COLUMN acts on that migration's rows, as after PostgreSQL's table lock.
-   */
+  /** A rewritten table has a new id, and its rows have new stamps. */
   private boolean acceptsAllRows(TableSchema table) {
     TableSchema original = schema == null ? null : schema.findTable(table.getId());
-    return original == null
-        || (hasAwaitedSchemaChange
-            && original.getTable().columns().stream()
-                .anyMatch(column -> column.state() == ElementState.WRITE_ONLY));
+    return original == null || hasAwaitedSchemaChange;
   }
 
   private List<Integer> listUnknownRows(List<Row> rows, boolean canSkip) {
