@@ -11,6 +11,7 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkClass;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,9 @@ public final class CascadeDriver implements CascadeExecutor {
 
   /** The weight of the unfinished steps and reads of all levels. */
   private long unfinishedWeight;
+
+  private final List<CascadePermitClient> permitClients = new ArrayList<>();
+  private boolean stopping;
 
   public CascadeDriver(Gateway gateway) {
     this.gateway = gateway;
@@ -69,11 +73,26 @@ public final class CascadeDriver implements CascadeExecutor {
     }
     return new CascadeSizeEstimator(gateway, schema)
         .isCascadeLarge(tombstones, partitionCount)
-        .then(
-            large ->
-                large
-                    ? new CascadePermitClient(gateway, age).acquirePermit(isReleased)
-                    : Promise.done());
+        .then(large -> large ? startPermitClient(age, isReleased) : Promise.done());
+  }
+
+  private Promise<Unit> startPermitClient(TransactionId age, BooleanSupplier isReleased) {
+    var client = new CascadePermitClient(gateway, age);
+    permitClients.add(client);
+    client.awaitRelease().onValue(_ -> permitClients.remove(client));
+    return client.acquirePermit(() -> stopping || isReleased.getAsBoolean());
+  }
+
+  /** Releases this loop's permits before the node stops. Waits at most {@code timeoutMillis}. */
+  public Promise<Unit> releasePermits(long timeoutMillis) {
+    stopping = true;
+    if (permitClients.isEmpty()) {
+      return Promise.done();
+    }
+    Promise<Unit> finished = gateway.loop().sleep(timeoutMillis);
+    Promise.all(permitClients.stream().map(CascadePermitClient::awaitRelease).toList())
+        .onValue(_ -> finished.complete(Unit.VALUE));
+    return finished;
   }
 
   @Override

@@ -24,6 +24,7 @@ final class CascadePermitClient {
   private final TransactionId age;
   private final int permitCount;
   private final Promise<Unit> granted = new Promise<>();
+  private final Promise<Unit> released = new Promise<>();
 
   CascadePermitClient(Gateway gateway, TransactionId age) {
     this.gateway = gateway;
@@ -43,8 +44,14 @@ final class CascadePermitClient {
   Promise<Unit> acquirePermit(BooleanSupplier isReleased) {
     Promise.repeatWhile(
             () -> isReleased.getAsBoolean() ? Promise.of(false) : pollPermit().map(_ -> true))
-        .onValue(_ -> sendAction(Action.RELEASE));
+        .onValue(
+            _ -> sendAction(Action.RELEASE).onComplete((_, _) -> released.complete(Unit.VALUE)));
     return granted;
+  }
+
+  /** Completes when the release has been answered, or has failed and is left to the lease. */
+  Promise<Unit> awaitRelease() {
+    return released;
   }
 
   private Promise<Unit> pollPermit() {

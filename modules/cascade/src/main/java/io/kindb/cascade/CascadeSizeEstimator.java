@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -34,17 +36,22 @@ final class CascadeSizeEstimator {
   private static final int PAGE_SIZE = 1_024;
   private static final int MAX_DEPTH = 8;
 
+  /** Once the estimate has run for this long, no read waits for an election. */
+  private static final long ELECTION_WAIT_MILLIS = 3_000;
+
   /** A child range that represents {@code weight} ranges of its level. */
   private record Range(Edge edge, byte[] prefix, double weight) {}
 
   private final Gateway gateway;
   private final Schema schema;
   private final Map<Integer, List<Range>> nextRangesByForeignKeyId = new TreeMap<>();
+  private final long electionDeadlineMillis;
   private double stepCount;
 
   CascadeSizeEstimator(Gateway gateway, Schema schema) {
     this.gateway = gateway;
     this.schema = schema;
+    electionDeadlineMillis = gateway.loop().getMonotonicMillis() + ELECTION_WAIT_MILLIS;
   }
 
   /**
@@ -100,7 +107,8 @@ final class CascadeSizeEstimator {
             0);
     return gateway
         .router()
-        .send(partitionId, request)
+        .interruptOnCancel(
+            gateway.router().send(partitionId, request), () -> checkElectionDeadline(partitionId))
         .then(
             response -> {
               if (!(response instanceof PartitionResponse.Page page)) {
@@ -113,6 +121,15 @@ final class CascadeSizeEstimator {
             })
         .reportDefect(gateway.loop(), "the size estimate of a cascade")
         .recover(_ -> Promise.done());
+  }
+
+  private void checkElectionDeadline(int partitionId) {
+    if (gateway.loop().getMonotonicMillis() >= electionDeadlineMillis
+        && gateway.router().isLeaderMissing(partitionId)) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "partition %d has no reachable leader".formatted(partitionId));
+    }
   }
 
   private void addEntries(Range range, List<byte[]> entryKeys) {

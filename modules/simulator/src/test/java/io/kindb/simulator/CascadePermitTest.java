@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
 import io.kindb.testing.ExpectedFailure;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,6 +82,57 @@ class CascadePermitTest {
     simulation.runFor(1_000);
 
     assertThat(deletes).filteredOn(Promise::isDone).hasSize(2);
+  }
+
+  @Test
+  void orderlyStopReleasesPermits() {
+    IntStream.range(0, 3).forEach(id -> createWorkspace(id, 100, 34_000));
+    blockSteps();
+    IntStream.range(0, 2).forEach(id -> simulation.await(startDelete(id, 0)).requireSuccess());
+    var releasedAges = new HashSet<TransactionId>();
+    simulation.setCallDelay(
+        request -> {
+          if (!(request instanceof PartitionRequest.Envelope envelope)) {
+            return 0;
+          }
+          if (envelope.request() instanceof PartitionRequest.UpdateCascadePermit update
+              && update.action() == PartitionRequest.UpdateCascadePermit.Action.RELEASE) {
+            releasedAges.add(update.age());
+          }
+          return envelope.request() instanceof PartitionRequest.ApplySteps ? 600_000 : 0;
+        });
+
+    for (int index = 0; index < NODE_COUNT; index++) {
+      cluster.stopNode(index);
+      cluster.startNode(index);
+      simulation.runFor(3_000);
+    }
+
+    assertThat(releasedAges).hasSize(2);
+    simulation.await(startDelete(2, 10_000)).requireSuccess();
+  }
+
+  @Test
+  void sizeEstimateDoesNotWaitForUnavailablePartitions() {
+    IntStream.range(0, 30).forEach(id -> createWorkspace(id, 100, 0));
+    cluster.killNode(3);
+    cluster.killNode(4);
+    simulation.runFor(8_000);
+
+    List<Promise<SqlResult>> deletes =
+        IntStream.range(0, 30)
+            .filter(id -> id % NODE_COUNT < 3)
+            .mapToObj(id -> startDelete(id, 0))
+            .toList();
+    // The estimate takes up to 3 s, and a loop admits two blocked cascades every 2 s.
+    simulation.runFor(8_000);
+    List<Promise<SqlResult>> slowDeletes =
+        deletes.stream().filter(delete -> !delete.isDone()).toList();
+
+    // Only the deletes whose own partition is unavailable wait, and those fail.
+    assertThat(slowDeletes).hasSizeLessThan(deletes.size());
+    assertThat(slowDeletes.stream().map(delete -> simulation.await(delete).getSqlState()))
+        .doesNotContain(SqlState.SUCCESSFUL_COMPLETION);
   }
 
   private void blockSteps() {

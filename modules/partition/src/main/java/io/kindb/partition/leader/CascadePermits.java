@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class CascadePermits {
   static final int MIN_CLUSTER_VERSION = 4;
 
-  /** A transaction that makes no further attempt for this long has been cancelled. */
+  /** A transaction that makes no further attempt for this long is presumed cancelled. */
   private static final long IDLE_TIMEOUT_MILLIS = 5_000;
+
+  /** The limit of the timeout for a transaction whose attempts have been further apart. */
+  private static final long MAX_IDLE_TIMEOUT_MILLIS = 60_000;
 
   /** The state of one transaction. */
   static final class Permit {
@@ -30,6 +33,7 @@ public final class CascadePermits {
 
     private @Nullable Tombstone tombstone;
     private long lastAttemptMillis;
+    private long idleTimeoutMillis = IDLE_TIMEOUT_MILLIS;
     private boolean awaitsRoots;
     private boolean released;
 
@@ -49,9 +53,16 @@ public final class CascadePermits {
     this.executor = executor;
   }
 
-  /** Forgets the permits that are no longer needed. */
+  /**
+   * Forgets the permits that are no longer needed. An expired one is kept to time the next attempt.
+   */
   public void handleTick() {
-    permitsByAge.values().removeIf(this::releaseIfUnused);
+    permitsByAge
+        .values()
+        .removeIf(
+            permit ->
+                releaseIfUnused(permit)
+                    && (permit.awaitsRoots || getIdleMillis(permit) > MAX_IDLE_TIMEOUT_MILLIS));
   }
 
   /** Records an attempt of the transaction {@code age}. The first one starts the acquisition. */
@@ -62,12 +73,20 @@ public final class CascadePermits {
       return permit;
     }
     var newPermit = new Permit();
+    if (permit != null) {
+      newPermit.idleTimeoutMillis =
+          Math.clamp(2 * getIdleMillis(permit), IDLE_TIMEOUT_MILLIS, MAX_IDLE_TIMEOUT_MILLIS);
+    }
     newPermit.lastAttemptMillis = loop.getMonotonicMillis();
     permitsByAge.put(age, newPermit);
     executor
         .acquirePermit(age, tombstones, partitionCount, () -> releaseIfUnused(newPermit))
         .onValue(_ -> newPermit.granted = true);
     return newPermit;
+  }
+
+  private long getIdleMillis(Permit permit) {
+    return loop.getMonotonicMillis() - permit.lastAttemptMillis;
   }
 
   /** Returns whether {@code permit} is released. */
@@ -84,7 +103,7 @@ public final class CascadePermits {
           .awaitRoots(tombstone.cascadeId(), new int[] {Keys.getPartitionId(tombstone.rowKey())})
           .onValue(_ -> permit.released = true);
     } else {
-      permit.released |= loop.getMonotonicMillis() - permit.lastAttemptMillis > IDLE_TIMEOUT_MILLIS;
+      permit.released |= getIdleMillis(permit) > permit.idleTimeoutMillis;
     }
     return permit.released;
   }

@@ -1,0 +1,11 @@
+# A slow commit never got its cascade permit
+
+**Found by** an independent model tester of the fixes of admission. On a link of 4 MB/s, a transaction of 25 MB that also deleted a parent with 100 children did not commit.
+
+**Cause.** The leader forgot an estimate or permit after 5 s without an attempt. If sending the commit took longer, every attempt was refused as the first.
+
+**Fix.** The leader remembers the last attempt for 60 s. After an expiry, the transaction's timeout is twice the interval of its attempts, up to 60 s.
+
+**Cost.** Such a commit is sent at least three times. If it is cancelled, its permit is held for the longer timeout. Attempts more than 60 s apart are still refused.
+
+**Test.** `CascadePermitsTest`.
