@@ -1,6 +1,6 @@
 # A slow commit never got its cascade permit
 
-**Found by** an independent model tester of the fixes of admission. On a link of 4 MB/s, a transaction of 25 MB that also deleted a parent with 100 children did not commit.
+**Found by** an independent model tester of the fixes of admission. It concerns a large commit over a slow link. In a unit test, attempts 8 and 9 s apart were all refused.
 
 **Cause.** The leader forgot an estimate or permit after 5 s without an attempt. If sending the commit took longer, every attempt was refused as the first.
 

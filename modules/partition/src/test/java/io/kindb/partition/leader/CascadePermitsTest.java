@@ -6,6 +6,7 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.testing.ExpectedFailure;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.function.Supplier;
@@ -24,6 +25,14 @@ class CascadePermitsTest {
     assertThat(runAttempt(0)).isFalse();
     assertThat(runAttempt(8_000)).isFalse();
     assertThat(runAttempt(17_000)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("the leader forgets a permit after 60 s without an attempt")
+  void attemptsMoreThanAMinuteApartAreAdmitted() {
+    runAttempt(0);
+    runAttempt(61_000);
+    assertThat(runAttempt(122_000)).isTrue();
   }
 
   /** Returns whether the attempt is admitted. The grant arrives after it. */
