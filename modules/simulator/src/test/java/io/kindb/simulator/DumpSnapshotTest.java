@@ -65,6 +65,18 @@ class DumpSnapshotTest {
   }
 
   @Test
+  void stopsDelayingADecommissionAfterItsReadersNodeCrashes() {
+    startDecommission();
+    assertSnapshotIsReadable();
+    cluster.killNode(0);
+    cluster.startNode(0);
+
+    cluster.getSimulation().runFor(55_000);
+
+    assertThat(cluster.isRemoved(3)).isTrue();
+  }
+
+  @Test
   void failsAfterTheLossOfANode() {
     writer.query("DELETE FROM tasks");
     cluster.getSimulation().runFor(5_000);

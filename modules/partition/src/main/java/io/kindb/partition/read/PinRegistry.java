@@ -20,6 +20,9 @@ public final class PinRegistry {
   public static final long IDLE_TIMEOUT_MILLIS = 60_000;
   private static final int MAX_PIN_COUNT = 1024;
 
+  /** Two missed renewals, so that a decommission ends within 60 s of the crash of a reader. */
+  private static final long ABANDONMENT_MILLIS = 45_000;
+
   private static final class Pin {
     final Map<Integer, PinnedState> statesByPartitionId = new HashMap<>();
     long lastUseMillis;
@@ -67,7 +70,10 @@ public final class PinRegistry {
     return true;
   }
 
-  /** Thread-safe. It turns false at the next {@link #removeIdlePins} after the last release. */
+  /**
+   * Thread-safe. It turns false at the next {@link #removeIdlePins} after the last pin is released
+   * or abandoned.
+   */
   public boolean hasPins() {
     return hasPins;
   }
@@ -91,7 +97,8 @@ public final class PinRegistry {
         pins.remove();
       }
     }
-    hasPins = !pinsById.isEmpty();
+    long minUseMillis = loop.getMonotonicMillis() - ABANDONMENT_MILLIS;
+    hasPins = pinsById.values().stream().anyMatch(pin -> pin.lastUseMillis >= minUseMillis);
   }
 
   public Promise<PartitionResponse> answerRead(
