@@ -9,3 +9,5 @@
 **Cost.** Such a commit is sent at least three times. If it is cancelled, its permit is held for the longer timeout. Attempts more than 60 s apart are still refused.
 
 **Test.** `CascadePermitsTest`.
+
+**Still open.** A second independent model tester repeated the case with the fix. The delete still failed with 40001, after 52 to 57 s, in four of five runs. Release 0.2.0 succeeded in three of three.

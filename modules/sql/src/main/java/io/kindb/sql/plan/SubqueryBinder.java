@@ -50,10 +50,10 @@ final class SubqueryBinder {
         query.body() instanceof Query.Select select
             && select.having() == null
             && query.offset() == null
-            && query.lock() == null
             && !(selectList.input() instanceof Aggregate || selectList.input() instanceof Window)
             && select.from().stream().allMatch(SubqueryBinder::namesOnlyTables);
-    return isPlain || selectList.expressions().stream().allMatch(context::isRepeatable);
+    return query.lock() == null
+        && (isPlain || selectList.expressions().stream().allMatch(context::isRepeatable));
   }
 
   private static boolean namesOnlyTables(FromItem item) {
