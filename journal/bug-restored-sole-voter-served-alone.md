@@ -10,6 +10,8 @@
 
 **Cost.** A cluster with one node or one replica needs `assume-complete` after its directory is copied. So it does after `chown` on a file system without birth times, or whenever inode numbers change.
 
-**Open.** Release 0.2.0 documents that such a copy starts without further steps, and its data must keep opening. A copy at cluster version 3 or below therefore still serves at once.
+**What failed.** The first fix exempted copies at cluster version 3 or below, because 0.2.0 starts them without further steps. That kept the loss for every existing backup, so the exemption is gone.
+Only `kindb cluster start` still opens such a copy by itself, and only if the cluster's directory has never had a second node: that is a restore of the whole cluster.
+It cannot see a node that was joined with `kindb node` from another directory.
 
-**Tests.** `LostWritesTest.restoredSoleVoterDoesNotLeadAGroupThatHasGrown`. Its variant for version 3 is expected to fail.
+**Tests.** `LostWritesTest.restoredSoleVoterDoesNotLeadAGroupThatHasGrown` and its variant for version 3 failed before their fixes. `ReleasedDataTest` opens copies of one-node clusters.

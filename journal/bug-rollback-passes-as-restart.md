@@ -9,7 +9,11 @@
 **Fix.** The end marker is a directory, which cannot be linked. The stamp [has to be a file](bug-downgrade-kept-stamp-valid.md), and gets content before it is deleted, which invalidates its links. An orderly stop replaces the stamp.
 The [end marker](bug-truncated-wal-votes.md) is a stamp that changes its name before every acknowledgement, which closes the 10 s window after a crash too, and covers a restore that keeps `replication/boots`.
 
-**Cost.** One more replacement of the stamp at a stop. A tool that copies a running node may report that the marker has vanished.
+A store of 0.2.0 has no marker, and that release unlinks a stamp without invalidating it. So the link count alone is not enough: it is back at one 10 s later.
+But `cp -al` has to create the directories, so the linked stamp is older than its own directory. Either sign makes such a store a copy.
+Suspecting every store of 0.2.0 was rejected: an upgrade with one dead node, which the docs allow, would stop every partition that has a replica there.
+
+**Cost.** The original of a `cp -al` copy that was made after the last stop of 0.2.0 counts as a copy too. One more replacement of the stamp at a stop. A tool that copies a running node may report that the marker has vanished.
 
 **Tests.** `FileSystemDiskTest.directoryStampInACopyOfHardLinksHasAnotherId`, `LostWritesTest.copyFromJustBeforeTheCrashRestoredInPlaceFormsNoMajority`, `StoreIdentityTest`.
 
@@ -31,6 +35,8 @@ a disk that loses synced writes, together with the marker, in a power loss, and 
 |---|---|
 | Treat every start as a restore, which waits for all replicas | Built, and it stops the loss in the test below. But two intact nodes of three then never serve after one restarts: 60 other cases of `LostWritesTest`, `DamagedStoreTest` and `FailoverTest` failed |
 | Wait for all replicas, but only for a time | Not built: execution 2 only needs A to stay away for longer |
+| Let `assume-complete` wait until every peer has seen the copy's boot, so that each can disprove the original | Not built: the override exists for a peer that is lost for good |
+| Keep a boot counter in a second directory of the machine | Not built: a snapshot of the machine rolls it back too, a new container has none, and the unit may write only to the data directory |
 | Compare the change time of the data directory | Not built: it sees an original that was renamed, but not one that a mount had hidden, and takes `chown` for a restore |
 
 `LostWritesTest.blockLevelRollbackFormsNoMajorityWithANodeThatMissedTheWrites` shows the loss, and is expected to fail. [Operations](../docs/operations.md#a-copied-or-discarded-store) says how to invalidate an original.

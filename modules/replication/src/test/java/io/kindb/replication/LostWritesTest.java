@@ -75,7 +75,6 @@ final class LostWritesTest {
   }
 
   @Test
-  @ExpectedFailure("a sole voter that is restored from a copy of release 0.2.0 serves at once")
   void restoredSoleVoterOfVersion3DoesNotLeadAGroupThatHasGrown() {
     assertSoleVoterDoesNotLead(3);
   }

@@ -52,6 +52,11 @@ public interface Disk {
   /** Returns whether {@code name} exists, and is the very file that had {@code fingerprint}. */
   boolean hasFingerprint(String name, long fingerprint);
 
+  /**
+   * Returns whether the file {@code name} has another hard link, or is older than its directory.
+   */
+  boolean isHardLinked(String name);
+
   /** Returns the sorted relative paths of the stamps in {@code directory}. */
   List<String> listStamps(String directory);
 

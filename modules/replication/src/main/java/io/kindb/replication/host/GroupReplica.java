@@ -58,8 +58,7 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   GroupReplica(LoopServices services, GroupSlot slot, RecoveredReplica recovered) {
     this.services = services;
     this.slot = slot;
-    RaftGroup.InitialState initial =
-        recovered.createInitialState(services.needsRestoreGuard(recovered));
+    RaftGroup.InitialState initial = recovered.createInitialState(services.isRestored);
     log = initial.log();
     var effects = new ReplicaEffects(services, this, slot.journal, slot.groupId);
     raft = new RaftGroup(slot.groupId, services.localNodeId, effects, initial);

@@ -2,7 +2,6 @@ package io.kindb.replication.host;
 
 import io.kindb.replication.peer.PeerLinks;
 import io.kindb.replication.snapshot.SnapshotSender;
-import io.kindb.replication.store.RecoveredReplica;
 import io.kindb.replication.wal.WalWriter;
 import io.kindb.runtime.EventLoop;
 import io.kindb.storage.StorageSession;
@@ -29,8 +28,6 @@ final class LoopServices {
   /** Whether the store is invalid, so that no replica may start. */
   boolean isStopped;
 
-  private final int initialClusterVersion;
-
   LoopServices(NodeServices node, EventLoop loop, PeerLinks links) {
     this.node = node;
     this.loop = loop;
@@ -40,14 +37,8 @@ final class LoopServices {
     walWriter = new WalWriter(node.wal(), node.storage(), loop);
     scheduler = new ReplicaScheduler(loop, node.options());
     entrySender = new EntrySender(node, loop, links);
-    initialClusterVersion = node.runtime().getClusterVersion().getActive();
     snapshotSender =
         new SnapshotSender(loop, session, node.options(), node.runtime().getClusterVersion());
     snapshotLoader = new SnapshotLoader(loop, node.runtime().getDisk(), session);
-  }
-
-  /** A copy of a sole voter that release 0.2.0 wrote must open without an override, as it did. */
-  boolean needsRestoreGuard(RecoveredReplica replica) {
-    return isRestored && (initialClusterVersion >= 4 || !replica.isSoleVoter(localNodeId));
   }
 }

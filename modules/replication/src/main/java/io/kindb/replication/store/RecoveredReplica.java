@@ -7,7 +7,6 @@ import io.kindb.replication.raft.RaftGroup;
 import io.kindb.replication.raft.RaftLog;
 import io.kindb.replication.wal.WriteAheadLog;
 import io.kindb.runtime.ByteReader;
-import java.util.List;
 
 /**
  * A replica's durable state: an image, and the WAL records that have been replayed on top of it.
@@ -43,10 +42,6 @@ public final class RecoveredReplica {
   /** Returns whether the last checkpoint holds all of this state. */
   public boolean isCheckpointed() {
     return isImageCheckpointed && sequence == image.sequence();
-  }
-
-  public boolean isSoleVoter(int nodeId) {
-    return log.getLatestConfiguration().voters().equals(List.of(nodeId));
   }
 
   public RaftGroup.InitialState createInitialState(boolean isRestored) {

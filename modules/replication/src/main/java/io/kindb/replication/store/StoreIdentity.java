@@ -118,7 +118,8 @@ public final class StoreIdentity {
     if (boots.size() > MAX_BOOT_COUNT) {
       boots.removeFirst();
     }
-    boolean isRestored = previous != null && detectRestore(disk, previous, isMarkerIntact);
+    boolean isRestored =
+        previous != null && detectRestore(disk, previous, endMarker, isMarkerIntact);
     var identity =
         new StoreIdentity(
             disk, endMarker, boots, isRestored, previous == null ? 0 : previous.stampNumber);
@@ -144,9 +145,13 @@ public final class StoreIdentity {
         && endMarker.isAbsent();
   }
 
-  private static boolean detectRestore(Disk disk, History history, boolean isMarkerIntact) {
+  /** A hard link shares the fingerprint, so a store without an end marker must have no link. */
+  private static boolean detectRestore(
+      Disk disk, History history, WalEndMarker endMarker, boolean isMarkerIntact) {
     String stampName = getStampName(history.stampNumber);
-    if (isMarkerIntact && disk.hasFingerprint(stampName, history.fingerprint)) {
+    if (isMarkerIntact
+        && disk.hasFingerprint(stampName, history.fingerprint)
+        && !(endMarker.isAbsent() && disk.isHardLinked(stampName))) {
       return false;
     }
     if (disk.readFile(OVERRIDE_FILE) != null) {

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.netty.FileSystemDisk;
-import io.kindb.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -128,32 +127,61 @@ class StoreIdentityTest {
   @Test
   void copyOfHardLinksIsSuspected(@TempDir Path copy) throws Exception {
     recordBoot();
-    assertHardLinkCopyIsSuspected(copy);
+    openHardLinkCopy(copy);
+    assertThat(recordBoot().isRestored()).isTrue();
   }
 
   @Test
-  @ExpectedFailure(
-      "a hard-link copy of a store of release 0.2.0, which has no end marker, passes as a restart")
   void copyOfHardLinksWithoutAnEndMarkerIsSuspected(@TempDir Path copy) throws Exception {
-    recordBoot();
-    disk.listStamps(WalEndMarker.DIRECTORY).forEach(disk::deleteStamp);
+    createStoreWithoutEndMarker();
+    openHardLinkCopy(copy);
+    assertThat(recordBoot().isRestored()).isTrue();
+  }
+
+  /** Release 0.2.0 unlinks a stamp without invalidating it, which leaves the copy one link. */
+  @Test
+  void copyOfHardLinksIsSuspectedAfterThePreviousReleaseDeletedItsStamp(@TempDir Path copy)
+      throws Exception {
+    createStoreWithoutEndMarker();
+    openHardLinkCopy(copy);
+    Files.delete(directory.resolve("replication/stamps/1"));
+    assertThat(recordBoot().isRestored()).isTrue();
+  }
+
+  @Test
+  void stampThatIsLinkedIntoItsOriginalDirectoryIsSuspected(@TempDir Path copy) throws Exception {
+    createStoreWithoutEndMarker();
+    Path stamp = directory.resolve("replication/stamps/1");
+    Files.createLink(stamp, Files.move(stamp, copy.resolve("1")));
+    assertThat(recordBoot().isRestored()).isTrue();
+  }
+
+  @Test
+  void chmodOfAStoreWithoutAnEndMarkerIsNoRestore() throws Exception {
+    createStoreWithoutEndMarker();
     BasicFileAttributes attributes =
         Files.readAttributes(directory.resolve("replication/stamps/1"), BasicFileAttributes.class);
     assumeTrue(
         attributes.creationTime().compareTo(attributes.lastModifiedTime()) > 0,
-        "without birth times, a link changes the fingerprint");
-    assertHardLinkCopyIsSuspected(copy);
+        "without birth times, chmod changes the fingerprint");
+    runFileCommand("chmod", "-R", "g+w", directory.toString());
+    assertThat(recordBoot().isRestored()).isFalse();
   }
 
-  private void assertHardLinkCopyIsSuspected(Path copy) throws Exception {
-    Thread.sleep(FILE_TIME_DELAY_MILLIS);
+  private void createStoreWithoutEndMarker() {
+    recordBoot();
+    disk.listStamps(WalEndMarker.DIRECTORY).forEach(disk::deleteStamp);
+  }
 
-    assertThat(new ProcessBuilder("cp", "-al", directory + "/.", copy.toString()).start().waitFor())
-        .isZero();
-
+  private void openHardLinkCopy(Path copy) throws Exception {
+    runFileCommand("cp", "-al", directory + "/.", copy.toString());
     disk.close();
     disk = FileSystemDisk.open(copy);
-    assertThat(recordBoot().isRestored()).isTrue();
+  }
+
+  private static void runFileCommand(String... command) throws Exception {
+    Thread.sleep(FILE_TIME_DELAY_MILLIS);
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
   }
 
   @Test

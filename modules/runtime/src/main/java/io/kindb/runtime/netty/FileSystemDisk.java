@@ -188,6 +188,19 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public boolean isHardLinked(String name) {
+    Path path = root.resolve(name);
+    try {
+      FileTime birthTime = StampAttributes.readFrom(path).birthTime();
+      var directoryBirthTime = (FileTime) Files.getAttribute(path.getParent(), "creationTime");
+      return (Integer) Files.getAttribute(path, "unix:nlink") > 1
+          || (birthTime != null && birthTime.compareTo(directoryBirthTime) < 0);
+    } catch (IOException exception) {
+      throw createFailure("read the attributes of", path, exception);
+    }
+  }
+
+  @Override
   public List<String> listStamps(String directory) {
     return listEntries(directory, _ -> true);
   }

@@ -86,6 +86,12 @@ final class SimulatedDisk implements Disk {
     return file != null && file.getFingerprint() == fingerprint;
   }
 
+  /** The simulated file system has no links. */
+  @Override
+  public boolean isHardLinked(String name) {
+    return false;
+  }
+
   @Override
   public List<String> listStamps(String directory) {
     return listFiles(directory);
