@@ -143,6 +143,25 @@ public final class TableSchema {
     return indexedColumnIds.get(columnId) || table.primaryKeyColumnIds().contains(columnId);
   }
 
+  /**
+   * Returns a copy of {@code row} that has only the values of {@linkplain #isIndexed indexed}
+   * columns.
+   */
+  public Row clearUnindexedValues(Row row) {
+    @Nullable Object[] values = new Object[row.values().length];
+    for (int id = 0; id < values.length; id++) {
+      values[id] = isIndexed(id) ? row.values()[id] : null;
+    }
+    return new Row(
+        row.key(),
+        row.version(),
+        row.keyStamp(),
+        row.creationStamp(),
+        row.columnStamps(),
+        values,
+        row.fillStamp());
+  }
+
   /** Returns a new row. Its primary-key columns must not be null. */
   public Row createRow(@Nullable Object[] values, long stamp) {
     byte[] key = requireNonNull(primaryKeyCodec.encodeRow(values), "null in a primary key");

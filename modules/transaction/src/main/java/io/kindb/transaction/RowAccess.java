@@ -49,9 +49,14 @@ public interface RowAccess {
    * the statement.
    *
    * @param uniqueIndex null for the primary key
+   * @param keysOnly whether the rows may lack the values of columns that are in no key or index. It
+   *     is the same in all calls of a statement.
    */
   Promise<List<@Nullable Row>> findConflicts(
-      TableSchema table, @Nullable IndexSchema uniqueIndex, List<@Nullable Object[]> rowValues);
+      TableSchema table,
+      @Nullable IndexSchema uniqueIndex,
+      List<@Nullable Object[]> rowValues,
+      boolean keysOnly);
 
   /** Returns whether this statement has inserted, updated or deleted the row at this row's key. */
   boolean isWrittenByStatement(Row row);

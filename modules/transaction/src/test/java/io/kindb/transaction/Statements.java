@@ -89,7 +89,8 @@ final class Statements {
   static StatementBody<Integer> upsertCounter(String tableName, int id) {
     return rows -> {
       TableSchema table = rows.getSchema().findTable(tableName);
-      return rows.findConflicts(table, null, List.<Object[]>of(toValues(id, 1)))
+      return rows.findConflicts(
+              table, null, List.<Object[]>of(toValues(id, 1)), /* keysOnly= */ false)
           .map(
               conflicts -> {
                 Row row = conflicts.getFirst();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.kindb.catalog.SqlState;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,7 +90,6 @@ class TransactionMemoryTest extends MemoryTestBase {
   }
 
   @Test
-  @ExpectedFailure("DO NOTHING holds and counts every value of each conflicting row")
   void doNothingSkipsManyWideRows() {
     client.executeQuery("CREATE TABLE articles (id int PRIMARY KEY, body text)");
     for (int id = 1; id <= 60; id++) {
@@ -105,6 +103,29 @@ class TransactionMemoryTest extends MemoryTestBase {
                     "INSERT INTO articles SELECT generate_series(1, 60) ON CONFLICT DO NOTHING"));
 
     assertThat(client.commandTags).containsExactly("INSERT 0 0");
+  }
+
+  @Test
+  void doNothingSkipsManyWideRowsOfAPartialUniqueIndexInABlock() {
+    client.executeQuery(
+        """
+        CREATE TABLE blogs (id int PRIMARY KEY);
+        INSERT INTO blogs VALUES (1), (2);
+        CREATE TABLE articles (
+          id int PRIMARY KEY, blog_id int REFERENCES blogs ON DELETE CASCADE, slug text, live bool, body text);
+        CREATE UNIQUE INDEX ON articles (lower(slug)) WHERE live
+        """);
+    for (int id = 1; id <= 60; id++) {
+      client.executeQuery(
+          "INSERT INTO articles VALUES (%d, 1, 'A%<d', true, repeat('x', 500000))".formatted(id));
+    }
+    client.executeQuery("BEGIN");
+
+    client.executeQuery(
+        "INSERT INTO articles SELECT -i, 2, 'a' || i, true FROM generate_series(1, 61) i ON CONFLICT DO NOTHING");
+
+    assertThat(client.commandTags).containsExactly("INSERT 0 1");
+    client.executeQuery("COMMIT");
   }
 
   @Test

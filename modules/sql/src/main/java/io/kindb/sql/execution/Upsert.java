@@ -65,7 +65,13 @@ public record Upsert(
     RowAccess access = frame.getRowAccess();
     return Promise.all(
         arbiters.stream()
-            .map(arbiter -> access.findConflicts(constraints.table(), arbiter.orElse(null), rows))
+            .map(
+                arbiter ->
+                    access.findConflicts(
+                        constraints.table(),
+                        arbiter.orElse(null),
+                        rows,
+                        /* keysOnly= */ action == null))
             .toList());
   }
 

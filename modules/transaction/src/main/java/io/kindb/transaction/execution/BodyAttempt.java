@@ -155,14 +155,18 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public Promise<List<@Nullable Row>> findConflicts(
-      TableSchema table, @Nullable IndexSchema uniqueIndex, List<@Nullable Object[]> rowValues) {
+      TableSchema table,
+      @Nullable IndexSchema uniqueIndex,
+      List<@Nullable Object[]> rowValues,
+      boolean keysOnly) {
     if (conflictFinder == null) {
       WriteScope scope = state.createWriteScope(schema, cancellation);
       conflictFinder =
           new ConflictFinder(
               state.getRepeatableSnapshot() == null ? reader : scope.createRowReader(),
               writes,
-              new DoomCheck(scope));
+              new DoomCheck(scope),
+              keysOnly);
       state.recordConflictLookup();
     }
     ConflictFinder finder = conflictFinder;

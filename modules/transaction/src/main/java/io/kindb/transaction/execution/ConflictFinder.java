@@ -34,12 +34,14 @@ final class ConflictFinder {
   private final RowReader reader;
   private final StatementWrites writes;
   private final DoomCheck doomCheck;
+  private final boolean keysOnly;
   private final Set<byte[]> checkedHolderKeys = new TreeSet<>(Bytes.ORDER);
 
   /** The holder of each key that has been read, or null if the key was free. */
   private final Map<byte[], @Nullable Row> holdersByKey = new TreeMap<>(Bytes.ORDER);
 
-  ConflictFinder(RowReader reader, StatementWrites writes, DoomCheck doomCheck) {
+  ConflictFinder(RowReader reader, StatementWrites writes, DoomCheck doomCheck, boolean keysOnly) {
+    this.keysOnly = keysOnly;
     this.doomCheck = doomCheck;
     this.reader = reader;
     this.writes = writes;
@@ -162,8 +164,7 @@ final class ConflictFinder {
         .map(
             rows -> {
               for (int index = 0; index < keys.size(); index++) {
-                reader.holdRow(rows.get(index));
-                holdersByKey.put(keys.get(index), rows.get(index));
+                addHolder(table, keys.get(index), rows.get(index));
               }
               return Unit.VALUE;
             });
@@ -174,9 +175,16 @@ final class ConflictFinder {
         .matchPrefix(table, index, prefix)
         .map(
             matches -> {
-              holdersByKey.put(
-                  prefix, matches.getRows().isEmpty() ? null : matches.getRows().getFirst());
+              reader.releaseRows(matches);
+              addHolder(
+                  table, prefix, matches.getRows().isEmpty() ? null : matches.getRows().getFirst());
               return Unit.VALUE;
             });
+  }
+
+  private void addHolder(TableSchema table, byte[] key, @Nullable Row row) {
+    Row holder = keysOnly && row != null ? table.clearUnindexedValues(row) : row;
+    reader.holdRow(holder);
+    holdersByKey.put(key, holder);
   }
 }
