@@ -100,7 +100,10 @@ final class Aggregates {
           _ -> new Reduction(createFloatAddition(type), (sum, _) -> sum));
       registry.addAggregate(
           Signature.of("avg", DOUBLE, type),
-          _ -> new Reduction(createFloatAddition(DOUBLE), (sum, count) -> (Double) sum / count));
+          // The sum of an average starts at 0, so it is never -0.
+          _ ->
+              new Reduction(
+                  createFloatAddition(DOUBLE), (sum, count) -> (0.0 + (Double) sum) / count));
     }
     registry.addAggregate(
         Signature.of("sum", INTERVAL, INTERVAL), _ -> new Reduction(addIntervals, (sum, _) -> sum));

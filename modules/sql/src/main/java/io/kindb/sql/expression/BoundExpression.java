@@ -26,6 +26,7 @@ public sealed interface BoundExpression
         BoundCall,
         BoundCase,
         BoundSimpleCase,
+        BoundSimpleCase.Subject,
         BoundCoalesce,
         BoundExtension {
 

@@ -8,7 +8,6 @@ import io.kindb.sql.type.ValueOrder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Binds comparisons. It converts an operand only if its values differ in class or order from the
@@ -117,47 +116,18 @@ public final class ComparisonBinder {
     SqlType type = operands.getFirst().type();
     if (type != left.type() && (left.type() == SqlType.DATE || left.type() == SqlType.TIMESTAMP)) {
       // PostgreSQL compares these types without a cast, so the result keeps the first one.
-      return new BoundCase(
+      var subject = new BoundSimpleCase.Subject(left.type());
+      List<BoundExpression> pair = convertPair(ComparisonOperator.EQUAL, subject, right);
+      return new BoundSimpleCase(
           List.of(
-              bindEqualities(left, List.of(right)).getFirst(),
+              left,
+              pair.getFirst(),
+              pair.getLast(),
               new BoundConstant(null, left.type()),
-              left));
+              subject));
     }
     return ConstantFolder.fold(
         new BoundCall(NULL_IF, operands, type == SqlType.VARCHAR ? SqlType.TEXT : type));
-  }
-
-  /**
-   * Returns {@code subject} followed by {@code candidates}, converted so that they compare, or null
-   * if the candidates need different conversions of {@code subject}.
-   */
-  @Nullable List<BoundExpression> tryConvertForEquality(
-      BoundExpression subject, List<BoundExpression> candidates) {
-    var converted = new ArrayList<BoundExpression>();
-    for (BoundExpression candidate : candidates) {
-      List<BoundExpression> pair = convertPair(ComparisonOperator.EQUAL, subject, candidate);
-      if (converted.isEmpty()) {
-        converted.add(pair.getFirst());
-      } else if (pair.getFirst().type() != converted.getFirst().type()) {
-        return null;
-      }
-      converted.add(pair.getLast());
-    }
-    return converted;
-  }
-
-  /**
-   * Returns {@code subject = candidate} for each candidate, which evaluates {@code subject} again.
-   */
-  List<BoundExpression> bindEqualities(BoundExpression subject, List<BoundExpression> candidates) {
-    checkCopyCount(subject, candidates.size());
-    if (subject.isVolatile()) {
-      throw SqlException.createUnsupported(
-          "CASE or NULLIF that needs a volatile expression in several types");
-    }
-    return candidates.stream()
-        .map(candidate -> bindComparison(ComparisonOperator.EQUAL, subject, candidate))
-        .toList();
   }
 
   /** Copies multiply when they are nested, and every later pass visits each. */
@@ -172,7 +142,8 @@ public final class ComparisonBinder {
     }
   }
 
-  private List<BoundExpression> convertPair(
+  /** Returns {@code left} and {@code right}, converted so that they compare. */
+  List<BoundExpression> convertPair(
       ComparisonOperator operator, BoundExpression left, BoundExpression right) {
     SqlType type = resolveComparisonType(operator, left.type(), right.type());
     return List.of(convertOperand(left, type), convertOperand(right, type));

@@ -297,12 +297,14 @@ public final class ExpressionBinder {
         choice.branches().stream().map(Expression.Case.When::condition).toList();
     List<BoundExpression> tests =
         subject == null ? bindConditions(conditionNodes, "CASE/WHEN") : bindAll(conditionNodes);
-    if (subject != null) {
-      List<BoundExpression> comparable = comparisons.tryConvertForEquality(subject, tests);
-      tests = comparable != null ? comparable : comparisons.bindEqualities(subject, tests);
+    var conditions = new ArrayDeque<List<BoundExpression>>();
+    for (BoundExpression test : tests) {
+      conditions.add(
+          subject == null
+              ? List.of(test)
+              : comparisons.convertPair(
+                  ComparisonOperator.EQUAL, new BoundSimpleCase.Subject(subject.type()), test));
     }
-    boolean startsWithSubject = tests.size() > conditionNodes.size();
-    var conditions = new ArrayDeque<>(tests);
     // The ELSE result comes first, because it has the most weight in the choice of the type.
     List<BoundExpression> results =
         bindAll(choice.branches().stream().map(Expression.Case.When::result).toList());
@@ -310,14 +312,14 @@ public final class ExpressionBinder {
         bind(Objects.requireNonNullElse(choice.elseResult(), Expression.Literal.NULL)));
     List<BoundExpression> converted = coercer.coerceToCommonType(results, "CASE");
     var operands = new ArrayList<BoundExpression>();
-    if (startsWithSubject) {
-      operands.add(conditions.remove());
+    if (subject != null) {
+      operands.add(subject);
     }
     for (BoundExpression result : converted.subList(1, converted.size())) {
-      operands.add(conditions.remove());
+      operands.addAll(conditions.remove());
       operands.add(result);
     }
     operands.add(converted.getFirst());
-    return startsWithSubject ? new BoundSimpleCase(operands) : new BoundCase(operands);
+    return subject != null ? new BoundSimpleCase(operands) : new BoundCase(operands);
   }
 }

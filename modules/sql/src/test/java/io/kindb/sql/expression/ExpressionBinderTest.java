@@ -170,13 +170,25 @@ class ExpressionBinderTest {
         .hasMessageContaining("stack depth limit exceeded");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "nullif(%s::date, created)::text",
-        "(%s::int IN (id, id::numeric, id::real))::int::text"
-      })
-  void boundsCopiesOfAnOperandThatIsComparedInSeveralTypes(String template) {
+  @Test
+  void nullIfDoesNotCopyAnOperandOfAnotherType() {
+    String sql =
+        Stream.iterate("title", "nullif(%s::date, created)::text"::formatted)
+            .skip(18)
+            .findFirst()
+            .orElseThrow();
+    int[] nodeCount = {0};
+
+    assertThat(
+            binder
+                .bind(SqlParser.parseExpression(sql))
+                .containsMatch(_ -> ++nodeCount[0] > 18 * 10))
+        .isFalse();
+  }
+
+  @Test
+  void boundsCopiesOfAnOperandThatIsComparedInSeveralTypes() {
+    String template = "(%s::int IN (id, id::numeric, id::real))::int::text";
     String sql = Stream.iterate("title", template::formatted).skip(18).findFirst().orElseThrow();
     assertThatThrownBy(() -> binder.bind(SqlParser.parseExpression(sql)))
         .hasMessageContaining("exceeds");
