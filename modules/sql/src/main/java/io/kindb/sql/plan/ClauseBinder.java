@@ -91,7 +91,7 @@ final class ClauseBinder {
 
   /** Binds a key of GROUP BY, ORDER BY or DISTINCT ON. */
   BoundExpression bindKey(Expression key) {
-    return keys.bindNode(key, () -> binder.bind(key));
+    return keys.bindKey(scope, key, () -> binder.bind(key));
   }
 
   CallCollector getCalls() {

@@ -2,7 +2,9 @@ package io.kindb.sql.plan;
 
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.parser.SqlFormatter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,7 +18,17 @@ import java.util.function.Supplier;
  * distinct.
  */
 final class KeyExpressions {
-  private final Set<Expression> keys;
+  /**
+   * An expression apart from the spelling of its column references.
+   *
+   * @param leaves its resolved columns and its subqueries, which {@code text} omits
+   */
+  private record Identity(String text, List<Object> leaves) {}
+
+  private record Item(Expression expression, BoundExpression value) {}
+
+  private final ArrayDeque<Item> unindexedItems = new ArrayDeque<>();
+  private final Map<Identity, BoundExpression> valuesByIdentity = new HashMap<>();
   private final Set<Expression> keyNodes = new HashSet<>();
   private final Map<Expression, BoundExpression> bindings = new HashMap<>();
 
@@ -25,7 +37,6 @@ final class KeyExpressions {
 
   KeyExpressions(List<Expression> keys, boolean grouped) {
     reusesBindings = grouped;
-    this.keys = new HashSet<>(keys);
     var pendingNodes = new ArrayDeque<>(keys);
     while (!pendingNodes.isEmpty()) {
       Expression node = pendingNodes.remove();
@@ -36,9 +47,7 @@ final class KeyExpressions {
 
   /** A key that equals several items of the select list is the first of them. */
   BoundExpression recordItem(Expression item, BoundExpression value) {
-    if (!keys.isEmpty() && keys.contains(item)) {
-      bindings.putIfAbsent(item, value);
-    }
+    unindexedItems.add(new Item(item, value));
     return value;
   }
 
@@ -46,9 +55,44 @@ final class KeyExpressions {
     reusesBindings = true;
   }
 
-  /** Binds {@code node}, a whole key or any subquery, only once if it is part of a key. */
+  /** Returns the value of the item or earlier key that equals {@code key}, or else binds it. */
+  BoundExpression bindKey(Scope scope, Expression key, Supplier<BoundExpression> binder) {
+    if (key instanceof Expression.ColumnReference) {
+      return binder.get();
+    }
+    while (!unindexedItems.isEmpty()) {
+      Item item = unindexedItems.remove();
+      valuesByIdentity.putIfAbsent(computeIdentity(scope, item.expression), item.value);
+    }
+    return valuesByIdentity.computeIfAbsent(computeIdentity(scope, key), _ -> binder.get());
+  }
+
+  private static Identity computeIdentity(Scope scope, Expression expression) {
+    var leaves = new ArrayList<Object>();
+    String text =
+        SqlFormatter.formatExpression(
+            expression,
+            node -> {
+              switch (node) {
+                case Expression.ColumnReference reference -> {
+                  // Resolving a column of an enclosing query would add an argument to this one.
+                  OutputColumn column = scope.findLocalColumn(reference);
+                  leaves.add(column == null ? reference : column.value());
+                  return new Expression.Default();
+                }
+                case Expression.Exists _, Expression.ScalarSubquery _, Expression.ArraySubquery _ ->
+                    leaves.add(node);
+                case Expression.SubqueryComparison comparison -> leaves.add(comparison.query());
+                default -> {}
+              }
+              return node;
+            });
+    return new Identity(text, leaves);
+  }
+
+  /** Binds the subquery {@code node} only once if it is part of a key. */
   BoundExpression bindNode(Expression node, Supplier<BoundExpression> binder) {
-    if (keys.isEmpty() || !keyNodes.contains(node)) {
+    if (keyNodes.isEmpty() || !keyNodes.contains(node)) {
       return binder.get();
     }
     BoundExpression value = reusesBindings ? bindings.get(node) : null;

@@ -158,6 +158,14 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
 
   /** Resolves {@code reference} here or in an enclosing query, or returns null. */
   @Nullable OutputColumn findColumn(Expression.ColumnReference reference) {
+    OutputColumn column = findLocalColumn(reference);
+    return column != null || environment.correlation() == null
+        ? column
+        : environment.correlation().findColumn(reference);
+  }
+
+  /** Resolves {@code reference} without the enclosing queries, or returns null. */
+  @Nullable OutputColumn findLocalColumn(Expression.ColumnReference reference) {
     Relation relation = reference.table() == null ? null : findRelation(reference.table());
     if (reference.table() == null) {
       OutputColumn column = findUniqueColumn(columns, reference.name());
@@ -175,9 +183,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
       }
       return column;
     }
-    return environment.correlation() == null
-        ? null
-        : environment.correlation().findColumn(reference);
+    return null;
   }
 
   /** Resolves {@code table.*} as one value. */
