@@ -6,6 +6,9 @@
 
 **Cause.** PostgreSQL evaluates the select list once more at the end of each set, and discards that row. `ProjectSet` expands the sets first, and `Project` evaluates only the rows that exist.
 
-**Still open.** A fix needs a discarded row after each set, which passes through the projection but no sort or limit, and evaluates only the values without a set-returning call. It was not tried.
+**Fix.** `ProjectSet` evaluates the volatile items after each set, when its consumer asks for the next row. No discarded row passes through the operators above it.
+Like PostgreSQL, it does so only if no expression contains a set-returning call, and only for the items on its side of a sort.
 
-**Test.** `SetReturningCallTest.nextvalSkipsAValueAfterEachSet`, an expected failure.
+**Cost.** One more sequence value for each set.
+
+**Test.** `calls_beside_sets.test`, which also runs on PostgreSQL, and failed before the fix. It replaces an expected failure with its first query.

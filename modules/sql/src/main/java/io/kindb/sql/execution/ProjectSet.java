@@ -1,8 +1,10 @@
 package io.kindb.sql.execution;
 
+import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSetCall;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * resultIndexes}. The calls advance together, and those that end early yield NULL.
  *
  * @param ordinalityIndex the column for the number of each repetition, or -1
+ * @param discardedValues are evaluated for their effects after the last repetition of each row
  */
 public record ProjectSet(
     Operator input,
     List<BoundSetCall> calls,
     List<Integer> resultIndexes,
     int ordinalityIndex,
-    int columnCount)
+    int columnCount,
+    List<BoundExpression> discardedValues)
     implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
@@ -28,9 +32,24 @@ public record ProjectSet(
             batch ->
                 RowSource.defer(
                     frame
-                        .evaluateRows(batch, row -> expandRow(frame, row))
-                        .map(
-                            expansions -> ConcatenatedSource.of(expansions, frame::createSource))));
+                        .evaluateRows(batch, row -> openExpansion(frame, row))
+                        .map(expansions -> ConcatenatedSource.of(expansions, source -> source))));
+  }
+
+  private RowSource openExpansion(Frame frame, @Nullable Object[] row) {
+    RowSource repetitions = frame.createSource(expandRow(frame, row));
+    if (discardedValues.isEmpty()) {
+      return repetitions;
+    }
+    RowSource end =
+        new SingleBatchSource(
+            () ->
+                frame
+                    .evaluateRows(
+                        Collections.singletonList(row),
+                        last -> frame.evaluateAll(discardedValues, last))
+                    .map(_ -> List.of()));
+    return ConcatenatedSource.of(List.of(repetitions, end), source -> source);
   }
 
   private Iterator<@Nullable Object[]> expandRow(Frame frame, @Nullable Object[] row) {

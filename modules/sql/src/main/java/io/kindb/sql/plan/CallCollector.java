@@ -215,7 +215,8 @@ final class CallCollector {
   }
 
   /** The rows of {@code input} have {@code extraColumnCount} columns after those of the calls. */
-  Operator planSetCalls(Operator input, int extraColumnCount) {
+  Operator planSetCalls(
+      Operator input, int extraColumnCount, List<BoundExpression> discardedValues) {
     return setCallIndexes.calls.isEmpty()
         ? input
         : new ProjectSet(
@@ -223,6 +224,7 @@ final class CallCollector {
             List.copyOf(setCallIndexes.calls),
             List.copyOf(setCallIndexes.columnIndexes),
             ordinalityIndex,
-            columnCount + extraColumnCount);
+            columnCount + extraColumnCount,
+            discardedValues);
   }
 }

@@ -197,7 +197,7 @@ final class FromBinder {
       outputs.add(OutputColumn.of("ordinality", calls.addOrdinality()));
     }
     QueryPlan plan =
-        QueryPlan.project(calls.planSetCalls(Values.ONE_EMPTY_ROW, 0), outputs)
+        QueryPlan.project(calls.planSetCalls(Values.ONE_EMPTY_ROW, 0, List.of()), outputs)
             .resolveUnknownTypes(context);
     Items items = addDerived(plan, nested.getArguments(), alias);
     return outputs.size() > 1 ? items : new Items(items.tree, items.scope.withScalarRow());

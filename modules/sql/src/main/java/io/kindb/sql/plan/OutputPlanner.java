@@ -14,6 +14,7 @@ import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -48,16 +49,45 @@ record OutputPlanner(
           .forEach(postponedIndexes::set);
     }
     if (postponedIndexes.isEmpty()) {
-      return planKeys(Project.of(calls.planSetCalls(input, 0), values), 0, ordered);
+      return planKeys(Project.of(planSetCalls(input, 0, _ -> true), values), 0, ordered);
     }
     return postponesSetCalls
         ? planFinalValues(
-            calls.planSetCalls(
-                planSortedRows(input, postponedIndexes, ordered, true), values.size()),
+            planSetCalls(
+                planSortedRows(input, postponedIndexes, ordered, true),
+                values.size(),
+                postponedIndexes::get),
             postponedIndexes)
         : planFinalValues(
-            planSortedRows(calls.planSetCalls(input, 0), postponedIndexes, ordered, false),
+            planSortedRows(
+                planSetCalls(input, 0, index -> !postponedIndexes.get(index)),
+                postponedIndexes,
+                ordered,
+                false),
             postponedIndexes);
+  }
+
+  /**
+   * If each set-returning call is a whole item of the select list, PostgreSQL evaluates the other
+   * items, which {@code isAdjacent} selects by index, once more at the end of each set.
+   */
+  private Operator planSetCalls(Operator input, int extraColumnCount, IntPredicate isAdjacent) {
+    if (calls.getSetCallColumns().isEmpty()) {
+      return input;
+    }
+    boolean hasNestedCall =
+        IntStream.range(0, values.size())
+            .anyMatch(index -> returnsSet(index) && !(values.get(index) instanceof BoundColumn));
+    return calls.planSetCalls(
+        input,
+        extraColumnCount,
+        hasNestedCall
+            ? List.of()
+            : IntStream.range(0, values.size())
+                .filter(isAdjacent)
+                .mapToObj(values::get)
+                .filter(value -> isPostponed(value, /* limited= */ false))
+                .toList());
   }
 
   /** The rows hold the input columns that are still needed, followed by the outputs so far. */
