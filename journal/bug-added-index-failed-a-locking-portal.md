@@ -13,10 +13,7 @@ too, since a new index has no entries at the old snapshot.
 Both kinds keep their plan and snapshot, and only their locks use the latest catalog. They need the table's storage, and the old
 columns only for a row that has changed since the snapshot. They wait for a table that a block has locked.
 
-Still open: an update of a remaining row's primary key gives 40001. Nothing leads from the old key to the new one, and the 24 bits
-of a row's lineage cannot identify it in a scan.
-
 ## Test
 
 `PortalTest.lockingPortalsOutlastAnAdditiveChangeOfTheirTable` and `lockingPortalRefusesOnlyARowVersionThatLacksADroppedColumn`,
-which failed before the fix. `lockingPortalFollowsAnUpdateOfThePrimaryKey` is expected to fail.
+which failed before the fix.

@@ -2,32 +2,33 @@
 
 **Found by** independent model testers of recorded histories and of migrations.
 
-**Symptom.** A waiting `UPDATE` or `DELETE` changed the holder's new rows if its table was altered during the wait, or if a leader
-could not rule out that an absent row had got a new primary key.
+**Symptom.** A waiting `UPDATE` or `DELETE` changed rows that were inserted, or began to match, during its wait.
 
-**Cause.** Both run the statement again at a new snapshot, and the new attempt knew nothing of the first.
+**Cause.** It ran again at a new snapshot: after a schema change, a table lock, a deadlock or a possible primary-key update, and
+when a read after the wait restarted an uncertain snapshot.
 
-**Fix.** `OriginalTargets` keeps the creation stamps that the waiting attempt found, and its timestamp. A later attempt skips a newer
-row with another stamp and lineage, if the first had found all targets in one scan without a join, subquery or sequence. Otherwise
-such a row may be an updated target, and the statement fails with 40001 if a primary key may have changed.
+**Fix.** Two rules, in `TargetSnapshot`, which do not depend on the reason for the retry or the form of the statement:
 
-**Still open.** After a schema change, such a statement still acts on the new row (`repeatedWaiterWithASubquerySkipsAnInsertedRow`).
-So does any statement that has also waited for a table lock. A first version gave 40001 there too. A model tester showed that an
-unrelated `CREATE TABLE` then failed a waiting batch delete (`waiterWithASubquerySurvivesUnrelatedDdl`), so that refusal was removed.
+1. A statement that has waited runs again at the same snapshot. It makes that snapshot certain before it waits, so that it stays
+   readable. Only a plain scan or lookup that has found all its targets needs no such step.
+2. An attempt that cannot read that snapshot writes only rows with the whole creation stamp of an original target. Another row
+   gives 40001, or is skipped after a plain scan. The 24 bits of a lineage now serve only to prove that a row is no target.
 
-**Alternatives.** A new catalog version may not read the old snapshot (I18). Refusing every repeated waiter would fail mutexes
-whenever a column is added. A first version missed deletes by a subquery's key, and autocommit statements that wait in a subquery.
+A waiter behind a migration of its table starts anew, as in PostgreSQL, so a leader now reports such holders. A waiter also
+[follows a new primary key](bug-waiter-lost-a-moved-row.md) without running again.
 
-A model tester found two regressions of the fix. A fully skipped batch ended the scan, which lost an update
-(`repeatedWaiterContinuesAfterASkippedBatch`). A statement that began behind a migration got 40001 for that migration's new row; it
-now acts on it, as in PostgreSQL (`waiterBehindAMigrationUpdatesItsNewRow`).
+**Failed attempts.** The first fix took a new snapshot and skipped unknown rows. With a subquery or join, the new snapshot may
+lack an original target, so those statements stayed unprotected. Giving them 40001 made an unrelated `CREATE TABLE` fail a waiting
+batch delete (`waiterWithASubquerySurvivesUnrelatedDdl`). A model tester found two more regressions of that fix: a fully skipped batch ended the scan
+(`repeatedWaiterContinuesAfterASkippedBatch`), and a statement behind a migration got 40001 for that migration's new row
+(`waiterBehindAMigrationUpdatesItsNewRow`). A first version of the present fix missed the optimistic attempt of an autocommit
+statement, which can wait in a locking subquery.
 
-**Cost.** A set entry for each target row; the time was not measured. PostgreSQL needs no 40001, which
-`waiterWithASubqueryNeedsNoRetryAfterAKeyUpdate` shows as an expected failure. A lineage has 24 bits, so an inserted row passes for one
-of n moved targets with probability n / 2^24. A match among many new rows therefore gives 40001 too. The fix needs format version 4,
-because older nodes keep no lineage. An autocommit statement that runs again after a deadlock or lost locks is not refused, nor is one
-that has waited for a cascade.
+**Alternative.** Carrying the old plan's writes to the new catalog needs its own privilege check, row conversion and validation,
+and covers only schema changes.
 
-**Test.** `RowLockRecheckTest.waitingScanSkipsAReplacementAfterAChangeOfItsTable` and
-`RecentWritesTest.waiterKeepsItsSnapshotAfterKeyUpdatesOfOtherRowsInItsTable` failed before the fix.
-`repeatedWaiterLeavesAnInsertedRow` and `repeatedWaiterFindsAnUpdatedRow` cover other statement forms.
+**Cost.** A contended statement with a join, subquery or sequence runs once more, observes every partition's clock, and pins its
+snapshot if it waits for over a second. So it needs every partition, and may draw from its sequences again. Each locked target takes two set entries.
+The time was not measured. A statement whose snapshot is lost can get 40001 where it succeeded before.
+
+**Test.** `WaiterSnapshotTest` and `RowLockRecheckTest.repeatedWaiterWithASubquerySkipsAnInsertedRow` failed before the fix.

@@ -121,7 +121,7 @@ abstract class PartitionTestBase {
   long lockRow(TransactionId owner, byte[] key, RowLockMode mode) {
     var request =
         new PartitionRequest.AcquireLocks(
-            TAG, owner, List.of(new LockRequest(0, key, mode)), 0, false, 0);
+            TAG, owner, List.of(new LockRequest(0, key, mode)), 0, false, 0, false);
     var response = (PartitionResponse.Locks) partition.call(request);
     assertThat(response.results().getFirst().isLocked()).isTrue();
     return response.token();

@@ -133,7 +133,8 @@ class RowLockProtocolTest extends PartitionTestBase {
         List.of(new LockRequest(0, getParentKey(1), mode)),
         waitMillis,
         probes,
-        0);
+        0,
+        false);
   }
 
   private Prepare runAsHolder(Prepare request) {

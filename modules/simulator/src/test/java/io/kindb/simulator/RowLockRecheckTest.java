@@ -2,7 +2,6 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -210,7 +209,6 @@ class RowLockRecheckTest extends RowLockTestBase {
         "WHERE id = (SELECT max(id) FROM projects)",
         "WHERE id IN (SELECT id FROM projects FOR UPDATE)"
       })
-  @ExpectedFailure("after a schema change, a waiter with a join or subquery deletes a new row")
   void repeatedWaiterWithASubquerySkipsAnInsertedRow(String clauses) {
     runBehindHolder("INSERT INTO projects VALUES (4)", "DELETE FROM projects " + clauses);
 
@@ -238,7 +236,6 @@ class RowLockRecheckTest extends RowLockTestBase {
   }
 
   @Test
-  @ExpectedFailure("after a key update, a waiter with a subquery gets 40001 for a new row")
   void waiterWithASubqueryNeedsNoRetryAfterAKeyUpdate() {
     assertThat(deleteBehindKeyUpdate()).isEqualTo("DELETE 1");
   }
@@ -265,6 +262,7 @@ class RowLockRecheckTest extends RowLockTestBase {
 
   @Test
   void waiterBehindAMigrationUpdatesItsNewRow() {
+    cluster.waitUntilLatestVersionIsActive();
     client.query(
         "BEGIN; ALTER TABLE tasks ADD extra int; UPDATE tasks SET state = 1; INSERT INTO tasks VALUES (14)");
     var update = startBlocked(otherClient, "UPDATE tasks SET state = 2");

@@ -96,13 +96,20 @@ public interface RowAccess {
    */
   boolean locksWrites();
 
+  /**
+   * Declares, before its first read, that the statement is an UPDATE or DELETE. After a wait for a
+   * row lock, it then writes only rows that qualified at the snapshot which preceded the wait.
+   */
+  void beginModification();
+
   /** Returns the filter for one scan of the rows to update or delete, if {@link #locksWrites}. */
   TargetFilter createTargetFilter(TableSchema table);
 
   /**
    * Locks rows that this attempt read, in their order, until the transaction ends. Yields for each
-   * the same object if it is unchanged, its newest version if not, or null if it was deleted or
-   * skipped. Under REPEATABLE READ, a change fails the statement with SQLSTATE 40001.
+   * the same object if it is unchanged, its newest version if not, which may have another primary
+   * key, or null if it was deleted or skipped. Under REPEATABLE READ, a change fails the statement
+   * with SQLSTATE 40001.
    */
   Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy);
 

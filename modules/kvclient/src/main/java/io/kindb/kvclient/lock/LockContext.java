@@ -1,6 +1,7 @@
 package io.kindb.kvclient.lock;
 
 import io.kindb.kvclient.AttemptFence;
+import io.kindb.kvclient.Gateway;
 
 /**
  * How one attempt at a statement acquires locks.
@@ -15,4 +16,11 @@ public record LockContext(
     LockSettings settings,
     boolean restartable,
     boolean stagesSchema,
-    Runnable cancellationCheck) {}
+    Runnable cancellationCheck) {
+  /**
+   * Returns {@code stagesSchema} in the form that the active cluster version allows in a request.
+   */
+  boolean reportsStagedSchema(Gateway gateway) {
+    return stagesSchema && gateway.clusterVersion().getActive() >= 4;
+  }
+}

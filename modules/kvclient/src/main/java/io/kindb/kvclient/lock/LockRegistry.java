@@ -62,7 +62,8 @@ public final class LockRegistry {
       TransactionId owner,
       List<LockRequest> locks,
       long waitMillis,
-      boolean probes) {
+      boolean probes,
+      boolean stagesSchema) {
     int partitionId = Keys.getPartitionId(locks.getFirst().key());
     return fence.runRequests(
         () -> {
@@ -73,7 +74,8 @@ public final class LockRegistry {
                   locks,
                   waitMillis,
                   probes,
-                  followedTerms.getTerm(partitionId));
+                  followedTerms.getTerm(partitionId),
+                  stagesSchema);
           return router
               .interruptOnCancel(router.sendOrRefuse(partitionId, request), cancellationCheck)
               .map(

@@ -31,10 +31,13 @@ final class LockWaiter {
   private final LockTarget target;
   private final LockRequest lock;
   private final LockWait wait;
+  private final long firstCatalogVersion;
   private final long startMillis;
   private final long deadlineMillis;
   private long deadlockCheckMillis;
   private PartitionResponse.@Nullable Locks response;
+  private boolean queued;
+  private boolean blockedByMigration;
 
   LockWaiter(
       Gateway gateway,
@@ -52,6 +55,7 @@ final class LockWaiter {
             Keys.getPartitionId(lock.key()),
             gateway.clock().nextTimestamp(),
             context.restartable());
+    firstCatalogVersion = context.fence().getTag().version();
     startMillis = gateway.loop().getMonotonicMillis();
     LockSettings settings = context.settings();
     deadlineMillis =
@@ -67,6 +71,13 @@ final class LockWaiter {
 
   LockWait getWait() {
     return wait;
+  }
+
+  /** Adds this wait to {@code counts}, unless the first request has found the lock free. */
+  WaitCounts addWaitTo(WaitCounts counts) {
+    return queued || response == null || context.fence().getTag().version() != firstCatalogVersion
+        ? counts.addWait(blockedByMigration)
+        : counts;
   }
 
   long getElapsedMillis() {
@@ -93,13 +104,17 @@ final class LockWaiter {
             wait.owner(),
             List.of(lock),
             Math.clamp(remainingMillis, 1, POLL_MILLIS),
-            /* probes= */ false)
+            /* probes= */ false,
+            context.reportsStagedSchema(gateway))
         .then(this::handleResponse);
   }
 
   private Promise<Boolean> handleResponse(PartitionResponse.Locks answer) {
     response = answer;
-    if (response.results().getFirst().status() != LockResult.Status.BUSY) {
+    boolean isBusy = answer.results().getFirst().status() == LockResult.Status.BUSY;
+    queued |= isBusy || answer.waited();
+    blockedByMigration |= answer.blockedByMigration();
+    if (!isBusy) {
       return Promise.of(false);
     }
     target.checkResult(response.results().getFirst());

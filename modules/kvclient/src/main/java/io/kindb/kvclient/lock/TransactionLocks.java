@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.kvclient.AttemptFence;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.KeyBatch;
@@ -71,6 +70,7 @@ public final class TransactionLocks {
   private Promise<Unit> releasesDelivered = Promise.done();
   private long nextNumber;
   private long waitMillis;
+  private WaitCounts waitCounts = WaitCounts.NONE;
   private int processId;
   private @Nullable LockWait currentWait;
   private boolean schemaWaitEnded;
@@ -91,6 +91,10 @@ public final class TransactionLocks {
   /** Returns how long the transaction has waited for locks. */
   public long getWaitMillis() {
     return waitMillis;
+  }
+
+  public WaitCounts getWaitCounts() {
+    return waitCounts;
   }
 
   public int getLockCount() {
@@ -143,7 +147,7 @@ public final class TransactionLocks {
     }
     var answers = new Answer[targets.size()];
     return sendRequests(
-            context.fence(),
+            context,
             context.cancellationCheck(),
             requests,
             /* probes= */ true,
@@ -159,7 +163,7 @@ public final class TransactionLocks {
     return runInTurn(
         () ->
             sendRequests(
-                context.fence(),
+                context,
                 /* cancellationCheck= */ () -> {},
                 held.downgradeLocks(mark, isWritten),
                 /* probes= */ false,
@@ -254,7 +258,7 @@ public final class TransactionLocks {
 
   /** Sends {@code requests} without waiting for a busy lock, in one batch or more per partition. */
   private Promise<Unit> sendRequests(
-      AttemptFence fence,
+      LockContext context,
       Runnable cancellationCheck,
       List<LockRequest> requests,
       boolean probes,
@@ -269,7 +273,14 @@ public final class TransactionLocks {
           List<LockRequest> locks = batch.positions().stream().map(requests::get).toList();
           return gateway
               .lockRegistry()
-              .requestLocks(fence, cancellationCheck, owner, locks, 0, probes)
+              .requestLocks(
+                  context.fence(),
+                  cancellationCheck,
+                  owner,
+                  locks,
+                  0,
+                  probes,
+                  context.reportsStagedSchema(gateway))
               .map(
                   response -> {
                     responseHandler.accept(locks, response);
@@ -389,7 +400,7 @@ public final class TransactionLocks {
               ? awaitLock(
                   requireNonNull(single), requests.getFirst().number(), startNumber, answers)
               : sendRequests(
-                  context.fence(),
+                  context,
                   context.cancellationCheck(),
                   requests,
                   /* probes= */ false,
@@ -415,6 +426,7 @@ public final class TransactionLocks {
               () -> {
                 currentWait = null;
                 waitMillis += waiter.getElapsedMillis();
+                waitCounts = waiter.addWaitTo(waitCounts);
               })
           .map(response -> storeAnswers(List.of(request), response, startNumber, answers));
     }
@@ -427,7 +439,8 @@ public final class TransactionLocks {
       for (int index = 0; index < locks.size(); index++) {
         LockRequest lock = locks.get(index);
         answers[(int) (lock.number() - startNumber)] =
-            new Answer(lock, granted.results().get(index), granted.token());
+            new Answer(
+                lock, granted.results().get(index), granted.token(), granted.blockedByMigration());
       }
       return Unit.VALUE;
     }
@@ -452,6 +465,8 @@ public final class TransactionLocks {
           if (onConflict == OnConflict.STOP) {
             results.add(result);
             results.addAll(Collections.nCopies(targets.size() - results.size(), BUSY));
+          } else {
+            waitCounts = waitCounts.addWait(requireNonNull(answer).blockedByMigration);
           }
           windowSize = 1;
           return index == answers.length - 1
@@ -479,5 +494,6 @@ public final class TransactionLocks {
     }
   }
 
-  private record Answer(LockRequest request, LockResult result, long token) {}
+  private record Answer(
+      LockRequest request, LockResult result, long token, boolean blockedByMigration) {}
 }

@@ -96,6 +96,11 @@ public final class KeyReader {
     return snapshotReader.requireCertainty();
   }
 
+  /** Discards the snapshot's timestamp, and returns the failure that ends the attempt. */
+  public RetryException restartWithCertainty() {
+    return sender.restart(requireNonNull(snapshot)::restartWithCertainty);
+  }
+
   /** Lets short scans of all partitions save a round, at the risk of a restart. */
   public void setUncertainScansAllowed(boolean allowed) {
     uncertainScansAllowed = allowed;

@@ -5,6 +5,7 @@ import static io.kindb.runtime.Invariants.checkInvariant;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.RowMove;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.Mutation;
@@ -39,6 +40,10 @@ final class PendingMutation {
 
   private final MemoryClass memoryClass;
   private @Nullable MemoryReservation reservation;
+
+  /** Not replicated, so an inherited transaction has none. */
+  private @Nullable Map<byte[], RowMove> movesByKey;
+
   private long rowBytes;
   private long writtenBytes;
   private Mutation mutation;
@@ -116,13 +121,24 @@ final class PendingMutation {
         : new Mutation(mutation.writes(), mutation.tombstones());
   }
 
+  void addMove(byte[] key, RowMove move) {
+    if (movesByKey == null) {
+      movesByKey = KeyMap.createLookupMap();
+    }
+    movesByKey.put(key, move);
+  }
+
   /** Tells later locks of the exclusive writes, once the mutation is known to commit. */
   void recordExclusiveWrites(long commitTimestamp) {
     for (Mutation.ExclusiveWrite write : mutation.exclusiveWrites()) {
       leadership.exclusiveWrites.addKey(
-          write.key(), commitTimestamp, leadership.getMonotonicMillis());
+          write.key(), null, commitTimestamp, leadership.getMonotonicMillis());
       if (write.movesRow()) {
-        leadership.movedKeys.addKey(write.key(), commitTimestamp, leadership.getMonotonicMillis());
+        leadership.movedKeys.addKey(
+            write.key(),
+            movesByKey == null ? null : movesByKey.get(write.key()),
+            commitTimestamp,
+            leadership.getMonotonicMillis());
       }
     }
   }

@@ -255,6 +255,9 @@ final class PrepareEvaluator {
               && leadership.rowLocks.isBlocked(condition.key(), RowLockMode.KEY_SHARE, null))) {
         keys.add(condition.key());
       }
+      if (condition instanceof Condition.RowLive live && live.move() != null) {
+        pending.addMove(live.key(), live.move());
+      }
     }
     if (keys.isEmpty()) {
       return;

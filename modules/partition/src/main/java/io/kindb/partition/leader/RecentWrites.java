@@ -1,11 +1,13 @@
 package io.kindb.partition.leader;
 
+import io.kindb.partition.protocol.RowMove;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.LastExclusiveWrites;
 import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.Iterator;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that commits have recently written in one way, such as with a new primary key. A
@@ -17,7 +19,7 @@ final class RecentWrites {
   /** This many writes outlast their retention. */
   private static final int MIN_WRITE_COUNT = 32;
 
-  private record Write(int bucket, long timestamp, long expiryMillis) {}
+  private record Write(int bucket, @Nullable RowMove move, long timestamp, long expiryMillis) {}
 
   /** In the order of expiry. */
   private final Map<byte[], Write> writesByKey = KeyMap.createMap();
@@ -38,17 +40,24 @@ final class RecentWrites {
         bucket, Math.max(timestamp, forgottenTimestampsByBucket.get(bucket)));
   }
 
-  void addKey(byte[] key, long timestamp, long nowMillis) {
+  void addKey(byte[] key, @Nullable RowMove move, long timestamp, long nowMillis) {
     writesByKey.remove(key);
     writesByKey.put(
         key,
-        new Write(LastExclusiveWrites.computeBucket(key), timestamp, nowMillis + RETENTION_MILLIS));
+        new Write(
+            LastExclusiveWrites.computeBucket(key), move, timestamp, nowMillis + RETENTION_MILLIS));
   }
 
   /** Returns the timestamp of the last remembered write of {@code key}, or 0. */
   long getLastWrite(byte[] key) {
     Write write = writesByKey.get(key);
     return write == null ? 0 : write.timestamp;
+  }
+
+  /** Returns the new primary key that the last remembered write of {@code key} set, or null. */
+  @Nullable RowMove findLastMove(byte[] key) {
+    Write write = writesByKey.get(key);
+    return write == null ? null : write.move;
   }
 
   /** Returns a timestamp after which no write of {@code key} has committed. */

@@ -138,17 +138,35 @@ final class RowLockHandler {
 
   private Promise<PartitionResponse> grantLocks(AcquireLocks request) {
     RowLockHolder holder = table.getOrAddHolder(request.owner());
-    List<RowLockClaim> claims = claimLocks(holder, request);
-    if (claims.getFirst().isWaiting()) {
-      return awaitGrant(claims.getFirst(), request.waitMillis())
-          .then(_ -> reportClaims(request.tag(), holder, claims));
+    if (request.stagesSchema()) {
+      holder.recordStagedSchema();
     }
+    List<RowLockClaim> claims = claimLocks(holder, request);
     if (claims.stream().allMatch(RowLockClaim::isGranted)) {
       return reportClaims(request.tag(), holder, claims);
     }
+    boolean waits = claims.getFirst().isWaiting();
+    boolean blockedByMigration = claims.stream().anyMatch(this::isBlockedByMigration);
     // The holder's commit may have been acknowledged, with its outcome still on the way here.
-    return awaitCommits(claims)
-        .then(_ -> reportClaims(request.tag(), holder, claimLocks(holder, request)));
+    Promise<PartitionResponse> report =
+        waits
+            ? awaitGrant(claims.getFirst(), request.waitMillis())
+                .then(_ -> reportClaims(request.tag(), holder, claims))
+            : awaitCommits(claims)
+                .then(_ -> reportClaims(request.tag(), holder, claimLocks(holder, request)));
+    return report.map(
+        response ->
+            response instanceof PartitionResponse.Locks locks
+                    && leadership.context.runtime().getClusterVersion().getActive() >= 4
+                ? new PartitionResponse.Locks(
+                    locks.token(), locks.results(), waits, blockedByMigration)
+                : response);
+  }
+
+  private boolean isBlockedByMigration(RowLockClaim claim) {
+    LockRequest lock = claim.getRequest();
+    return !claim.isGranted()
+        && table.isBlockedBy(lock.key(), lock.mode(), RowLockHolder::hasStagedSchema);
   }
 
   Promise<PartitionResponse> releaseLocks(ReleaseLocks request) {
@@ -310,18 +328,28 @@ final class RowLockHandler {
     if (mode == RowLockMode.KEY_SHARE) {
       RecentWrites writes = leadership.exclusiveWrites;
       return new LockResult(
-          Status.LOCKED, value, writes.getLastPossibleCommit(key), writes.getLastWrite(key));
+          Status.LOCKED,
+          value,
+          writes.getLastPossibleCommit(key),
+          writes.getLastWrite(key),
+          leadership.movedKeys.findLastMove(key));
     }
     boolean free = mode == RowLockMode.INSERT && value == null && isFree(leadership.storage, key);
     return new LockResult(
         free ? Status.LOCKED_FREE : Status.LOCKED,
         value,
         leadership.movedKeys.getLastPossibleCommit(key),
-        0);
+        0,
+        leadership.movedKeys.findLastMove(key));
   }
 
   private LockResult createAbsentResult(byte[] key) {
-    return new LockResult(Status.ABSENT, null, leadership.movedKeys.getLastPossibleCommit(key), 0);
+    return new LockResult(
+        Status.ABSENT,
+        null,
+        leadership.movedKeys.getLastPossibleCommit(key),
+        0,
+        leadership.movedKeys.findLastMove(key));
   }
 
   /** Reads what answering {@code request} will read from storage, so that it can be loaded. */

@@ -18,6 +18,7 @@ public final class RowLockHolder {
 
   private final TransactionId owner;
   private final long token;
+  private boolean stagesSchema;
 
   RowLockHolder(TransactionId owner, long token) {
     this.owner = owner;
@@ -30,6 +31,14 @@ public final class RowLockHolder {
 
   public long getToken() {
     return token;
+  }
+
+  public void recordStagedSchema() {
+    stagesSchema = true;
+  }
+
+  public boolean hasStagedSchema() {
+    return stagesSchema;
   }
 
   public List<LockRequest> listGrantedLocks() {

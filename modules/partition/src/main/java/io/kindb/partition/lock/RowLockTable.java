@@ -73,10 +73,15 @@ public final class RowLockTable {
    * Returns whether a transaction other than {@code owner} holds a lock that blocks {@code mode}.
    */
   public boolean isBlocked(byte[] key, RowLockMode mode, @Nullable TransactionId owner) {
+    return isBlockedBy(key, mode, holder -> !holder.getOwner().equals(owner));
+  }
+
+  /** As {@link #isBlocked}, for the holders that satisfy {@code filter}. */
+  public boolean isBlockedBy(byte[] key, RowLockMode mode, Predicate<RowLockHolder> filter) {
     Queue queue = queuesByKey.isEmpty() ? null : queuesByKey.get(key);
     if (queue != null) {
       for (RowLockClaim claim : queue.granted) {
-        if (mode.isBlockedBy(claim.request.mode()) && !claim.holder.getOwner().equals(owner)) {
+        if (mode.isBlockedBy(claim.request.mode()) && filter.test(claim.holder)) {
           return true;
         }
       }

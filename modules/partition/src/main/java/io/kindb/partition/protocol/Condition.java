@@ -36,6 +36,7 @@ public sealed interface Condition {
    *
    * @param stampColumnIds if not null, {@code keyStamp} is {@link Row#computeStamp} of these
    *     columns
+   * @param move the row's new primary key, if the transaction gives it one
    */
   @Tag(2)
   record RowLive(
@@ -44,11 +45,12 @@ public sealed interface Condition {
       long version,
       long keyStamp,
       RowLockMode rowLockMode,
-      @Since(4) @Nullable List<Integer> stampColumnIds)
+      @Since(4) @Nullable List<Integer> stampColumnIds,
+      @Since(4) @Nullable RowMove move)
       implements Condition {
     public RowLive(
         byte[] key, LockMode mode, long version, long keyStamp, RowLockMode rowLockMode) {
-      this(key, mode, version, keyStamp, rowLockMode, null);
+      this(key, mode, version, keyStamp, rowLockMode, null, null);
     }
 
     /** Returns the stamp of {@code storedValue} that must equal {@code keyStamp}. */

@@ -1,6 +1,7 @@
 package io.kindb.partition.protocol;
 
 import io.kindb.catalog.Row;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -13,15 +14,20 @@ import org.jspecify.annotations.Nullable;
  *     granted, no other exclusive write of the row has followed it either.
  * @param lastExclusiveWrite for a key-share lock that is granted, when a commit that excluded such
  *     locks last wrote the row, or 0
+ * @param lastMove the last update of this primary key, if the leader remembers it
  */
 public record LockResult(
-    Status status, byte @Nullable [] value, long lastPossibleMove, long lastExclusiveWrite) {
+    Status status,
+    byte @Nullable [] value,
+    long lastPossibleMove,
+    long lastExclusiveWrite,
+    @Since(4) @Nullable RowMove lastMove) {
   public LockResult(Status status, byte @Nullable [] value) {
-    this(status, value, 0, 0);
+    this(status, value, 0, 0, null);
   }
 
   public LockResult withValue(byte @Nullable [] otherValue) {
-    return new LockResult(status, otherValue, lastPossibleMove, lastExclusiveWrite);
+    return new LockResult(status, otherValue, lastPossibleMove, lastExclusiveWrite, lastMove);
   }
 
   /**
@@ -30,7 +36,7 @@ public record LockResult(
    */
   public LockResult convertToAbsent(int clusterVersion) {
     return new LockResult(
-        Status.ABSENT, null, clusterVersion < 4 ? Long.MAX_VALUE : lastPossibleMove, 0);
+        Status.ABSENT, null, clusterVersion < 4 ? Long.MAX_VALUE : lastPossibleMove, 0, lastMove);
   }
 
   /** Whether the lock is held. */

@@ -272,6 +272,7 @@ public sealed interface PartitionRequest {
    * @param probes whether the locks are only tested. A free one is then {@code LOCKED}, but not
    *     held.
    * @param followedTerm the term that the replica on the owner's node followed at the request, or 0
+   * @param stagesSchema whether the owner is a block with a staged schema change
    */
   @Tag(9)
   record AcquireLocks(
@@ -280,7 +281,8 @@ public sealed interface PartitionRequest {
       List<LockRequest> locks,
       long waitMillis,
       boolean probes,
-      long followedTerm)
+      long followedTerm,
+      @Since(4) boolean stagesSchema)
       implements PartitionRequest {}
 
   /**

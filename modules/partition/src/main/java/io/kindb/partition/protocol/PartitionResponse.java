@@ -126,9 +126,20 @@ public sealed interface PartitionResponse {
    * The results in the order of the requests.
    *
    * @param token stays the same for as long as the transaction loses no lock in this partition
+   * @param waited whether the request was queued
+   * @param blockedByMigration whether a block with a staged schema change held a conflicting lock
    */
   @Tag(14)
-  record Locks(long token, List<LockResult> results) implements PartitionResponse {}
+  record Locks(
+      long token,
+      List<LockResult> results,
+      @Since(4) boolean waited,
+      @Since(4) boolean blockedByMigration)
+      implements PartitionResponse {
+    public Locks(long token, List<LockResult> results) {
+      this(token, results, false, false);
+    }
+  }
 
   /**
    * A transaction's locks in this partition.

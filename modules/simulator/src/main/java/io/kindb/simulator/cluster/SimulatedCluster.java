@@ -137,6 +137,19 @@ public final class SimulatedCluster {
     return simulation;
   }
 
+  /**
+   * A new cluster starts in the oldest format version, and activates the latest soon afterwards.
+   */
+  public void waitUntilLatestVersionIsActive() {
+    simulation.runUntil(
+        () ->
+            machines.stream()
+                .allMatch(
+                    machine ->
+                        machine.getProcess().getClusterVersion().getActive()
+                            == ClusterVersion.LATEST));
+  }
+
   public int getNodeCount() {
     return machines.size();
   }

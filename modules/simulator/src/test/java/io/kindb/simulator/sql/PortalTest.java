@@ -277,13 +277,25 @@ class PortalTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("a suspended locking query cannot follow a row to its new primary key")
   void lockingPortalFollowsAnUpdateOfThePrimaryKey() {
+    cluster.waitUntilLatestVersionIsActive();
     suspendPortal("SELECT id FROM t ORDER BY id FOR UPDATE");
     other.executeQuery("UPDATE t SET id = 9 WHERE id = 2");
 
     assertThatCode(() -> fetchIds("cursor", 0)).doesNotThrowAnyException();
     assertThat(client.rows).containsExactly(List.of("9"), List.of("3"));
+  }
+
+  @Test
+  @ExpectedFailure("a leader remembers only 32 primary-key updates for more than 5 s")
+  void lockingPortalFollowsAKeyUpdateThatItsLeaderHasForgotten() {
+    cluster.waitUntilLatestVersionIsActive();
+    client.executeQuery("INSERT INTO t SELECT generate_series(4, 500)");
+    suspendPortal("SELECT id FROM t ORDER BY id FOR UPDATE");
+    other.executeQuery("UPDATE t SET id = -id WHERE id > 1");
+    simulation.runFor(10_000);
+
+    assertThatCode(() -> fetchIds("cursor", 0)).doesNotThrowAnyException();
   }
 
   @Test

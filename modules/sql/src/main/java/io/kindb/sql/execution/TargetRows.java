@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.Row;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.transaction.WaitPolicy;
 import java.nio.ByteBuffer;
@@ -20,11 +21,14 @@ final class TargetRows {
     RowSource writeRows(List<@Nullable Object[]> rows);
   }
 
+  /** One target may have moved to the primary key at which another was read. */
+  private record RowId(ByteBuffer key, long creationStamp) {}
+
   private final Frame frame;
   private final RowLocker locker;
   private final RowLockMode mode;
   private final Writer writer;
-  private final Set<ByteBuffer> writtenKeys = new HashSet<>();
+  private final Set<RowId> writtenIds = new HashSet<>();
 
   private TargetRows(Frame frame, RowLocker locker, RowLockMode mode, Writer writer) {
     this.frame = frame;
@@ -52,7 +56,7 @@ final class TargetRows {
   }
 
   private RowSource writeOtherRows(List<@Nullable Object[]> rows) {
-    rows.removeIf(row -> writtenKeys.contains(getKey(row)));
+    rows.removeIf(row -> writtenIds.contains(getRowId(row)));
     return RowSource.defer(
         locker
             .lockRows(frame, rows, mode, WaitPolicy.WAIT)
@@ -63,23 +67,24 @@ final class TargetRows {
   private RowSource writeFirstRows(
       List<@Nullable Object[]> rows, List<@Nullable Object[]> otherRows) {
     var firstRows = new ArrayList<@Nullable Object[]>();
-    var seenKeys = new HashSet<ByteBuffer>();
+    var seenIds = new HashSet<RowId>();
     for (@Nullable Object[] row : rows) {
-      ByteBuffer key = getKey(row);
-      if (!writtenKeys.contains(key)) {
-        (seenKeys.add(key) ? firstRows : otherRows).add(row);
+      RowId id = getRowId(row);
+      if (!writtenIds.contains(id)) {
+        (seenIds.add(id) ? firstRows : otherRows).add(row);
       }
     }
     return writer
         .writeRows(firstRows)
         .mapRows(
             row -> {
-              writtenKeys.add(getKey(row));
+              writtenIds.add(getRowId(row));
               return row;
             });
   }
 
-  private ByteBuffer getKey(@Nullable Object[] row) {
-    return ByteBuffer.wrap(locker.tables().getFirst().getHandle(row).key());
+  private RowId getRowId(@Nullable Object[] row) {
+    Row handle = locker.tables().getFirst().getHandle(row);
+    return new RowId(ByteBuffer.wrap(handle.key()), handle.creationStamp());
   }
 }

@@ -157,6 +157,9 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     } else if (!plan.hasSideEffects()) {
       rows.allowUncertainScans();
     }
+    if (plan.command() == Command.UPDATE || plan.command() == Command.DELETE) {
+      rows.beginModification();
+    }
     cachedPlan = resolved.cached;
     hasSideEffects = plan.hasSideEffects();
     buffer = new ArrayList<>();

@@ -58,7 +58,8 @@ final class CommitPlan {
             Condition.ANY,
             stamped.keyStamp(),
             stronger.rowLockMode(),
-            stamped.stampColumnIds()));
+            stamped.stampColumnIds(),
+            null));
   }
 
   void requireAbsent(byte[] key) {
@@ -102,7 +103,7 @@ final class CommitPlan {
                 buffer.runPass(
                     deltas,
                     delta -> {
-                      RowConditions.addDelta(request, delta);
+                      RowConditions.addDelta(scope, request, delta);
                       buffer.checkCapacity(0, 0, request);
                     }))
         .map(

@@ -10,6 +10,7 @@ import io.kindb.kvclient.CommitRequest;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.protocol.RowMove;
 import io.kindb.partition.protocol.Write;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowChange.Kind;
@@ -60,7 +61,8 @@ final class RowConditions {
         Condition.ANY,
         row.computeStamp(columnIds),
         mode,
-        columnIds);
+        columnIds,
+        null);
   }
 
   static void addInsert(CommitRequest request, TableSchema table, Row row, byte[] payload) {
@@ -70,7 +72,7 @@ final class RowConditions {
   }
 
   /** {@code delta} must span all changes of its key. */
-  static void addDelta(CommitRequest request, RowDelta delta) {
+  static void addDelta(WriteScope scope, CommitRequest request, RowDelta delta) {
     RowChange change = delta.change();
     byte[] key = change.key();
     Row base = change.base();
@@ -83,10 +85,17 @@ final class RowConditions {
       request.addCondition(new Condition.RowAbsent(key, LockMode.EXCLUSIVE));
       return;
     }
+    RowLockMode rowLockMode = delta.getRowLockMode();
     long version = base == null ? Condition.ANY : base.version();
     request.addCondition(
         new Condition.RowLive(
-            key, delta.getLockMode(), version, Condition.ANY, delta.getRowLockMode()));
+            key,
+            delta.getLockMode(),
+            version,
+            Condition.ANY,
+            rowLockMode,
+            null,
+            base != null && rowLockMode == RowLockMode.KEY_UPDATE ? findMove(scope, base) : null));
     request.addWrite(
         switch (change.kind()) {
           case DELETE, BLIND_DELETE -> new Write.DeleteRow(key);
@@ -96,6 +105,19 @@ final class RowConditions {
     if (!change.kind().createsTombstone()) {
       addEntryWrites(request, delta.table(), key, base, change.row());
     }
+  }
+
+  /** Returns the last primary key that the transaction has given {@code base}, or null if none. */
+  private static @Nullable RowMove findMove(WriteScope scope, Row base) {
+    Row row = base;
+    RowChange removal = scope.buffer().findRemoval(row);
+    while (removal != null && removal.rekeyed()) {
+      row = scope.buffer().getMovedRow(removal);
+      removal = scope.buffer().findRemoval(row);
+    }
+    return base.isSameRow(row) || scope.keys().getClusterVersion() < 4
+        ? null
+        : new RowMove(base.creationStamp(), row.key(), row.creationStamp());
   }
 
   /**

@@ -39,6 +39,7 @@ import io.kindb.transaction.constraint.Edges;
 import io.kindb.transaction.constraint.InsertPlan;
 import io.kindb.transaction.constraint.WriteScope;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -63,7 +64,6 @@ final class BodyAttempt implements RowAccess {
   private final Snapshot snapshot;
   private final KeyReader keys;
   private final RowReader reader;
-  private final OriginalTargets originalTargets;
 
   private final int earlierStatementCount;
   private final List<TableSchema> readTables = new ArrayList<>(1);
@@ -81,6 +81,12 @@ final class BodyAttempt implements RowAccess {
   private boolean retryDisabled;
   private boolean wasSuspended;
 
+  /** Whether the first read was {@link #getRowToLock}, so that no other row selects the target. */
+  private boolean locksFirstRead;
+
+  /** Null unless the statement is an UPDATE or DELETE under READ COMMITTED. */
+  private @Nullable TargetSnapshot targetSnapshot;
+
   /** The table that the statement updates without RETURNING, until its first read. Otherwise 0. */
   private int updatedTableId;
 
@@ -91,9 +97,8 @@ final class BodyAttempt implements RowAccess {
       StatementSettings settings,
       AttemptMode.Access access,
       @Nullable PinnedView pinnedView,
-      OriginalTargets originalTargets) {
-    this.originalTargets = originalTargets;
-    originalTargets.beginAttempt();
+      @Nullable TargetSnapshot targetSnapshot) {
+    this.targetSnapshot = targetSnapshot;
     this.pinnedView = pinnedView;
     this.state = state;
     this.schema = schema;
@@ -138,7 +143,8 @@ final class BodyAttempt implements RowAccess {
   @Override
   public RowCursor scanRows(ScanRange range) {
     TableSchema table = range.table();
-    RowCursor cursor = RowCursor.defer(prepareRead(table).map(_ -> reader.openCursor(range)));
+    RowCursor cursor =
+        RowCursor.defer(prepareRead(table, range.index()).map(_ -> reader.openCursor(range)));
     return isCopySource(table) ? cursor.observeRows(row -> recordCopiedRow(table, row)) : cursor;
   }
 
@@ -148,7 +154,8 @@ final class BodyAttempt implements RowAccess {
       return scanRows(range).toValueCursor();
     }
     Promise<ValueCursor> cursor =
-        prepareRead(range.table()).map(_ -> reader.openValueCursor(range, projection));
+        prepareRead(range.table(), range.index())
+            .map(_ -> reader.openValueCursor(range, projection));
     return ValueCursor.of(
         () -> cursor.then(ValueCursor::fetchValues), () -> cursor.getValue().getHeldBytes());
   }
@@ -241,11 +248,7 @@ final class BodyAttempt implements RowAccess {
     return read.map(
         rows -> {
           Row row = rows.getFirst();
-          if (row == null || writes.isWritten(key)) {
-            return false;
-          }
-          // A subquery may have yielded another key in an earlier attempt.
-          if (!createTargetFilter(table).listSkippedIndexes(List.of(row), false).isEmpty()) {
+          if (row == null || !Arrays.equals(row.key(), key) || writes.isWritten(key)) {
             return false;
           }
           deleteRow(table, row);
@@ -270,13 +273,23 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
+  public void beginModification() {
+    if (targetSnapshot == null && state.getRepeatableSnapshot() == null) {
+      targetSnapshot = new TargetSnapshot(state);
+    }
+  }
+
+  @Override
   public TargetFilter createTargetFilter(TableSchema table) {
-    return originalTargets.createFilter(table);
+    return (rows, isComplete) ->
+        targetSnapshot == null
+            ? List.of()
+            : targetSnapshot.listSkippedIndexes(
+                table, rows, isComplete, schema, snapshot.getTimestamp());
   }
 
   @Override
   public Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy) {
-    rows.forEach(row -> originalTargets.recordRow(row.row()));
     rows.forEach(row -> state.checkLockable(row.table()));
     List<RowToLock> targets =
         sharesPatchLock()
@@ -284,11 +297,50 @@ final class BodyAttempt implements RowAccess {
                 .map(row -> new RowToLock(row.table(), row.row(), RowLockMode.PATCH))
                 .toList()
             : rows;
+    if (targetSnapshot != null) {
+      return lockForModification(targetSnapshot, targets, policy);
+    }
     Promise<List<@Nullable Row>> locked =
         requestLocks(
             rows,
             current -> current.lockRows(targets, policy, state.getRepeatableSnapshot() != null));
     return outlastsCatalog() ? locked.map(versions -> checkColumns(rows, versions)) : locked;
+  }
+
+  private Promise<List<@Nullable Row>> lockForModification(
+      TargetSnapshot selection, List<RowToLock> rows, WaitPolicy policy) {
+    if (isReadingEarlierCatalog(selection)
+        && rows.stream()
+            .map(RowToLock::table)
+            .distinct()
+            .anyMatch(table -> selection.hasReplacedRows(table, schema))) {
+      throw keys.restartWithCertainty();
+    }
+    selection.recordLockRequest(rows, schema, snapshot.getTimestamp());
+    return (policy == WaitPolicy.WAIT && !canWait(selection)
+            ? getLocks().tryLockRows(rows, this::restartBeforeWait)
+            : getLocks().lockRows(rows, policy, /* repeatable= */ false))
+        .map(
+            versions -> {
+              selection.recordVersions(rows, versions);
+              return versions;
+            });
+  }
+
+  /** Returns whether the attempt's targets are recorded, and can be found again after a wait. */
+  private boolean canWait(TargetSnapshot selection) {
+    return retryDisabled
+        || (locksWrites()
+            && (locksFirstRead || snapshot.isCertain() || !selection.needsCertainty()));
+  }
+
+  private <T> Promise<T> restartBeforeWait() {
+    requireLocking();
+    return state.releaseStatementLocks(0).then(_ -> Promise.failed(keys.restartWithCertainty()));
+  }
+
+  private boolean isReadingEarlierCatalog(TargetSnapshot selection) {
+    return selection.isFixedAt(snapshot.getTimestamp()) && selection.precedesVersion(schema);
   }
 
   @Override
@@ -301,6 +353,7 @@ final class BodyAttempt implements RowAccess {
   public Promise<List<@Nullable Row>> getRowToLock(
       TableSchema table, @Nullable Object[] keyValues, RowLockMode mode) {
     byte[] key = table.getPrimaryKeyCodec().encodePrefix(keyValues);
+    locksFirstRead = readTables.isEmpty();
     // In a read-only table, lockRows waits if the row exists.
     if (key == null || table.getTable().state() == ElementState.READ_ONLY) {
       return getRows(table, List.<Object[]>of(keyValues));
@@ -430,12 +483,8 @@ final class BodyAttempt implements RowAccess {
     return pinnedView;
   }
 
-  /** Keeps later attempts from the rows that are inserted after this one's snapshot. */
-  void freezeTargets() {
-    // A node of cluster version 3 keeps no lineage, so a moved row would count as inserted.
-    if (state.getGateway().clusterVersion().getActive() >= 4) {
-      originalTargets.freezeTargets(schema, snapshot.getTimestamp());
-    }
+  @Nullable TargetSnapshot findTargetSnapshot() {
+    return targetSnapshot;
   }
 
   KeyReader getKeyReader() {
@@ -518,6 +567,15 @@ final class BodyAttempt implements RowAccess {
   }
 
   private Promise<Unit> prepareRead(TableSchema table) {
+    return prepareRead(table, null);
+  }
+
+  private Promise<Unit> prepareRead(TableSchema table, @Nullable IndexSchema index) {
+    if (targetSnapshot != null
+        && isReadingEarlierCatalog(targetSnapshot)
+        && !targetSnapshot.canRead(table, index)) {
+      return Promise.failed(keys.restartWithCertainty());
+    }
     if (!readTables.contains(table)) {
       readTables.add(table);
     }

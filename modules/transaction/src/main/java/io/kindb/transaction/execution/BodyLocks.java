@@ -14,6 +14,7 @@ import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.protocol.RowMove;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.ConflictToLock;
@@ -22,6 +23,7 @@ import io.kindb.transaction.WaitPolicy;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.constraint.AttemptLocks;
 import io.kindb.transaction.constraint.Edges;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +34,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -116,12 +119,81 @@ final class BodyLocks {
   /** See {@link RowAccess#lockRows}. With {@code repeatable}, a changed row fails the attempt. */
   Promise<List<@Nullable Row>> lockRows(
       List<RowToLock> rows, WaitPolicy policy, boolean repeatable) {
-    return lockRows(
-        rows,
-        _ -> List.of(),
-        policy,
-        repeatable,
-        repeatable ? BodyLocks::checkSnapshotVersion : null);
+    if (repeatable) {
+      return acquireLocks(rows, _ -> List.of(), policy, BodyLocks::checkSnapshotVersion)
+          .map(results -> selectVersions(rows, results, policy, true));
+    }
+    return acquireLocks(rows, _ -> List.of(), policy, null)
+        .then(results -> followMoves(rows, results, policy));
+  }
+
+  /**
+   * As {@link #lockRows} under READ COMMITTED, but follows {@code onBusy} instead of a wait for one
+   * of {@code rows}.
+   */
+  Promise<List<@Nullable Row>> tryLockRows(
+      List<RowToLock> rows, Supplier<Promise<List<@Nullable Row>>> onBusy) {
+    return acquireLocks(rows, _ -> List.of(), WaitPolicy.NOWAIT, null)
+        .then(
+            results ->
+                results.stream().anyMatch(BodyLocks::isBusy)
+                    ? onBusy.get()
+                    : followMoves(rows, results, WaitPolicy.WAIT));
+  }
+
+  /** Locks the {@code rows} that have new primary keys at those, and yields all newest versions. */
+  private Promise<List<@Nullable Row>> followMoves(
+      List<RowToLock> rows, List<@Nullable LockResult> results, WaitPolicy policy) {
+    var movedRows = new ArrayList<RowToLock>(0);
+    var movedIndexes = new IntArrayList(0);
+    for (int index = 0; index < rows.size(); index++) {
+      RowToLock moved = findMovedRow(rows.get(index), results.get(index));
+      if (moved != null) {
+        movedRows.add(moved);
+        movedIndexes.add(index);
+        results.set(index, null);
+      }
+    }
+    List<@Nullable Row> versions = selectVersions(rows, results, policy, false);
+    if (movedRows.isEmpty()) {
+      return Promise.of(versions);
+    }
+    return lockRows(movedRows, policy, false)
+        .map(
+            movedVersions -> {
+              for (int index = 0; index < movedRows.size(); index++) {
+                Row version = movedVersions.get(index);
+                // The transaction had locked or written the new key, so it has lost that lock.
+                if (version != null && version.version() == movedRows.get(index).row().version()) {
+                  throw new RetryException(RetryException.Reason.KEY_CONFLICT);
+                }
+                versions.set(movedIndexes.getInt(index), version);
+              }
+              return versions;
+            });
+  }
+
+  /** Returns {@code target} with its new key and creation stamp and its old contents, or null. */
+  private @Nullable RowToLock findMovedRow(RowToLock target, @Nullable LockResult result) {
+    Row row = target.row();
+    RowMove move = result == null ? null : result.lastMove();
+    if (move == null || move.oldStamp() != row.creationStamp() || row.version() == 0) {
+      return null;
+    }
+    return new RowToLock(
+        target.table(),
+        new Row(
+            move.newKey(),
+            row.version(),
+            row.keyStamp(),
+            move.newStamp(),
+            row.columnStamps(),
+            row.values()),
+        target.mode());
+  }
+
+  private static boolean isBusy(@Nullable LockResult result) {
+    return result != null && result.status() == LockResult.Status.BUSY;
   }
 
   /**
@@ -129,12 +201,13 @@ final class BodyLocks {
    */
   Promise<List<@Nullable Row>> lockConflicts(
       List<ConflictToLock> conflicts, ConflictFinder finder) {
-    return lockRows(
-        conflicts.stream().map(ConflictToLock::row).toList(),
-        index -> listPrecedingTargets(conflicts.get(index)),
-        WaitPolicy.WAIT,
-        false,
-        (row, result) -> checkKeys(finder, row, result));
+    List<RowToLock> rows = conflicts.stream().map(ConflictToLock::row).toList();
+    return acquireLocks(
+            rows,
+            index -> listPrecedingTargets(conflicts.get(index)),
+            WaitPolicy.WAIT,
+            (row, result) -> checkKeys(finder, row, result))
+        .map(results -> selectVersions(rows, results, WaitPolicy.WAIT, false));
   }
 
   private static List<LockTarget> listPrecedingTargets(ConflictToLock conflict) {
@@ -153,12 +226,14 @@ final class BodyLocks {
     return targets;
   }
 
-  /** {@code precedingTargets} returns, by index, what is locked before each of {@code rows}. */
-  private Promise<List<@Nullable Row>> lockRows(
+  /**
+   * Yields a result for each of {@code rows}, or null if it is not stored. {@code precedingTargets}
+   * returns, by index, what is locked before each.
+   */
+  private Promise<List<@Nullable LockResult>> acquireLocks(
       List<RowToLock> rows,
       IntFunction<List<LockTarget>> precedingTargets,
       WaitPolicy policy,
-      boolean repeatable,
       @Nullable BiConsumer<RowToLock, LockResult> resultCheck) {
     var targets = new ArrayList<LockTarget>(rows.size());
     var rowPositions = new BitSet();
@@ -203,12 +278,12 @@ final class BodyLocks {
     return releaseTentativeLock()
         .then(_ -> locks.acquireLocks(targets, onConflict))
         .map(
-            results ->
-                selectVersions(
-                    rows,
-                    rowPositions.stream().mapToObj(results::get).iterator(),
-                    policy,
-                    repeatable));
+            results -> {
+              Iterator<LockResult> stored = rowPositions.stream().mapToObj(results::get).iterator();
+              var rowResults = new ArrayList<@Nullable LockResult>(rows.size());
+              rows.forEach(row -> rowResults.add(isStored(row.row()) ? stored.next() : null));
+              return rowResults;
+            });
   }
 
   /** The fence may have passed a change of a table that it did not know. */
@@ -287,13 +362,14 @@ final class BodyLocks {
   }
 
   private List<@Nullable Row> selectVersions(
-      List<RowToLock> rows, Iterator<LockResult> results, WaitPolicy policy, boolean repeatable) {
+      List<RowToLock> rows,
+      List<@Nullable LockResult> results,
+      WaitPolicy policy,
+      boolean repeatable) {
     var versions = new ArrayList<@Nullable Row>(rows.size());
     for (RowToLock row : rows) {
-      LockResult result = isStored(row.row()) ? results.next() : null;
-      if (result != null
-          && result.status() == LockResult.Status.BUSY
-          && policy == WaitPolicy.NOWAIT) {
+      LockResult result = results.get(versions.size());
+      if (isBusy(result) && policy == WaitPolicy.NOWAIT) {
         throw new SqlException(
             SqlState.LOCK_NOT_AVAILABLE,
             "could not obtain lock on row in relation \"%s\""
@@ -318,6 +394,10 @@ final class BodyLocks {
     }
     Row newest = value == null ? null : target.table().getRowCodec().decodeRow(row.key(), value);
     if (!repeatable && value == null && mayHaveMoved(result)) {
+      throw new RetryException(RetryException.Reason.KEY_CONFLICT);
+    }
+    // An equal lineage does not prove that the row has left its key and returned.
+    if (!repeatable && newest != null && !row.isSameRow(newest)) {
       throw new RetryException(RetryException.Reason.KEY_CONFLICT);
     }
     // As in PostgreSQL, a key-share lock keeps the version that was read after a plain update.

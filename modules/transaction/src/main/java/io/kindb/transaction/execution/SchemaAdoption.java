@@ -6,7 +6,9 @@ import io.kindb.catalog.Column;
 import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -192,6 +194,40 @@ final class SchemaAdoption {
   }
 
   /**
+   * Returns whether {@code table} of {@code previous} has another definition or epoch in {@code
+   * schema}.
+   */
+  static boolean isAltered(TableSchema table, Schema previous, Schema schema) {
+    TableSchema current = schema.findTable(table.getId());
+    return current == null || !isUnchanged(table, current) || hasNewEpoch(table, previous, schema);
+  }
+
+  /**
+   * Returns whether a plan for {@code table}, and for {@code index} unless that is null, can read a
+   * snapshot that was taken under {@code previous} (I18). An added column has its missing value.
+   */
+  static boolean isReadableUnder(TableSchema table, @Nullable IndexSchema index, Schema previous) {
+    TableSchema earlierSchema = previous.findByNameOf(table.getTable());
+    if (earlierSchema == null || earlierSchema.getId() != table.getId()) {
+      return false;
+    }
+    Table earlier = earlierSchema.getTable();
+    return earlier.state() != ElementState.LOCKED
+        && earlier.columns().stream().allMatch(column -> !hasNamesake(column, table.getTable()))
+        && (index == null
+            || earlier.indexes().stream()
+                .anyMatch(
+                    other ->
+                        other.id() == index.getIndex().id()
+                            && other.state() == ElementState.PUBLIC));
+  }
+
+  private static boolean hasNamesake(Column column, Table current) {
+    Column namesake = current.findColumn(column.name());
+    return column.isVisible() && namesake != null && namesake.id() != column.id();
+  }
+
+  /**
    * An insert may lose a dropped column that has a default, since an application that no longer
    * knows the column still writes that. That excludes a column whose name another has taken.
    */
@@ -220,7 +256,7 @@ final class SchemaAdoption {
             });
   }
 
-  private static boolean hasNewEpoch(TableSchema table, Schema previous, Schema schema) {
+  static boolean hasNewEpoch(TableSchema table, Schema previous, Schema schema) {
     CopyMark previousMark = CopyMark.getMark(previous.getCatalog());
     CopyMark mark = CopyMark.getMark(schema.getCatalog());
     return mark.getEpoch(table.getId()) != previousMark.getEpoch(table.getId())

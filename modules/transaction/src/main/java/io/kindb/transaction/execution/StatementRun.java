@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * decides what each attempt repeats.
  *
  * <p>Invariant: under READ COMMITTED, a snapshot is read under one catalog version only, unless it
- * is pinned and the tables are the same in both.
+ * is pinned and the tables are the same in both, or it is a fixed {@link TargetSnapshot}.
  */
 final class StatementRun<T> {
   /** After this many, the body reads a certain snapshot, which outlasts its catalog version. */
@@ -39,12 +39,15 @@ final class StatementRun<T> {
   private final StatementKind kind;
   private final StatementSettings settings;
   private final StatementBody<T> body;
-  private final OriginalTargets originalTargets = new OriginalTargets();
-  private final long earlierLockWaitMillis;
   private Snapshot snapshot;
   private AttemptMode mode;
   private @Nullable RetryWait retries;
   private int conflictCount;
+
+  /**
+   * Whether the next body reads a new snapshot, unless the statement is bound to the current one.
+   */
+  private boolean snapshotOutdated;
 
   /** How often a new catalog version has ended the body after its first read. */
   private int supersededCount;
@@ -67,7 +70,6 @@ final class StatementRun<T> {
     this.kind = kind;
     this.settings = settings;
     this.body = body;
-    earlierLockWaitMillis = state.getLockWaitMillis();
     snapshot =
         isRepeatableRead()
             ? requireNonNull(state.getRepeatableSnapshot())
@@ -128,15 +130,21 @@ final class StatementRun<T> {
     // An older snapshot may precede the backfill of an index or table that this version reads.
     if (bodyAttempt != null && bodyAttempt.getCatalogVersion() != schema.getVersion()) {
       supersededCount += result == null && bodyAttempt.getKeyReader().isVersionConfirmed() ? 1 : 0;
-      discardResult();
+      snapshotOutdated = true;
+    }
+    result = null;
+    TargetSnapshot targetSnapshot = bodyAttempt == null ? null : bodyAttempt.findTargetSnapshot();
+    if (targetSnapshot != null) {
+      targetSnapshot.beginAttempt(schema);
+    }
+    if (snapshotOutdated
+        && (targetSnapshot == null || !targetSnapshot.isFixedAt(snapshot.getTimestamp()))) {
+      replaceSnapshot();
     }
     var attempt =
         new BodyAttempt(
-            state, schema, snapshot, settings, mode.access(), findPinnedView(), originalTargets);
+            state, schema, snapshot, settings, mode.access(), findPinnedView(), targetSnapshot);
     bodyAttempt = attempt;
-    if (originalTargets.isFrozen()) {
-      attempt.requireLocking();
-    }
     return supersededCount >= MAX_SUPERSEDED_COUNT
             || (kind == StatementKind.IN_BLOCK
                 && (isRepeatableRead() || state.getTransactionSchema().hasUnexportedCopySource()))
@@ -259,12 +267,7 @@ final class StatementRun<T> {
       retries = new RetryWait(state, settings.lockSettings());
     }
     RetryWait wait = retries;
-    boolean hasBodyFailed = result == null;
-    Promise<Unit> undone = undoAttempt(transition.repetition(), retry);
-    if (hasBodyFailed) {
-      originalTargets.recordFailure(retry.getReason());
-    }
-    return undone
+    return undoAttempt(transition.repetition(), retry)
         .then(_ -> checkBlockCanCommit(retry.getReason()))
         .then(
             _ ->
@@ -310,7 +313,12 @@ final class StatementRun<T> {
         yield Promise.done();
       }
       case BODY -> {
-        discardResult();
+        result = null;
+        snapshotOutdated = true;
+        // The old snapshot would lead to the same key again.
+        if (retry.getReason() == Reason.KEY_CONFLICT) {
+          replaceSnapshot();
+        }
         yield state.releaseStatementLocks(0);
       }
     };
@@ -353,13 +361,10 @@ final class StatementRun<T> {
                     : Promise.failed(failure));
   }
 
-  /** The body runs again, under READ COMMITTED at a new snapshot unless that is pinned. */
-  private void discardResult() {
-    result = null;
+  /** Has no effect under REPEATABLE READ, or on a pinned snapshot. */
+  private void replaceSnapshot() {
+    snapshotOutdated = false;
     if (!isRepeatableRead() && findPinnedView() == null) {
-      if (bodyAttempt != null && state.getLockWaitMillis() > earlierLockWaitMillis) {
-        bodyAttempt.freezeTargets();
-      }
       snapshot.close();
       snapshot = new Snapshot(state.getGateway());
     }

@@ -13,6 +13,7 @@ import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.lock.LockContext;
 import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.kvclient.lock.TransactionLocks;
+import io.kindb.kvclient.lock.WaitCounts;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.partition.protocol.TransactionId;
@@ -157,6 +158,10 @@ final class TransactionState {
 
   long getLockWaitMillis() {
     return locks == null ? 0 : locks.getWaitMillis();
+  }
+
+  WaitCounts getLockWaitCounts() {
+    return locks == null ? WaitCounts.NONE : locks.getWaitCounts();
   }
 
   boolean holdsLocks() {

@@ -1,0 +1,169 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An UPDATE or DELETE that waits for a row lock writes only the targets of its first snapshot. */
+class WaiterSnapshotTest extends RowLockTestBase {
+  /** Each selects only the project with code 30, before the holder's commit. */
+  private static final List<String> STATEMENTS =
+      List.of(
+          "DELETE FROM projects WHERE counter = 1",
+          "DELETE FROM projects WHERE code = (SELECT max(code) FROM projects)",
+          "DELETE FROM projects USING tasks WHERE tasks.id = 11 AND counter = 1",
+          "DELETE FROM projects WHERE id IN (2, 3, 4, 7) AND counter > (SELECT state FROM tasks WHERE id = 11)",
+          "DELETE FROM projects p WHERE counter = 1 AND NOT EXISTS (SELECT FROM tasks WHERE project_id = p.id)",
+          "UPDATE projects SET counter = nextval('numbers') WHERE id IN (2, 3, 4, 7) AND counter = 1",
+          "UPDATE projects SET counter = 9 WHERE counter = (SELECT counter FROM projects WHERE code = 30 FOR UPDATE)");
+
+  /** Longer than a partition retains the row versions of a snapshot that is not pinned. */
+  private static final long LONG_WAIT_MILLIS = 6_000;
+
+  @BeforeEach
+  void activateLatestVersion() {
+    cluster.waitUntilLatestVersionIsActive();
+  }
+
+  static Stream<String> listStatements() {
+    return STATEMENTS.stream().flatMap(statement -> Stream.of(statement, "BEGIN; " + statement));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT %d",
+        "CREATE TABLE unrelated_%d (id serial)",
+        "CREATE ROLE role_%d",
+        "ALTER TABLE projects ADD extra_%d int DEFAULT 5",
+        "ALTER TABLE projects ADD CHECK (counter > -1 - %d)",
+        "CREATE INDEX ON projects ((counter + %d))",
+        "CREATE TABLE child_%d (id int REFERENCES projects)"
+      })
+  void waiterKeepsItsTargetsAcrossASchemaChange(String schemaChangeFormat) {
+    int index = 0;
+    for (String statement : listStatements().toList()) {
+      String schemaChange = schemaChangeFormat.formatted(index++);
+
+      assertThat(runBehindHolder(statement, "counter = 1", schemaChange))
+          .as(statement)
+          .isEqualTo("[[30]]");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listStatements")
+  void waiterFollowsItsTargetToANewPrimaryKey(String statement) {
+    assertThat(runBehindHolder(statement, "id = 7", "ALTER TABLE projects ADD extra int"))
+        .isEqualTo("[[30]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"counter = 1, [[30]]", "counter = (SELECT 1), 40001"})
+  void waiterWhosePlanNeedsANewIndexWritesNoOtherRow(String condition, String expectedResult) {
+    assertThat(
+            runBehindHolder(
+                "DELETE FROM projects WHERE " + condition,
+                "counter = 1",
+                "CREATE INDEX ON projects (counter)"))
+        .isEqualTo(expectedResult);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id > 2", "id > (SELECT 2)"})
+  void waiterLeavesARowThatPrecedesATableLock(String condition) {
+    client.query("BEGIN; SELECT FROM projects WHERE id = 3 FOR UPDATE");
+    var delete = startBlocked(otherClient, "DELETE FROM projects WHERE " + condition);
+    thirdClient.query("INSERT INTO projects VALUES (4)");
+    thirdClient.query("BEGIN; LOCK TABLE projects");
+    client.query("ROLLBACK");
+    simulation.runFor(LONG_WAIT_MILLIS);
+    thirdClient.query("COMMIT");
+
+    assertThat(format(simulation.await(delete))).isEqualTo("DELETE 1");
+    assertThat(countRows("projects WHERE id = 4")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    ALTER TABLE projects ALTER counter TYPE bigint | id = 3 | DELETE 1
+    ALTER TABLE projects ALTER counter TYPE bigint | id > (SELECT 2) | DELETE 1
+    LOCK TABLE projects; TABLE projects | id > (SELECT 2) | DELETE 1
+    LOCK TABLE projects; INSERT INTO projects SELECT max(id) + 1 FROM projects | id > 2 | 40001
+    TRUNCATE projects CASCADE; INSERT INTO projects VALUES (3) | id = 3 | 40001
+    """)
+  void waiterWritesOnlyItsTargetsAfterALaterMigration(
+      String migration, String condition, String expectedResult) {
+    client.query("BEGIN; SELECT FROM projects WHERE id = 3 FOR UPDATE");
+    var delete = startBlocked(otherClient, "DELETE FROM projects WHERE " + condition);
+    thirdClient.query("BEGIN; " + migration);
+    client.query("ROLLBACK");
+    thirdClient.query("COMMIT");
+
+    assertThat(format(simulation.await(delete))).isEqualTo(expectedResult);
+  }
+
+  @Test
+  void deadlockVictimKeepsItsTargets() {
+    client.query("BEGIN; SELECT FROM projects WHERE id = 3 FOR UPDATE");
+    var delete = startBlocked(otherClient, "DELETE FROM projects WHERE id > (SELECT 1)");
+    thirdClient.query("INSERT INTO projects VALUES (4)");
+    client.query("SELECT FROM projects WHERE id = 2 FOR UPDATE; COMMIT");
+
+    assertThat(format(awaitUnblocked(delete))).isEqualTo("DELETE 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    UPDATE tasks SET id = 21 WHERE id = 11 | DELETE FROM tasks WHERE id = 11 | DELETE 0
+    UPDATE tasks SET id = 21 WHERE id = 11 | DELETE FROM tasks WHERE id = (SELECT 11) | DELETE 0
+    UPDATE tasks SET id = 21 WHERE id = 11 | DELETE FROM tasks WHERE id IN (11, 12) | DELETE 1
+    UPDATE tasks SET id = id + 10; UPDATE tasks SET id = id + 10 | UPDATE tasks SET state = 1 | UPDATE 3
+    UPDATE tasks SET id = id + 10; DELETE FROM tasks WHERE id = 21; INSERT INTO tasks VALUES (21) | DELETE FROM tasks | DELETE 2
+    UPDATE tasks SET id = 24 - id | UPDATE tasks SET state = 1 FROM projects | UPDATE 3
+    UPDATE tasks SET id = 24 - id, state = id - 10 | DELETE FROM tasks USING projects p WHERE state IN (0, p.id) | DELETE 3
+    """)
+  void waiterEvaluatesItsConditionOnTheMovedRow(
+      String holderWrites, String statement, String expectedResult) {
+    client.query("BEGIN; " + holderWrites);
+    var waiter = startBlocked(otherClient, statement);
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(waiter))).isEqualTo(expectedResult);
+  }
+
+  /**
+   * Returns the codes that {@code statement} writes. The holder applies {@code assignment} to its
+   * target, inserts a matching row and makes another row match.
+   */
+  private String runBehindHolder(String statement, String assignment, String schemaChange) {
+    client.query("CREATE SEQUENCE IF NOT EXISTS numbers START 9");
+    client.query("DELETE FROM projects WHERE id > 1");
+    client.query("INSERT INTO projects VALUES (2, 20, 0), (3, 30, 1)");
+    client.query("BEGIN; UPDATE projects SET %s WHERE id = 3".formatted(assignment));
+    var waiter = startBlocked(otherClient, statement + " RETURNING code");
+    thirdClient.query("UPDATE projects SET counter = 1 WHERE id = 2");
+    client.query("INSERT INTO projects VALUES (4, 40, 1)");
+    simulation.runFor(LONG_WAIT_MILLIS);
+    thirdClient.query(schemaChange);
+    client.query("COMMIT");
+    String result = format(awaitUnblocked(waiter));
+    otherClient.query("COMMIT");
+
+    assertThat(countRows("projects WHERE id IN (2, 4) AND counter = 1")).as(statement).isEqualTo(2);
+    return result;
+  }
+}

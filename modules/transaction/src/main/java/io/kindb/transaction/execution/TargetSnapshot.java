@@ -1,0 +1,157 @@
+package io.kindb.transaction.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.lock.WaitCounts;
+import io.kindb.transaction.RowToLock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The snapshot at which an UPDATE or DELETE selects its targets. It is <i>fixed</i> once the
+ * statement has waited for a row lock, and later attempts then read it again.
+ *
+ * <p>Invariant: the statement writes only rows that it has selected at a fixed snapshot. An attempt
+ * that cannot read that snapshot reads a new one, and is restricted to the {@link OriginalTargets}.
+ */
+final class TargetSnapshot {
+  private final TransactionState state;
+  private final List<TableSchema> lockedTables = new ArrayList<>(1);
+  private OriginalTargets targets = new OriginalTargets();
+
+  /** The catalog of the snapshot, or null before the first lock request. */
+  private @Nullable Schema schema;
+
+  /** 0 if the statement has read its only row together with the lock. */
+  private long timestamp;
+
+  /** The transaction's waits before the first lock request. */
+  private WaitCounts earlierWaits = WaitCounts.NONE;
+
+  private boolean fixed;
+
+  TargetSnapshot(TransactionState state) {
+    this.state = state;
+  }
+
+  /** Must precede each further attempt, which runs under {@code attemptSchema}. */
+  void beginAttempt(Schema attemptSchema) {
+    fixed =
+        schema != null
+            && state.getLockWaitCounts().total() > earlierWaits.total()
+            && !hasAwaitedMigration(schema, attemptSchema);
+    if (!fixed) {
+      schema = null;
+      lockedTables.clear();
+      targets = new OriginalTargets();
+    }
+  }
+
+  /**
+   * Returns whether the statement has waited for a block that alters or locks its table. PostgreSQL
+   * takes the snapshot only after that wait.
+   */
+  private boolean hasAwaitedMigration(Schema previous, Schema attemptSchema) {
+    return state.getLockWaitCounts().forMigrations() > earlierWaits.forMigrations()
+        && lockedTables.stream()
+            .anyMatch(table -> SchemaAdoption.isAltered(table, previous, attemptSchema));
+  }
+
+  boolean isFixedAt(long attemptTimestamp) {
+    return fixed && timestamp != 0 && timestamp == attemptTimestamp;
+  }
+
+  boolean precedesVersion(Schema attemptSchema) {
+    return requireNonNull(schema).getVersion() < attemptSchema.getVersion();
+  }
+
+  /**
+   * Returns whether a wait must be preceded by a certain snapshot, which stays readable. Otherwise
+   * a new snapshot can replace it without loss.
+   */
+  boolean needsCertainty() {
+    return !fixed && !targets.isComplete();
+  }
+
+  /**
+   * Returns whether a later catalog's {@code table} and {@code index} are valid at the snapshot.
+   */
+  boolean canRead(TableSchema table, @Nullable IndexSchema index) {
+    return SchemaAdoption.isReadableUnder(table, index, requireNonNull(schema));
+  }
+
+  /** Returns whether the holder of a table lock may have replaced the rows of {@code table}. */
+  boolean hasReplacedRows(TableSchema table, Schema attemptSchema) {
+    return requireNonNull(schema).findTable(table.getId()) == null
+        || SchemaAdoption.hasNewEpoch(schema.getTable(table.getId()), schema, attemptSchema);
+  }
+
+  /** See {@link io.kindb.transaction.TargetFilter}. */
+  List<Integer> listSkippedIndexes(
+      TableSchema table,
+      List<Row> rows,
+      boolean isComplete,
+      Schema attemptSchema,
+      long attemptTimestamp) {
+    if (selectsTargets(attemptTimestamp)) {
+      rows.forEach(row -> targets.addRow(table, row));
+      if (isComplete) {
+        targets.recordCompletion();
+      }
+      return List.of();
+    }
+    return hasReplacedRows(table, attemptSchema) || !keepsLineages()
+        ? List.of()
+        : IntStream.range(0, rows.size())
+            .filter(index -> targets.excludesRow(rows.get(index)))
+            .boxed()
+            .toList();
+  }
+
+  /** Precedes the locks of {@code rows}. Throws SQLSTATE 40001 if one must not be written. */
+  void recordLockRequest(List<RowToLock> rows, Schema attemptSchema, long attemptTimestamp) {
+    if (schema == null) {
+      schema = attemptSchema;
+      timestamp = attemptTimestamp;
+      earlierWaits = state.getLockWaitCounts();
+    }
+    for (RowToLock row : rows) {
+      if (!fixed && !lockedTables.contains(row.table())) {
+        lockedTables.add(row.table());
+      }
+      if (row.mode().isReadLock()) {
+        continue;
+      }
+      if (selectsTargets(attemptTimestamp)) {
+        targets.addRow(row.table(), row.row());
+      } else {
+        targets.checkRow(row.table(), row.row());
+      }
+    }
+  }
+
+  /** Records the {@code versions} that the locks of {@code rows} have found under new keys. */
+  void recordVersions(List<RowToLock> rows, List<@Nullable Row> versions) {
+    for (int index = 0; index < rows.size(); index++) {
+      RowToLock row = rows.get(index);
+      Row version = versions.get(index);
+      if (version != null && !row.mode().isReadLock() && !row.row().isSameRow(version)) {
+        targets.addRow(row.table(), version);
+      }
+    }
+  }
+
+  private boolean selectsTargets(long attemptTimestamp) {
+    return !fixed || isFixedAt(attemptTimestamp);
+  }
+
+  private boolean keepsLineages() {
+    return state.getGateway().clusterVersion().getActive() >= 4;
+  }
+}
