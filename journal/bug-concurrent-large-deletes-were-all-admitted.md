@@ -16,12 +16,9 @@ A model tester then saw 13 deletes commit within 49 s on 16 overloaded nodes wit
 and lost its permits at leader changes. The timeouts are now longer, and permits outlast leaders. That run was not repeated.
 On five nodes with two permits, under faults and a load average of 120, six cascades of 500,000 rows then took 13 to 83 s. A third delete still committed while a node was paused for 12 s. The cause was not isolated.
 
-**Cost.** A delete with at least 64 children that may have children pays at least one refused commit, and a round of reads for each level. A large delete keeps its locks while it waits,
-and only `statement_timeout` limits that. Each permit is free again after 300 s, or 60 s after its holder has failed. At the start of a burst, a loop's third delete in a table waits for one of the first two, for about 2 s at most.
-Version 4 has one more request and abort reason.
+**Cost.** A large delete keeps its locks while it waits, and only `statement_timeout` limits that. Each permit is free again after 300 s.
+At the start of a burst, a loop's third delete of unknown size in a table waits for one of the first two, for about 2 s at most. Version 4 has one more request and abort reason.
 
-**Still open.** A large tree below fewer than 64 children gets no estimate, and the sample can miss a single large branch. Those deletes have only the limit of their loop.
-The estimate also skips unavailable partitions. And no cascade is refused because the cluster is too slow for it.
-`CascadePermitTest.largeTreesBelowOneChildRunTwoAtATime` and `CascadeDeadlineTest.wideCascadeOnASlowClusterEndsWithin60Seconds` are expected to fail.
+Later fixes concern [trees below few children](bug-large-tree-below-few-children-got-no-permit.md), [failing nodes](bug-orderly-stop-leaked-cascade-permits.md) and [slow commits](bug-slow-commit-never-got-its-permit.md).
 
 **Test.** `CascadePermitTest`, `CascadePermitTableTest` and `CascadeDeadlineTest.burstOfDeletesWithManyGrandchildrenIsDelayed`.

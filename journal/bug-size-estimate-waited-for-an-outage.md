@@ -6,6 +6,6 @@
 
 **Fix.** After the estimate's first 3 s, a read ends as soon as its partition has no leader. A plain deadline was not used, since an earlier one admitted large deletes on overloaded nodes.
 
-**Cost.** During an outage such a delete can still wait 3 s for its estimate. A large one whose sample is unavailable gets no permit.
+**Cost.** During an outage such a delete can still wait 3 s for its estimate. A large one whose sample is unavailable gets no permit. [A later fix](bug-orderly-stop-leaked-cascade-permits.md) shortened the wait to 1.5 s.
 
 **Test.** `CascadePermitTest.sizeEstimateDoesNotWaitForUnavailablePartitions`. Its first limit of 5 s also failed with the fix, since a loop admits two blocked cascades every 2 s. It has the tester's 8 s.

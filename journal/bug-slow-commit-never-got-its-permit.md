@@ -1,13 +1,17 @@
 # A slow commit never got its cascade permit
 
-**Found by** an independent model tester of the fixes of admission. It concerns a large commit over a slow link. In a unit test, attempts 8 and 9 s apart were all refused.
+**Found by** two independent model testers of the fixes of admission.
 
-**Cause.** The leader forgot an estimate or permit after 5 s without an attempt. If sending the commit took longer, every attempt was refused as the first.
+**Symptom.** Over a slow link, a large commit that deleted rows with many children got 40001 after about a minute, or repeated until it was cancelled. Release 0.2.0 committed it.
 
-**Fix.** The leader remembers the last attempt for 60 s. After an expiry, the transaction's timeout is twice the interval of its attempts, up to 60 s.
+**Cause.** The leader voted no while it estimated the cascade or awaited a permit, and the gateway polled by sending the whole commit again. A commit that outlasts its first call is
+answered only through its repetition, which said "already aborted". The gateway took that for an overdue vote, and gave up after 30 s. The leader also forgot a permit between slow attempts.
 
-**Cost.** Such a commit is sent at least three times. If it is cancelled, its permit is held for the longer timeout. Attempts more than 60 s apart are still refused.
+**Failed attempt.** The leader kept a permit for twice the interval of the attempts, up to 60 s. The delete still failed in four of five runs.
 
-**Test.** `CascadePermitsTest`.
+**Fix.** The vote waits for the estimate, and takes a free permit at once, so the commit is sent once, as in 0.2.0. If none is free, the gateway waits with small requests, holds the permit
+itself, and sends the commit a second time. A repetition gets the reason of that refusal. The wait counts towards no retry timeout: before, unrelated DDL ended it with 40001 after 60 s.
 
-**Still open.** A second independent model tester repeated the case with the fix. The delete still failed with 40001, after 52 to 57 s, in four of five runs. Release 0.2.0 succeeded in three of three.
+**Cost.** A delete holds its commit locks during the estimate, for at most 4 s, and cannot be cancelled meanwhile. The estimate has a request of its own that waits for no lock. Version 4 has one more field in a prepare.
+
+**Test.** `CascadePermitTest.slowCommitIsSentOnce`, `slowCommitWaitsForAPermit` and `waitingDeleteIsNotSentAgainAndOutlastsSchemaChanges`. They replace the unit tests of the leader's idle timeout, which no longer exists.

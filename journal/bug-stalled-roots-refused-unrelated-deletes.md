@@ -6,6 +6,8 @@
 
 **Fix.** Half as much again as the limit is reserved for small deletes without a known child in a partition whose leader is missing.
 
-**Cost.** Up to a sixteenth of the memory budget. A cascade that stalls only at a deeper level is not recognized, so enough of those also fill the reserve.
+Cascades that stalled only at a deeper level still filled that reserve. So the size estimate now reports an unavailable partition at any level, and for a delete that needs the reserve it also contacts the partitions of childless rows.
 
-**Test.** `CascadeMemoryTest.stalledRootsDoNotBlockDeletesInAvailablePartitions`.
+**Cost.** Up to a sixteenth of the memory budget, and one more round of reads while the roots are at their limit. A descendant outside the estimate's sample is not seen.
+
+**Test.** `CascadeMemoryTest.stalledRootsDoNotBlockDeletesInAvailablePartitions` and `rootsThatStallAtAGrandchildDoNotBlockDeletesInAvailablePartitions`.

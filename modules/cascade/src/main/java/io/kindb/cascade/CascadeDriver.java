@@ -1,24 +1,28 @@
 package io.kindb.cascade;
 
 import io.kindb.catalog.Schema;
+import io.kindb.kvclient.CascadePermitClient;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit.Action;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkClass;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 
 /** Drives the tombstones of the partitions that one event loop leads. */
 public final class CascadeDriver implements CascadeExecutor {
+  /** With the size estimate, this stays within the 5 s for which a vote may wait. */
+  private static final long PERMIT_REQUEST_TIMEOUT_MILLIS = 750;
+
+  private static final long PERMIT_RELEASE_TIMEOUT_MILLIS = 30_000;
 
   final SetNullQueue.LockWaitBudget lockWaitBudget = new SetNullQueue.LockWaitBudget();
 
@@ -29,9 +33,6 @@ public final class CascadeDriver implements CascadeExecutor {
 
   /** The weight of the unfinished steps and reads of all levels. */
   private long unfinishedWeight;
-
-  private final List<CascadePermitClient> permitClients = new ArrayList<>();
-  private boolean stopping;
 
   public CascadeDriver(Gateway gateway) {
     this.gateway = gateway;
@@ -61,38 +62,22 @@ public final class CascadeDriver implements CascadeExecutor {
   }
 
   @Override
-  public Promise<Unit> acquirePermit(
-      TransactionId age,
-      List<Tombstone> tombstones,
-      int partitionCount,
-      BooleanSupplier isReleased) {
+  public Promise<Estimate> estimateCascade(
+      List<Tombstone> tombstones, int partitionCount, boolean probesLeafPartitions) {
     Schema schema =
         gateway.cluster().getSchemas().findSchema(tombstones.getFirst().catalogVersion());
-    if (schema == null) {
-      return Promise.done();
-    }
-    return new CascadeSizeEstimator(gateway, schema)
-        .isCascadeLarge(tombstones, partitionCount)
-        .then(large -> large ? startPermitClient(age, isReleased) : Promise.done());
+    return schema == null
+        ? Promise.of(Estimate.NONE)
+        : new CascadeSizeEstimator(gateway, schema, probesLeafPartitions)
+            .estimateCascade(tombstones, partitionCount);
   }
 
-  private Promise<Unit> startPermitClient(TransactionId age, BooleanSupplier isReleased) {
-    var client = new CascadePermitClient(gateway, age);
-    permitClients.add(client);
-    client.awaitRelease().onValue(_ -> permitClients.remove(client));
-    return client.acquirePermit(() -> stopping || isReleased.getAsBoolean());
-  }
-
-  /** Releases this loop's permits before the node stops. Waits at most {@code timeoutMillis}. */
-  public Promise<Unit> releasePermits(long timeoutMillis) {
-    stopping = true;
-    if (permitClients.isEmpty()) {
-      return Promise.done();
-    }
-    Promise<Unit> finished = gateway.loop().sleep(timeoutMillis);
-    Promise.all(permitClients.stream().map(CascadePermitClient::awaitRelease).toList())
-        .onValue(_ -> finished.complete(Unit.VALUE));
-    return finished;
+  @Override
+  public Promise<Boolean> updatePermit(TransactionId age, int partitionId, Action action) {
+    long timeoutMillis =
+        action == Action.RELEASE ? PERMIT_RELEASE_TIMEOUT_MILLIS : PERMIT_REQUEST_TIMEOUT_MILLIS;
+    return CascadePermitClient.sendAction(gateway, age, partitionId, action, timeoutMillis)
+        .recover(_ -> Promise.of(false));
   }
 
   @Override

@@ -39,6 +39,7 @@ public final class CommitRequest {
   private int sortedCount;
   private boolean outcomeAwaited;
   private boolean cascadeAwaited;
+  private boolean hasCascadePermit;
 
   public CommitRequest(FenceTag tag) {
     this(tag, WorkClass.FOREGROUND);
@@ -129,6 +130,15 @@ public final class CommitRequest {
 
   boolean isCascadeAwaited() {
     return cascadeAwaited;
+  }
+
+  /** States that the transaction holds a permit for a large cascade. */
+  void addCascadePermit() {
+    hasCascadePermit = true;
+  }
+
+  boolean hasCascadePermit() {
+    return hasCascadePermit;
   }
 
   int getWriteCount() {

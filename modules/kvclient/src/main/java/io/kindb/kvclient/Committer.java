@@ -142,7 +142,8 @@ public final class Committer {
               participant.conditions(),
               participant.writes(),
               resolved,
-              request.isCascadeAwaited() && participantIds.length == 1);
+              request.isCascadeAwaited() && participantIds.length == 1,
+              request.hasCascadePermit());
       Promise<PartitionResponse> vote =
           router.send(participant.partitionId(), prepare, request.getWorkClass());
       vote.onComplete(

@@ -79,6 +79,7 @@ final class PartitionRoute {
   private boolean expectsRedirect;
 
   private boolean leaderMissing;
+  private long searchStartMillis;
 
   /** No request has an earlier deadline. */
   private long nextDeadlineMillis = Long.MAX_VALUE;
@@ -133,6 +134,10 @@ final class PartitionRoute {
 
   boolean isLeaderMissing() {
     return leaderMissing;
+  }
+
+  boolean isLeaderMissingFor(long durationMillis) {
+    return leaderMissing && loop.getMonotonicMillis() - searchStartMillis >= durationMillis;
   }
 
   int getUnansweredCount() {
@@ -273,6 +278,7 @@ final class PartitionRoute {
   }
 
   private void searchLeader() {
+    searchStartMillis = leaderMissing ? searchStartMillis : loop.getMonotonicMillis();
     leaderMissing = true;
     pingReplicas();
   }

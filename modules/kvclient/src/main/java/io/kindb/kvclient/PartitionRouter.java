@@ -343,6 +343,11 @@ public final class PartitionRouter {
     return getRoute(partitionId).isLeaderMissing();
   }
 
+  /** Returns whether {@link #isLeaderMissing} has held for at least {@code durationMillis}. */
+  public boolean isLeaderMissingFor(int partitionId, long durationMillis) {
+    return getRoute(partitionId).isLeaderMissingFor(durationMillis);
+  }
+
   /** Returns the node that last answered for the partition, or else its preferred leader. */
   public int getLeaderNodeId(int partitionId) {
     return getRoute(partitionId).getLeaderNodeId();

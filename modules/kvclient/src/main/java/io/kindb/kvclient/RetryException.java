@@ -97,7 +97,7 @@ public final class RetryException extends RuntimeException implements ExpectedFa
               Reason.CHECK_CONFLICT;
           case LOCK_CONFLICT -> Reason.CHECK_CONFLICT;
           case ALREADY_ABORTED -> Reason.VOTE_OVERDUE;
-          case CASCADE_BACKLOG, CASCADE_PERMIT_PENDING -> Reason.CASCADE_BACKLOG;
+          case CASCADE_BACKLOG, CASCADE_PERMIT_REQUIRED -> Reason.CASCADE_BACKLOG;
           case ROW_LOCKED -> Reason.ROW_LOCKED;
           case LOCKS_LOST -> Reason.LOCKS_LOST;
           case PARTITION_BEHIND -> Reason.PARTITION_BEHIND;

@@ -4,7 +4,6 @@ import io.kindb.catalog.SchemaRegistry;
 import io.kindb.partition.leader.BatchReader;
 import io.kindb.partition.leader.CascadeAdmission;
 import io.kindb.partition.leader.CascadeExecutor;
-import io.kindb.partition.leader.CascadePermits;
 import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.partition.leader.ClockHistory;
 import io.kindb.partition.leader.HolderMonitor;
@@ -110,7 +109,6 @@ public final class PartitionHost implements StateMachine.Factory {
             readAdmission,
             new ClockHistory(loop, runtime.getClock()),
             new CascadeAdmission(loop::getMonotonicMillis),
-            new CascadePermits(loop, services.cascadeExecutor),
             new TombstoneBudget(loop, loopThresholds),
             new StaleEntryCollector(
                 loop,
@@ -292,7 +290,6 @@ public final class PartitionHost implements StateMachine.Factory {
     context.pins().removeIdlePins();
     context.clockHistory().sampleClock();
     context.cascadeAdmission().handleTick();
-    context.cascadePermits().handleTick();
     context.tombstoneBudget().handleTick();
     context.staleEntryCollector().handleTick(listStaleEntryQueues());
     visitLeaders(PartitionLeader::handleTick);

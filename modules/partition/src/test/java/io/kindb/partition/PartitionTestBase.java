@@ -66,7 +66,8 @@ abstract class PartitionTestBase {
         conditions,
         writes,
         new PartitionRequest.ResolvedRange(0, 0),
-        /* awaitsCascade= */ false);
+        /* awaitsCascade= */ false,
+        /* hasCascadePermit= */ false);
   }
 
   /** Returns one multi-partition transaction with the content of {@code partCount} prepares. */
@@ -137,7 +138,8 @@ abstract class PartitionTestBase {
         request.conditions(),
         request.writes(),
         request.resolved(),
-        request.awaitsCascade());
+        request.awaitsCascade(),
+        /* hasCascadePermit= */ false);
   }
 
   long prepare(Prepare request) {

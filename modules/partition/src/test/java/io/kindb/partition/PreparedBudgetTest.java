@@ -87,6 +87,7 @@ class PreparedBudgetTest extends PartitionTestBase {
         first.conditions(),
         first.writes(),
         first.resolved(),
-        first.awaitsCascade());
+        first.awaitsCascade(),
+        /* hasCascadePermit= */ false);
   }
 }

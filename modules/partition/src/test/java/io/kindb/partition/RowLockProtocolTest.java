@@ -147,6 +147,7 @@ class RowLockProtocolTest extends PartitionTestBase {
         request.conditions(),
         request.writes(),
         request.resolved(),
-        request.awaitsCascade());
+        request.awaitsCascade(),
+        /* hasCascadePermit= */ false);
   }
 }

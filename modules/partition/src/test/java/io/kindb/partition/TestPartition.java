@@ -17,6 +17,7 @@ import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.leader.TransactionResolver;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
@@ -33,7 +34,6 @@ import io.kindb.storage.StorageSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -249,12 +249,15 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   }
 
   @Override
-  public Promise<Unit> acquirePermit(
-      TransactionId age,
-      List<Tombstone> tombstones,
-      int partitionCount,
-      BooleanSupplier isReleased) {
-    return Promise.done();
+  public Promise<Estimate> estimateCascade(
+      List<Tombstone> tombstones, int partitionCount, boolean probesLeafPartitions) {
+    return Promise.of(Estimate.NONE);
+  }
+
+  @Override
+  public Promise<Boolean> updatePermit(
+      TransactionId age, int partitionId, UpdateCascadePermit.Action action) {
+    throw new AssertionError("the small cascade of age=%s needs no permit".formatted(age));
   }
 
   @Override

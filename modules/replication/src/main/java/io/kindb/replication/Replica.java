@@ -6,6 +6,9 @@ import io.kindb.storage.StorageSession;
 
 /** A state machine's handle on its Raft group. Used only on the group's event loop. */
 public interface Replica {
+  /** A group is bootstrapped in the term before this one, which has no leader. */
+  long FIRST_ELECTED_TERM = 2;
+
   /** The metadata group. Partition ids, from 1, are the ids of the other groups. */
   int METADATA_GROUP_ID = 0;
 

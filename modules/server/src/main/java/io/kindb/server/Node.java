@@ -44,7 +44,6 @@ public final class Node implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
   private static final long HAND_OVER_TIMEOUT_MILLIS = 2_000;
-  private static final long PERMIT_RELEASE_TIMEOUT_MILLIS = 1_000;
 
   private final NodeRuntime runtime;
   private final Storage storage;
@@ -53,7 +52,6 @@ public final class Node implements AutoCloseable {
   private final ControlNode control;
   private final SqlLayer sql;
   private final List<Gateway> gateways = new ArrayList<>();
-  private final List<CascadeDriver> cascadeDrivers = new ArrayList<>();
   private final List<PartitionHost> partitionHosts = new ArrayList<>();
   private final List<SqlLayer.LoopEngine> engines = new ArrayList<>();
   private final Promise<Exit> exit = new Promise<>();
@@ -72,13 +70,11 @@ public final class Node implements AutoCloseable {
     var followedTerms = new FollowedTerms();
     for (EventLoop loop : runtime.getEventLoops()) {
       Gateway gateway = Gateway.create(loop, runtime, control.getClusterView(), followedTerms);
-      var cascadeDriver = new CascadeDriver(gateway);
-      cascadeDrivers.add(cascadeDriver);
       var services =
           new PartitionHost.Services(
               control::requestCatalog,
               new ParticipantRecovery(gateway),
-              cascadeDriver,
+              new CascadeDriver(gateway),
               followedTerms);
       gateways.add(gateway);
       partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));
@@ -133,10 +129,7 @@ public final class Node implements AutoCloseable {
     return new StatusCollector(control, storage, gateways, partitionHosts, engines);
   }
 
-  /**
-   * Passes every leadership to another node, so that a shutdown causes no election, and releases
-   * the cascade permits. On loop 0.
-   */
+  /** Passes every leadership to another node, so that a shutdown causes no election. On loop 0. */
   public Promise<Unit> handOverLeaderships() {
     ReplicationNode opened = replication;
     if (opened == null) {
@@ -148,12 +141,7 @@ public final class Node implements AutoCloseable {
             index ->
                 opened
                     .getHost(runtime.getEventLoop(index))
-                    .handOverLeaderships(HAND_OVER_TIMEOUT_MILLIS)
-                    .then(
-                        _ ->
-                            cascadeDrivers
-                                .get(index)
-                                .releasePermits(PERMIT_RELEASE_TIMEOUT_MILLIS)))
+                    .handOverLeaderships(HAND_OVER_TIMEOUT_MILLIS))
         .map(_ -> Unit.VALUE);
   }
 

@@ -135,6 +135,13 @@ class CascadeMemoryTest {
     connection.query("INSERT INTO parents SELECT 0, generate_series(0, 1200)");
     connection.query("INSERT INTO children SELECT 1, generate_series(1, 1200), 0");
     connection.query("INSERT INTO children VALUES (2, 0, 0)");
+
+    assertStalledDeletesLeaveAReserve(connection, "children", 1_000);
+  }
+
+  /** Every parent but the one with id 0 has a descendant in shard 1 of {@code table}. */
+  private void assertStalledDeletesLeaveAReserve(
+      SimulatedConnection connection, String table, int timeoutMillis) {
     var unavailablePartitionId = new AtomicInteger();
     simulation.addCallObserver(
         (_, _, request, _) -> {
@@ -143,14 +150,14 @@ class CascadeMemoryTest {
             unavailablePartitionId.compareAndSet(0, envelope.partitionId());
           }
         });
-    connection.query("INSERT INTO children VALUES (1, -1)");
+    connection.query("INSERT INTO %s VALUES (1, -1)".formatted(table));
     simulation.setCallDelay(
         request ->
             request instanceof PartitionRequest.Envelope envelope
                     && envelope.partitionId() == unavailablePartitionId.get()
                 ? 600_000
                 : 0);
-    connection.query("SET cascade_wait = 0; SET statement_timeout = 1000");
+    connection.query("SET cascade_wait = 0; SET statement_timeout = " + timeoutMillis);
     String delete = "DELETE FROM parents WHERE shard = 0 AND id = ";
     connection.query(delete + 1);
     simulation.runFor(10_000);
@@ -162,6 +169,26 @@ class CascadeMemoryTest {
 
     assertThat(connection.awaitResult(delete + 0).getSqlState())
         .isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+  }
+
+  @Test
+  void rootsThatStallAtAGrandchildDoNotBlockDeletesInAvailablePartitions() {
+    cluster = SimulatedCluster.startInVersion(0, NODE_COUNT, 12, ClusterVersion.LATEST);
+    simulation = cluster.getSimulation();
+    restartNodes(ClusterVersion.LATEST);
+    SimulatedConnection connection = cluster.connect(0);
+    connection.query(
+        """
+        CREATE TABLE parents (shard int, id int, PRIMARY KEY (shard, id));
+        CREATE TABLE children (shard int, id int, parent_shard int, PRIMARY KEY (shard, id),
+          FOREIGN KEY (parent_shard, id) REFERENCES parents ON DELETE CASCADE);
+        CREATE TABLE leaves (shard int, id int, parent_shard int, PRIMARY KEY (shard, id),
+          FOREIGN KEY (parent_shard, id) REFERENCES children ON DELETE CASCADE)""");
+    connection.query("INSERT INTO parents SELECT 0, generate_series(0, 1200)");
+    connection.query("INSERT INTO children SELECT 2, generate_series(0, 1200), 0");
+    connection.query("INSERT INTO leaves SELECT 1, generate_series(1, 1200), 2");
+
+    assertStalledDeletesLeaveAReserve(connection, "leaves", 5_000);
   }
 
   private void loadComments(

@@ -13,9 +13,12 @@ import io.kindb.simulator.runtime.Simulation;
 import io.kindb.testing.ExpectedFailure;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limit on large cascades holds for the whole cluster, wherever their roots are (I11). */
 class CascadePermitTest {
@@ -72,7 +75,6 @@ class CascadePermitTest {
   }
 
   @Test
-  @ExpectedFailure("a delete with fewer than 64 children gets no size estimate")
   void largeTreesBelowOneChildRunTwoAtATime() {
     IntStream.range(0, 3).forEach(id -> createWorkspace(id, 1, 34_000));
     blockSteps();
@@ -85,31 +87,136 @@ class CascadePermitTest {
   }
 
   @Test
-  void orderlyStopReleasesPermits() {
+  @ExpectedFailure("the size estimate reads the child ranges of only 128 rows of a level")
+  void largeBranchesAmongManySmallOnesRunTwoAtATime() {
+    for (int id = 0; id < 3; id++) {
+      createWorkspace(id, 1, 34_000);
+      connection.query(
+          "INSERT INTO projects SELECT %d * 1000 + n, %<d FROM generate_series(1000, 1999) n"
+              .formatted(id));
+    }
+    blockSteps();
+
+    List<Promise<SqlResult>> deletes =
+        IntStream.range(0, 3).mapToObj(id -> startDelete(id, 0)).toList();
+    simulation.runFor(5_000);
+
+    assertThat(deletes).filteredOn(Promise::isDone).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void permitsLastAsLongAsTheirCascadesAcrossRestarts(boolean isOrderly) {
     IntStream.range(0, 3).forEach(id -> createWorkspace(id, 100, 34_000));
     blockSteps();
     IntStream.range(0, 2).forEach(id -> simulation.await(startDelete(id, 0)).requireSuccess());
-    var releasedAges = new HashSet<TransactionId>();
-    simulation.setCallDelay(
-        request -> {
-          if (!(request instanceof PartitionRequest.Envelope envelope)) {
-            return 0;
-          }
-          if (envelope.request() instanceof PartitionRequest.UpdateCascadePermit update
-              && update.action() == PartitionRequest.UpdateCascadePermit.Action.RELEASE) {
-            releasedAges.add(update.age());
-          }
-          return envelope.request() instanceof PartitionRequest.ApplySteps ? 600_000 : 0;
-        });
-
     for (int index = 0; index < NODE_COUNT; index++) {
-      cluster.stopNode(index);
+      if (isOrderly) {
+        cluster.stopNode(index);
+      } else {
+        cluster.killNode(index);
+      }
       cluster.startNode(index);
       simulation.runFor(3_000);
     }
 
-    assertThat(releasedAges).hasSize(2);
-    simulation.await(startDelete(2, 10_000)).requireSuccess();
+    Promise<SqlResult> delete = startDelete(2, 0);
+    assertThat(simulation.tryRunUntil(delete::isDone, 70_000)).isFalse();
+
+    simulation.setCallDelay(_ -> 0);
+    simulation.runUntil(() -> delete.isDone() || countTombstones() == 0, 60_000);
+    simulation.runUntil(delete::isDone, 500);
+    delete.getValue().requireSuccess();
+  }
+
+  @Test
+  void largeDeletesRunTwoAtATimeDuringElections() {
+    IntStream.range(0, 3).forEach(id -> createWorkspace(id, 1, 34_000));
+    blockSteps();
+    cluster.killNode(3);
+
+    List<Promise<SqlResult>> deletes =
+        IntStream.range(0, 3).mapToObj(id -> startDelete(id, 0)).toList();
+    simulation.runFor(15_000);
+
+    assertThat(deletes).filteredOn(Promise::isDone).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 34_000})
+  void slowCommitIsSentOnce(int taskCount) {
+    createWorkspace(0, 100, taskCount);
+    Set<TransactionId> attemptIds = recordAttemptIds();
+    delayPrepares(0);
+
+    simulation.await(startDelete(0, 0)).requireSuccess();
+
+    assertThat(attemptIds).hasSize(1);
+  }
+
+  @Test
+  void slowCommitWaitsForAPermit() {
+    IntStream.range(0, 3).forEach(id -> createWorkspace(id, 100, 34_000));
+    blockSteps();
+    IntStream.range(0, 2).forEach(id -> simulation.await(startDelete(id, 0)).requireSuccess());
+    Set<TransactionId> attemptIds = recordAttemptIds();
+    delayPrepares(600_000);
+
+    Promise<SqlResult> delete = startDelete(2, 0);
+    assertThat(simulation.tryRunUntil(delete::isDone, 130_000)).isFalse();
+    delayPrepares(0);
+
+    simulation.await(delete).requireSuccess();
+    assertThat(attemptIds).hasSize(2);
+  }
+
+  @Test
+  void waitingDeleteIsNotSentAgainAndOutlastsSchemaChanges() {
+    IntStream.range(0, 3).forEach(id -> createWorkspace(id, 100, 34_000));
+    blockSteps();
+    IntStream.range(0, 2).forEach(id -> simulation.await(startDelete(id, 0)).requireSuccess());
+    Set<TransactionId> attemptIds = recordAttemptIds();
+
+    Promise<SqlResult> delete = startDelete(2, 0);
+    for (int index = 0; index < 4; index++) {
+      simulation.runFor(31_000);
+      connection.query("CREATE TABLE unrelated_%d (id int PRIMARY KEY)".formatted(index));
+    }
+    assertThat(delete.isDone()).isFalse();
+    assertThat(attemptIds).hasSize(1);
+
+    simulation.setCallDelay(_ -> 0);
+    simulation.await(delete).requireSuccess();
+  }
+
+  /** A commit arrives after the timeout of its first call, as a large one does over a slow link. */
+  private void delayPrepares(long stepDelayMillis) {
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                ? switch (envelope.request()) {
+                  case PartitionRequest.Prepare _ -> 5_000;
+                  case PartitionRequest.ApplySteps _ -> stepDelayMillis;
+                  default -> 0;
+                }
+                : 0);
+  }
+
+  private Set<TransactionId> recordAttemptIds() {
+    var attemptIds = new HashSet<TransactionId>();
+    simulation.addCallObserver(
+        (_, _, request, _) -> {
+          if (request instanceof PartitionRequest.Envelope envelope
+              && envelope.request() instanceof PartitionRequest.Prepare prepare) {
+
+            attemptIds.add(prepare.id());
+          }
+        });
+    return attemptIds;
+  }
+
+  private int countTombstones() {
+    return cluster.listBacklogs().stream().mapToInt(backlog -> backlog.tombstoneCount()).sum();
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.replication.ReplicationNode;
@@ -32,7 +33,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -232,12 +232,15 @@ final class TestCluster {
       }
 
       @Override
-      public Promise<Unit> acquirePermit(
-          TransactionId age,
-          List<Tombstone> tombstones,
-          int partitionCount,
-          BooleanSupplier isReleased) {
-        return driver.acquirePermit(age, tombstones, partitionCount, isReleased);
+      public Promise<Estimate> estimateCascade(
+          List<Tombstone> tombstones, int partitionCount, boolean probesLeafPartitions) {
+        return driver.estimateCascade(tombstones, partitionCount, probesLeafPartitions);
+      }
+
+      @Override
+      public Promise<Boolean> updatePermit(
+          TransactionId age, int partitionId, UpdateCascadePermit.Action action) {
+        return driver.updatePermit(age, partitionId, action);
       }
 
       @Override

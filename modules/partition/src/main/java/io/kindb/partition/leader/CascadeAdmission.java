@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the large cascades that have a root on one event loop, so that the backlog of the cluster
@@ -22,9 +21,10 @@ import org.jspecify.annotations.Nullable;
  * and its gateway retries it. A small delete is never refused.
  *
  * <p>A delete is large if its rows have many children. If they have few, which may have children of
- * their own, it is presumed large unless the last such cascade of its table was small. Even then, a
- * burst of them starts with two, and the others follow when one has turned out small. A running
- * cascade shows its size by the width and depth of the steps that it sends to this loop.
+ * their own, it is presumed large unless its estimate has read them all, or the last such cascade
+ * of its table was small. Even then, a burst of them starts with two, and the others follow when
+ * one has turned out small. A running cascade shows its size by the width and depth of the steps
+ * that it sends to this loop.
  */
 public final class CascadeAdmission {
   /** With two, a single giant cascade blocks no delete. */
@@ -59,7 +59,7 @@ public final class CascadeAdmission {
   record Roots(int tableId, Size size, int width) {}
 
   /** A cascade that has a yes vote or a root on this loop. */
-  static final class Cascade {
+  private static final class Cascade {
     final Roots roots;
     final long startMillis;
 
@@ -67,7 +67,6 @@ public final class CascadeAdmission {
     final Set<BooleanSupplier> holders = new HashSet<>(2);
 
     boolean large;
-    boolean committed;
 
     Cascade(Roots roots, long startMillis) {
       this.roots = roots;
@@ -154,14 +153,18 @@ public final class CascadeAdmission {
     return true;
   }
 
-  @Nullable Cascade findCascade(TransactionId id) {
-    return cascadesById.get(id);
+  /** Counts a delete that has one of the cluster's permits, and so waits no longer. */
+  void admitWithPermit(
+      TransactionId id, Roots roots, BooleanSupplier isLeader, Promise<Unit> released) {
+    Cascade cascade = addHolder(id, roots, isLeader);
+    cascade.large = true;
+    countedCascades.add(cascade);
+    released.onValue(_ -> removeHolder(id, cascade, isLeader));
   }
 
   /** Counts a root tombstone until {@code completed}. Returns the width of its cascade's roots. */
   int addRoot(TransactionId id, int tableId, BooleanSupplier isLeader, Promise<Unit> completed) {
     Cascade cascade = addHolder(id, new Roots(tableId, Size.UNKNOWN, 1), isLeader);
-    cascade.committed = true;
     completed.onValue(
         _ -> {
           recordCompletion(cascade);

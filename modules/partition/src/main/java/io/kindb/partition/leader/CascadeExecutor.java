@@ -1,15 +1,25 @@
 package io.kindb.partition.leader;
 
 import io.kindb.partition.protocol.CascadeAddress;
+import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /** Does the part of cascades that involves other partitions. */
 public interface CascadeExecutor {
+  /**
+   * What a sample of a delete's descendants shows.
+   *
+   * @param isKnownSmall whether all available child ranges were read, and have no large level
+   */
+  record Estimate(boolean needsPermit, boolean isKnownSmall, boolean reachesUnavailablePartition) {
+    /** The result for a delete that gets no estimate. */
+    public static final Estimate NONE = new Estimate(false, false, false);
+  }
+
   /** Starts the work of a tombstone, after the call has returned. */
   void driveTombstone(TombstoneHandle handle);
 
@@ -30,16 +40,20 @@ public interface CascadeExecutor {
   Promise<Unit> awaitOverlaps(List<CascadeAddress> overlaps);
 
   /**
-   * Completes when the transaction {@code age} may commit: its cascade is estimated to be small, or
-   * it has one of the cluster's permits, which it keeps until {@code isReleased}. Never fails.
+   * Estimates the cascade that {@code tombstones} would start, within 4 s. Never fails.
    *
-   * @param partitionCount the number of partitions in which it creates similar {@code tombstones}
+   * @param partitionCount the number of partitions in which the delete creates similar tombstones
+   * @param probesLeafPartitions whether to contact the partitions of childless rows too
    */
-  Promise<Unit> acquirePermit(
-      TransactionId age,
-      List<Tombstone> tombstones,
-      int partitionCount,
-      BooleanSupplier isReleased);
+  Promise<Estimate> estimateCascade(
+      List<Tombstone> tombstones, int partitionCount, boolean probesLeafPartitions);
+
+  /**
+   * Sends one {@code action} for the roots in {@code partitionId}. Yields whether the transaction
+   * {@code age} is then known to hold a permit. Never fails.
+   */
+  Promise<Boolean> updatePermit(
+      TransactionId age, int partitionId, UpdateCascadePermit.Action action);
 
   /** Returns whether this event loop's last request to {@code partitionId} found no leader. */
   boolean isLeaderMissing(int partitionId);

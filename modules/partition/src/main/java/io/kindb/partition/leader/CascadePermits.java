@@ -1,110 +1,138 @@
 package io.kindb.partition.leader;
 
-import static java.util.Objects.requireNonNull;
-
-import io.kindb.catalog.Keys;
-import io.kindb.partition.protocol.Tombstone;
+import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit.Action;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
-import java.util.HashMap;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
- * The permits of the {@link CascadePermitTable} that the deletes of one event loop hold or await. A
- * permit outlives the refused attempts of its transaction, and ends with the cascade.
+ * One leader's part in the permits of the {@link CascadePermitTable}: it decides whether a delete
+ * needs one, and renews those of its votes and roots. A root names its permit in the replicated
+ * state, so the next leader continues the renewals.
  */
-public final class CascadePermits {
+final class CascadePermits {
   static final int MIN_CLUSTER_VERSION = 4;
 
-  /** A transaction that makes no further attempt for this long is presumed cancelled. */
-  private static final long IDLE_TIMEOUT_MILLIS = 5_000;
+  private static final long RENEWAL_INTERVAL_MILLIS = 500;
 
-  /** The limit of the timeout for a transaction whose attempts have been further apart. */
-  private static final long MAX_IDLE_TIMEOUT_MILLIS = 60_000;
+  /** The further attempts of a transaction reuse its verdict for this long. */
+  private static final long VERDICT_LIFETIME_MILLIS = 3_000;
 
-  /** The state of one transaction. */
-  static final class Permit {
-    boolean granted;
+  /** A delete's size estimate, and whether it holds a permit. */
+  record Verdict(CascadeExecutor.Estimate estimate, boolean hasPermit) {}
 
-    /** The cascade of the last admitted attempt. */
-    private CascadeAdmission.@Nullable Cascade cascade;
-
-    private @Nullable Tombstone tombstone;
-    private long lastAttemptMillis;
-    private long idleTimeoutMillis = IDLE_TIMEOUT_MILLIS;
-    private boolean awaitsRoots;
-    private boolean released;
-
-    /** {@code admittedTombstone} is one of the admitted attempt's tombstones. */
-    void recordAdmission(CascadeAdmission.Cascade admittedCascade, Tombstone admittedTombstone) {
-      cascade = admittedCascade;
-      tombstone = admittedTombstone;
-    }
+  private static final class SizeCheck {
+    final Promise<Verdict> verdict = new Promise<>();
+    final Promise<Unit> ended = new Promise<>();
+    long expiryMillis = Long.MAX_VALUE;
   }
 
   private final EventLoop loop;
   private final CascadeExecutor executor;
-  private final Map<TransactionId, Permit> permitsByAge = new HashMap<>();
+  private final int partitionId;
+  private final Map<TransactionId, SizeCheck> checksByAge = new LinkedHashMap<>();
+  private final Map<TransactionId, Integer> referenceCountsByAge = new LinkedHashMap<>();
+  private long nextRenewalMillis = Long.MIN_VALUE;
 
-  public CascadePermits(EventLoop loop, CascadeExecutor executor) {
+  CascadePermits(EventLoop loop, CascadeExecutor executor, int partitionId) {
     this.loop = loop;
     this.executor = executor;
+    this.partitionId = partitionId;
   }
 
   /**
-   * Forgets the permits that are no longer needed. An expired one is kept to time the next attempt.
+   * Yields the verdict for the transaction {@code age}. A large cascade takes a free permit at
+   * once, so that its commit is not sent again.
    */
-  public void handleTick() {
-    permitsByAge
+  Promise<Verdict> requestVerdict(
+      TransactionId age, Supplier<Promise<CascadeExecutor.Estimate>> estimator) {
+    SizeCheck earlier = checksByAge.get(age);
+    if (earlier != null) {
+      return earlier.verdict;
+    }
+    var check = new SizeCheck();
+    Promise<CascadeExecutor.Estimate> estimate = estimator.get();
+    checksByAge.put(age, check);
+    estimate.then(result -> decideVerdict(age, result, check.ended)).forwardTo(check.verdict);
+    check.verdict.onValue(
+        _ -> check.expiryMillis = loop.getMonotonicMillis() + VERDICT_LIFETIME_MILLIS);
+    return check.verdict;
+  }
+
+  /** Keeps the permit of {@code age} at least until {@code ended}, or the end of the leadership. */
+  void holdPermit(TransactionId age, Promise<Unit> ended) {
+    addReference(age, ended);
+    SizeCheck check = checksByAge.remove(age);
+    if (check != null) {
+      check.ended.complete(Unit.VALUE);
+    }
+  }
+
+  void handleTick() {
+    long nowMillis = loop.getMonotonicMillis();
+    endChecks(nowMillis);
+    if (nowMillis >= nextRenewalMillis) {
+      nextRenewalMillis = nowMillis + RENEWAL_INTERVAL_MILLIS;
+      for (TransactionId age : List.copyOf(referenceCountsByAge.keySet())) {
+        executor.updatePermit(age, partitionId, Action.RENEW);
+      }
+    }
+  }
+
+  /** Releases the permits that no vote has used. The others pass to the next leader. */
+  void close() {
+    endChecks(Long.MAX_VALUE);
+  }
+
+  private void endChecks(long maxExpiryMillis) {
+    checksByAge
         .values()
         .removeIf(
-            permit ->
-                releaseIfUnused(permit)
-                    && (permit.awaitsRoots || getIdleMillis(permit) > MAX_IDLE_TIMEOUT_MILLIS));
+            check -> {
+              if (check.expiryMillis <= maxExpiryMillis) {
+                check.ended.complete(Unit.VALUE);
+              }
+              return check.ended.isDone();
+            });
   }
 
-  /** Records an attempt of the transaction {@code age}. The first one starts the acquisition. */
-  Permit requestPermit(TransactionId age, List<Tombstone> tombstones, int partitionCount) {
-    Permit permit = permitsByAge.get(age);
-    if (permit != null && !permit.released) {
-      permit.lastAttemptMillis = loop.getMonotonicMillis();
-      return permit;
+  private Promise<Verdict> decideVerdict(
+      TransactionId age, CascadeExecutor.Estimate estimate, Promise<Unit> ended) {
+    if (!estimate.needsPermit()) {
+      return Promise.of(new Verdict(estimate, /* hasPermit= */ false));
     }
-    var newPermit = new Permit();
-    if (permit != null) {
-      newPermit.idleTimeoutMillis =
-          Math.clamp(2 * getIdleMillis(permit), IDLE_TIMEOUT_MILLIS, MAX_IDLE_TIMEOUT_MILLIS);
-    }
-    newPermit.lastAttemptMillis = loop.getMonotonicMillis();
-    permitsByAge.put(age, newPermit);
-    executor
-        .acquirePermit(age, tombstones, partitionCount, () -> releaseIfUnused(newPermit))
-        .onValue(_ -> newPermit.granted = true);
-    return newPermit;
+    return executor
+        .updatePermit(age, partitionId, Action.ACQUIRE)
+        .map(
+            granted -> {
+              if (granted) {
+                addReference(age, ended);
+              } else {
+                releaseIfUnreferenced(age);
+              }
+              return new Verdict(estimate, granted);
+            });
   }
 
-  private long getIdleMillis(Permit permit) {
-    return loop.getMonotonicMillis() - permit.lastAttemptMillis;
+  private void addReference(TransactionId age, Promise<Unit> ended) {
+    if (referenceCountsByAge.merge(age, 1, Integer::sum) == 1) {
+      executor.updatePermit(age, partitionId, Action.RENEW);
+    }
+    ended.onValue(
+        _ -> {
+          referenceCountsByAge.computeIfPresent(age, (_, count) -> count == 1 ? null : count - 1);
+          releaseIfUnreferenced(age);
+        });
   }
 
-  /** Returns whether {@code permit} is released. */
-  private boolean releaseIfUnused(Permit permit) {
-    CascadeAdmission.Cascade cascade = permit.cascade;
-    if (permit.awaitsRoots || (cascade != null && !cascade.holders.isEmpty())) {
-      return permit.released;
+  private void releaseIfUnreferenced(TransactionId age) {
+    if (!referenceCountsByAge.containsKey(age)) {
+      executor.updatePermit(age, partitionId, Action.RELEASE);
     }
-    if (cascade != null && cascade.committed) {
-      // The roots have completed, or have a new leader.
-      permit.awaitsRoots = true;
-      Tombstone tombstone = requireNonNull(permit.tombstone);
-      executor
-          .awaitRoots(tombstone.cascadeId(), new int[] {Keys.getPartitionId(tombstone.rowKey())})
-          .onValue(_ -> permit.released = true);
-    } else {
-      permit.released |= getIdleMillis(permit) > permit.idleTimeoutMillis;
-    }
-    return permit.released;
   }
 }

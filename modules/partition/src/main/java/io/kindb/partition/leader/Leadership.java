@@ -62,6 +62,7 @@ final class Leadership {
 
   final PendingWrites pendingWrites = new PendingWrites();
   final VersionHistory history;
+  final CascadePermits cascadePermits;
 
   /** The ranges that {@link SubtreeRemover} is about to delete. Equal arrays are distinct items. */
   final List<byte[]> closedPrefixes = new ArrayList<>(0);
@@ -96,6 +97,7 @@ final class Leadership {
       exclusiveWrites.forgetWrites(writes.bucket(), writes.timestamp());
     }
     rowLocks = new RowLockTable(() -> context.loop().getRandom().nextLong() | 1);
+    cascadePermits = new CascadePermits(loop, context.cascadeExecutor(), getPartitionId());
     history = new VersionHistory(context.historyBudget(), nextTimestamp());
   }
 

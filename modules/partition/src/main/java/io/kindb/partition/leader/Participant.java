@@ -22,9 +22,11 @@ import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,11 @@ final class Participant {
   private static final int MIN_ENCODED_WRITE_COUNT = 16;
   private static final PartitionResponse.Aborted ALREADY_ABORTED =
       new PartitionResponse.Aborted(AbortReason.ALREADY_ABORTED, -1);
+  private static final PartitionResponse.Aborted PERMIT_REQUIRED =
+      new PartitionResponse.Aborted(AbortReason.CASCADE_PERMIT_REQUIRED, -1);
+
+  /** Longer than a gateway waits for a vote. */
+  private static final long PERMIT_REFUSAL_RETENTION_MILLIS = 30_000;
 
   private final Leadership leadership;
   private final PrepareEvaluator evaluator;
@@ -56,6 +63,9 @@ final class Participant {
   private final TombstoneTracker tombstones;
   private final OutcomeSweeper sweeper;
   private final Map<TransactionId, Attempt> attemptsById = new LinkedHashMap<>();
+
+  /** The gateway of a slow commit gets only the response to a repetition, and needs this reason. */
+  private final Set<TransactionId> idsRefusedForPermit = new HashSet<>(0);
 
   Participant(
       Leadership leadership,
@@ -201,9 +211,10 @@ final class Participant {
     int index = outcomes.findIndex(id);
     if (index >= 0) {
       long timestamp = outcomes.getCommitTimestamp(index);
-      boolean aborted = timestamp == PartitionRequest.Resolve.ABORT;
-      return Promise.of(
-          aborted ? ALREADY_ABORTED : new PartitionResponse.Committed(timestamp, true));
+      if (timestamp != PartitionRequest.Resolve.ABORT) {
+        return Promise.of(new PartitionResponse.Committed(timestamp, true));
+      }
+      return Promise.of(idsRefusedForPermit.contains(id) ? PERMIT_REQUIRED : ALREADY_ABORTED);
     }
     Promise<Unit> expiry = sweeper.findExpiry(id);
     return expiry == null ? null : expiry.map(_ -> new PartitionResponse.OutcomeUnknown());
@@ -272,6 +283,12 @@ final class Participant {
     PartitionResponse.Aborted refusal = evaluatePrepare(request, attempt.pending);
     if (attempt.pending.hasMisses()) {
       castVoteAfter(attempt.pending.loadMisses(), attempt, request, locks);
+      return;
+    }
+    Promise<Unit> sizeEstimate = attempt.pending.takeSuspension();
+    if (sizeEstimate != null) {
+      attempt.deadlineMillis = leadership.getMonotonicMillis() + LOCK_TIMEOUT_MILLIS;
+      castVoteAfter(sizeEstimate, attempt, request, locks);
       return;
     }
     if (refusal == PrepareEvaluator.NEEDS_MEMORY) {
@@ -355,6 +372,14 @@ final class Participant {
 
   private void voteNo(Attempt attempt, PartitionResponse.Aborted vote) {
     markDecided(attempt);
+    if (vote.equals(PERMIT_REQUIRED)) {
+      TransactionId id = attempt.id;
+      idsRefusedForPermit.add(id);
+      leadership
+          .context
+          .loop()
+          .schedule(PERMIT_REFUSAL_RETENTION_MILLIS, () -> idsRefusedForPermit.remove(id));
+    }
     leadership.propose(
         new Effect.Resolve(attempt.id, PartitionRequest.Resolve.ABORT),
         () -> {

@@ -39,7 +39,7 @@ public final class PartitionLeader {
   private final ReadHandler reads;
   private final RowLockHandler rowLocks;
   private final TombstoneTracker tombstones;
-  private final CascadePermitTable cascadePermits;
+  private final CascadePermitTable permitTable;
   private final OutcomeSweeper sweeper;
   private final Participant participant;
   private final StepHandler steps;
@@ -63,7 +63,10 @@ public final class PartitionLeader {
     rowLocks = new RowLockHandler(leadership, fence);
     var cleanup = new CleanupWriter(leadership);
     var subtrees = new SubtreeRemover(leadership, fence, cleanup, this::awaitEvaluatedAttempts);
-    cascadePermits = new CascadePermitTable(leadership.getMonotonicMillis());
+    permitTable =
+        leadership.term == Replica.FIRST_ELECTED_TERM
+            ? CascadePermitTable.createForFirstLeader(leadership.getMonotonicMillis())
+            : new CascadePermitTable(leadership.getMonotonicMillis());
     tombstones = new TombstoneTracker(leadership, cleanup, subtrees);
     staleEntries = new StaleEntryQueue(leadership);
     sequences = new SequenceAllocator(leadership);
@@ -116,6 +119,7 @@ public final class PartitionLeader {
     leadership.exclusiveWrites.removeExpiredKeys(leadership.getMonotonicMillis());
     participant.handleTimeouts(Network.NO_NODE);
     tombstones.handleTick();
+    leadership.cascadePermits.handleTick();
     sweeper.sweepIfDue();
     staleEntries.forgetIfDue();
     leadership.flushProposals();
@@ -148,6 +152,7 @@ public final class PartitionLeader {
   public void close() {
     leadership.end();
     tombstones.close();
+    leadership.cascadePermits.close();
     List.copyOf(openResponses).forEach(response -> response.complete(leadership.createNotLeader()));
   }
 
@@ -185,9 +190,10 @@ public final class PartitionLeader {
           participant.awaitPreparedDeletes().then(_ -> tombstones.listRunningRoots());
       case PartitionRequest.UpdateCascadePermit update ->
           Promise.of(
-              cascadePermits.updatePermit(update, leadership.getMonotonicMillis())
+              permitTable.updatePermit(update, leadership.getMonotonicMillis())
                   ? PartitionResponse.DONE
                   : new PartitionResponse.TimedOut());
+      case PartitionRequest.SampleEntries sample -> sampleEntries(sample);
       case PartitionRequest.AcquireLocks acquire ->
           dispatchAfterLoading(
               storage -> rowLocks.readLockedKeys(storage, acquire),
@@ -213,6 +219,18 @@ public final class PartitionLeader {
       case PartitionRequest.Unpin _, PartitionRequest.GetChecksum _ ->
           throw new AssertionError("request=%s needs no leader".formatted(request));
     };
+  }
+
+  private Promise<PartitionResponse> sampleEntries(PartitionRequest.SampleEntries request) {
+    return leadership
+        .storage
+        .readWithoutBlocking(
+            storage -> storage.scanKeys(request.startKey(), request.endKey(), request.limit()))
+        .map(
+            keys ->
+                new PartitionResponse.EntrySample(
+                    keys.size(),
+                    PartitionRequest.SampleEntries.selectSample(keys, request.sampleSize())));
   }
 
   private Promise<PartitionResponse> allocateSequenceValues(

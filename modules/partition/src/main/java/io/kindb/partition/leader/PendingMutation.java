@@ -47,6 +47,7 @@ final class PendingMutation {
   private long rowBytes;
   private long writtenBytes;
   private Mutation mutation;
+  private @Nullable Promise<Unit> suspension;
   private boolean conditionsChecked;
 
   /** An inherited transaction's rows are not read, since they may be on the disk only. */
@@ -91,6 +92,20 @@ final class PendingMutation {
     mutation = Mutation.createEmpty();
     discardRows();
     return reader.loadMisses();
+  }
+
+  /** Discards the evaluation, which is to be repeated when {@code resumption} completes. */
+  void suspendEvaluation(Promise<Unit> resumption) {
+    mutation = Mutation.createEmpty();
+    discardRows();
+    suspension = resumption;
+  }
+
+  /** Returns, once, the argument of {@link #suspendEvaluation}. */
+  @Nullable Promise<Unit> takeSuspension() {
+    Promise<Unit> resumption = suspension;
+    suspension = null;
+    return resumption;
   }
 
   /** Returns a locked row's stored value, which is kept as its before-image. */

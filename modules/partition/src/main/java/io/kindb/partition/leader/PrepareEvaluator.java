@@ -6,6 +6,8 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
+import io.kindb.partition.leader.CascadeExecutor.Estimate;
+import io.kindb.partition.leader.CascadePermits.Verdict;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.CascadeAddress;
@@ -18,6 +20,8 @@ import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Mutation;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.storage.NonBlockingReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,7 +52,7 @@ final class PrepareEvaluator {
 
   /**
    * Returns the no vote, {@link #NEEDS_MEMORY}, or null after filling in {@code pending}. The
-   * result is void if {@code pending} has misses.
+   * result is void if {@code pending} has misses or is suspended.
    */
   PartitionResponse.@Nullable Aborted evaluatePrepare(
       PartitionRequest.Prepare request, PendingMutation pending) {
@@ -103,7 +107,10 @@ final class PrepareEvaluator {
         && request.writes().stream().anyMatch(this::mayQueueStaleEntry);
   }
 
-  /** Returns the reason why the cascade of {@code deleter} may not start yet, or null. */
+  /**
+   * Returns the reason why the cascade of {@code deleter} may not start yet, or null. Suspends
+   * {@code pending} if that depends on an unfinished size estimate.
+   */
   private @Nullable AbortReason admitCascade(
       PartitionRequest.Prepare request, RowDeleter deleter, PendingMutation pending) {
     LoopContext context = leadership.context;
@@ -117,31 +124,55 @@ final class PrepareEvaluator {
     if (!context.tombstoneBudget().admitsRoots(roots.width(), deleter::hasUnavailableChild)) {
       return AbortReason.CASCADE_BACKLOG;
     }
-    CascadePermits.Permit permit = null;
-    if (deleter.needsSizeEstimate()
-        && context.runtime().getClusterVersion().getActive()
-            >= CascadePermits.MIN_CLUSTER_VERSION) {
-      // The other participants of a single delete hold only its entries, or other writes.
-      permit =
-          context
-              .cascadePermits()
-              .requestPermit(
-                  request.age(), tombstones, tombstones.size() > 1 ? participantCount : 1);
-      if (!permit.granted) {
-        return AbortReason.CASCADE_PERMIT_PENDING;
-      }
-    }
-    if (!context
-        .cascadeAdmission()
-        .tryAdmit(request.id(), roots, leadership::isActive, pending.awaitRelease())) {
+    boolean needsReserve = !context.tombstoneBudget().admitsRoots(roots.width(), () -> true);
+    Promise<Verdict> verdict = requestVerdict(request, tombstones, roots.size(), needsReserve);
+    if (!verdict.isDone()) {
+      pending.suspendEvaluation(verdict.map(_ -> Unit.VALUE));
       return AbortReason.CASCADE_BACKLOG;
     }
-    if (permit != null) {
-      permit.recordAdmission(
-          requireNonNull(context.cascadeAdmission().findCascade(request.id())),
-          tombstones.getFirst());
+    CascadeAdmission admission = context.cascadeAdmission();
+    if (verdict.getValue().hasPermit()) {
+      tombstones.replaceAll(
+          tombstone -> tombstone.depth() == 0 ? tombstone.withPermitAge(request.age()) : tombstone);
+      leadership.cascadePermits.holdPermit(request.age(), pending.awaitRelease());
+      admission.admitWithPermit(request.id(), roots, leadership::isActive, pending.awaitRelease());
+      return null;
     }
-    return null;
+    Estimate estimate = verdict.getValue().estimate();
+    if (estimate.needsPermit()) {
+      return AbortReason.CASCADE_PERMIT_REQUIRED;
+    }
+    if (needsReserve && estimate.reachesUnavailablePartition()) {
+      return AbortReason.CASCADE_BACKLOG;
+    }
+    if (estimate.isKnownSmall()) {
+      roots =
+          new CascadeAdmission.Roots(roots.tableId(), CascadeAdmission.Size.SMALL, roots.width());
+    }
+    return admission.tryAdmit(request.id(), roots, leadership::isActive, pending.awaitRelease())
+        ? null
+        : AbortReason.CASCADE_BACKLOG;
+  }
+
+  private Promise<Verdict> requestVerdict(
+      PartitionRequest.Prepare request,
+      List<Tombstone> tombstones,
+      CascadeAdmission.Size size,
+      boolean needsReserve) {
+    LoopContext context = leadership.context;
+    if (size == CascadeAdmission.Size.SMALL
+        || context.runtime().getClusterVersion().getActive() < CascadePermits.MIN_CLUSTER_VERSION) {
+      return Promise.of(new Verdict(Estimate.NONE, /* hasPermit= */ false));
+    }
+    if (request.hasCascadePermit()) {
+      return Promise.of(new Verdict(Estimate.NONE, /* hasPermit= */ true));
+    }
+    // The other participants of a single delete hold only its entries, or other writes.
+    int partitionCount =
+        tombstones.size() > 1 ? ParticipantLists.getParticipantCount(request.participantIds()) : 1;
+    return leadership.cascadePermits.requestVerdict(
+        request.age(),
+        () -> context.cascadeExecutor().estimateCascade(tombstones, partitionCount, needsReserve));
   }
 
   private boolean mayQueueStaleEntry(Write write) {
@@ -240,6 +271,7 @@ final class PrepareEvaluator {
       if (refusal != null) {
         return new PartitionResponse.Aborted(refusal, -1);
       }
+      deleter.finishMutation();
     }
     if (request.participantIds().length == 1) {
       patchedRows.forEach(put -> patcher.recordProposal(put, pending));
@@ -324,7 +356,6 @@ final class PrepareEvaluator {
       deleter.deleteRow(
           table, table.getRowCodec().decodeRow(key, storedValue), RowDeleter.NO_CREATOR, 0);
     }
-    writes.finishMutation();
     return deleter;
   }
 

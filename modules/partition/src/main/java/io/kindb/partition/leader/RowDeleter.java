@@ -41,9 +41,6 @@ final class RowDeleter {
 
   private static final int LOCAL_PAGE_SIZE = 64;
 
-  /** With fewer children, a size estimate would be a large part of a delete's cost. */
-  private static final int MIN_ESTIMATED_CHILD_COUNT = 64;
-
   /** What the deleter may do with the child ranges in its partition. */
   enum RangeAccess {
     /** The same mutation adds entries, which storage does not show yet. */
@@ -95,6 +92,11 @@ final class RowDeleter {
     this.writes = writes;
   }
 
+  /** See {@link CascadeWrites#finishMutation}. */
+  void finishMutation() {
+    writes.finishMutation();
+  }
+
   int getLocalCost() {
     return localCost;
   }
@@ -110,12 +112,6 @@ final class RowDeleter {
       return CascadeAdmission.Size.LARGE;
     }
     return mayHaveUnseenSteps ? CascadeAdmission.Size.UNKNOWN : CascadeAdmission.Size.SMALL;
-  }
-
-  /** Returns whether the cascade may be large enough to need one of the cluster's permits. */
-  boolean needsSizeEstimate() {
-    return rootEntryCount >= MIN_ESTIMATED_CHILD_COUNT
-        && estimateCascadeSize() != CascadeAdmission.Size.SMALL;
   }
 
   /** Returns whether a root is known to wait for a partition without a leader. */
@@ -208,7 +204,8 @@ final class RowDeleter {
               childRanges,
               keptEntryKeys,
               cascade.rootPartitionId(),
-              List.of()));
+              List.of(),
+              /* permitAge= */ null));
     }
     return firstPages;
   }

@@ -167,6 +167,9 @@ final class TombstoneTracker {
     } else {
       runningRoots.add(active);
       active.completed.onValue(_ -> runningRoots.remove(active));
+      if (tombstone.permitAge() != null) {
+        leadership.cascadePermits.holdPermit(tombstone.permitAge(), active.completed);
+      }
       active.width =
           leadership
               .context

@@ -33,10 +33,10 @@ public enum AbortReason {
   @Tag(20)
   @Since(2)
   CASCADE_BACKLOG,
-  /** The delete waits for its size estimate or its permit. The same commit is to be sent again. */
+  /** The cascade is large, and no permit is free. The gateway must wait for one. */
   @Tag(21)
   @Since(4)
-  CASCADE_PERMIT_PENDING,
+  CASCADE_PERMIT_REQUIRED,
   /** The stale entries, or the size of the prepared transactions, are at their limit. */
   @Tag(10)
   OVERLOADED,

@@ -11,6 +11,7 @@ import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import io.kindb.runtime.WorkClass;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A request to a partition. Besides the responses named here, any request may get {@code
@@ -219,6 +220,7 @@ public sealed interface PartitionRequest {
    * @param resolved lets the partition forget outcomes without asking the other participants
    * @param awaitsCascade whether {@code Committed} may wait up to {@link #MAX_CASCADE_WAIT_MILLIS}
    *     for the commit's cascade, which saves an {@code AwaitRows}
+   * @param hasCascadePermit whether the gateway has waited for a permit for a large cascade
    */
   @Tag(6)
   record Prepare(
@@ -230,7 +232,8 @@ public sealed interface PartitionRequest {
       List<Condition> conditions,
       List<Write> writes,
       ResolvedRange resolved,
-      boolean awaitsCascade)
+      boolean awaitsCascade,
+      @Since(4) boolean hasCascadePermit)
       implements PartitionRequest {
     /** A later response would count as lost on a relayed call. */
     public static final long MAX_CASCADE_WAIT_MILLIS = 80;
@@ -374,13 +377,18 @@ public sealed interface PartitionRequest {
   /**
    * Changes the lease of the transaction {@code age} on one of the cluster's {@code permitCount}
    * permits for large cascades. Yields {@code Done} if it then holds one, or else {@code TimedOut}.
+   *
+   * @param holderId a partition with roots of the cascade, or {@link #GATEWAY_HOLDER_ID}. The
+   *     permit is free once all its holders have released it
    */
   @Tag(61)
   @Since(4)
-  record UpdateCascadePermit(TransactionId age, Action action, int permitCount)
+  record UpdateCascadePermit(TransactionId age, int holderId, Action action, int permitCount)
       implements PartitionRequest {
     /** The partition whose leader grants the permits. */
     public static final int PARTITION_ID = 1;
+
+    public static final int GATEWAY_HOLDER_ID = 0;
 
     /** A renewal always succeeds, since its cascade may be running. */
     public enum Action {
@@ -390,6 +398,25 @@ public sealed interface PartitionRequest {
       RENEW,
       @Tag(3)
       RELEASE
+    }
+  }
+
+  /**
+   * Counts up to {@code limit} applied entries in {@code [startKey, endKey)} for an estimate. It
+   * waits for no lock, and checks neither the fence nor the leadership. Yields {@code EntrySample}.
+   */
+  @Tag(66)
+  @Since(4)
+  record SampleEntries(byte[] startKey, byte[] endKey, int limit, int sampleSize)
+      implements PartitionRequest {
+    /**
+     * Returns up to {@code sampleSize} evenly spaced elements of {@code items}, with the last one.
+     */
+    public static <T> List<T> selectSample(List<T> items, int sampleSize) {
+      int count = Math.min(sampleSize, items.size());
+      return IntStream.rangeClosed(1, count)
+          .mapToObj(number -> items.get((int) ((long) number * items.size() / count) - 1))
+          .toList();
     }
   }
 

@@ -186,6 +186,11 @@ public sealed interface PartitionResponse {
   record FenceStatus(Fence fence, boolean drained, int cascadeTableId)
       implements PartitionResponse {}
 
+  /** {@code entryKeys} is a sample of {@code entryCount} entries, and ends with the last one. */
+  @Tag(66)
+  @Since(4)
+  record EntrySample(int entryCount, List<byte[]> entryKeys) implements PartitionResponse {}
+
   @Tag(18)
   record Tombstones(List<TombstoneStatus> roots, List<CascadeProgress> progress)
       implements PartitionResponse {}

@@ -6,6 +6,7 @@ import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.Since;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A deleted row whose children are not all deleted or nulled yet. Its key cannot be inserted or
@@ -21,6 +22,7 @@ import java.util.function.IntPredicate;
  * @param rootPartitionId as in {@link CascadeAddress}
  * @param overlaps empty, except in a root that format version 2 has written: the other cascades
  *     that have deleted some of its descendants
+ * @param permitAge in a root of a large cascade, the transaction whose permit its leader renews
  */
 public record Tombstone(
     byte[] rowKey,
@@ -32,7 +34,8 @@ public record Tombstone(
     List<ChildRange> childRanges,
     List<byte[]> keptEntryKeys,
     @Since(2) int rootPartitionId,
-    @Since(2) List<CascadeAddress> overlaps) {
+    @Since(2) List<CascadeAddress> overlaps,
+    @Since(4) @Nullable TransactionId permitAge) {
 
   /** The entries that reference the deleted row through one foreign key. */
   public record ChildRange(int foreignKeyId, byte[] prefix) {}
@@ -49,6 +52,14 @@ public record Tombstone(
   }
 
   public Tombstone withChildRanges(List<ChildRange> newRanges) {
+    return createCopy(newRanges, permitAge);
+  }
+
+  public Tombstone withPermitAge(TransactionId newPermitAge) {
+    return createCopy(childRanges, newPermitAge);
+  }
+
+  private Tombstone createCopy(List<ChildRange> newRanges, @Nullable TransactionId newPermitAge) {
     return new Tombstone(
         rowKey,
         catalogVersion,
@@ -59,7 +70,8 @@ public record Tombstone(
         newRanges,
         keptEntryKeys,
         rootPartitionId,
-        overlaps);
+        overlaps,
+        newPermitAge);
   }
 
   /** Returns the key columns of a root, whose table is {@code table}. */

@@ -35,8 +35,21 @@ class CascadePermitTableTest {
     assertThat(updatePermit(1, Action.ACQUIRE, 0)).isFalse();
   }
 
+  @Test
+  void permitIsFreeWhenAllItsHoldersHaveReleasedIt() {
+    TransactionId age = TransactionId.createLocal(1);
+    assertThat(updatePermit(1, Action.ACQUIRE, 0)).isTrue();
+    table.updatePermit(new UpdateCascadePermit(age, 7, Action.RENEW, 1), 0);
+    updatePermit(1, Action.RELEASE, 0);
+    assertThat(updatePermit(2, Action.ACQUIRE, 0)).isFalse();
+    table.updatePermit(new UpdateCascadePermit(age, 7, Action.RELEASE, 1), 0);
+    assertThat(updatePermit(2, Action.ACQUIRE, 0)).isTrue();
+  }
+
   private boolean updatePermit(int age, Action action, long nowMillis) {
     return table.updatePermit(
-        new UpdateCascadePermit(TransactionId.createLocal(age), action, 1), nowMillis);
+        new UpdateCascadePermit(
+            TransactionId.createLocal(age), UpdateCascadePermit.GATEWAY_HOLDER_ID, action, 1),
+        nowMillis);
   }
 }

@@ -21,7 +21,9 @@ final class RetryWait {
   RetryWait(TransactionState state, LockSettings settings) {
     this.state = state;
     this.settings = settings;
-    schedule = new RetrySchedule(state.getGateway(), state::getLockWaitMillis);
+    schedule =
+        new RetrySchedule(
+            state.getGateway(), () -> state.getLockWaitMillis() + state.getPermitWaitMillis());
   }
 
   /** See {@link RetrySchedule#awaitRetry}. */

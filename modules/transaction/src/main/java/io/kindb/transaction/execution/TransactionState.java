@@ -7,6 +7,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.AttemptFence;
+import io.kindb.kvclient.CascadePermitClient;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
@@ -52,6 +53,7 @@ final class TransactionState {
 
   private @Nullable TransactionId age;
   private @Nullable TransactionLocks locks;
+  private @Nullable CascadePermitClient permitClient;
   private LockSettings lockSettings = LockSettings.DEFAULT;
   private ZoneId timeZone = ZoneOffset.UTC;
   private @Nullable Set<byte[]> awaitedRowKeys;
@@ -162,6 +164,17 @@ final class TransactionState {
 
   WaitCounts getLockWaitCounts() {
     return locks == null ? WaitCounts.NONE : locks.getWaitCounts();
+  }
+
+  CascadePermitClient getPermitClient() {
+    if (permitClient == null) {
+      permitClient = new CascadePermitClient(gateway, getAge());
+    }
+    return permitClient;
+  }
+
+  long getPermitWaitMillis() {
+    return permitClient == null ? 0 : permitClient.getWaitMillis();
   }
 
   boolean holdsLocks() {

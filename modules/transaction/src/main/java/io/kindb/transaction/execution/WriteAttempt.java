@@ -16,7 +16,6 @@ import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.Write;
-import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.StatementSettings;
@@ -37,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 /** One attempt to buffer a statement's writes, check them and, if the transaction ends, commit. */
 final class WriteAttempt {
   private static final int NOT_APPLIED = -1;
-  private static final long MAX_PERMIT_DELAY_MILLIS = 250;
   private static final String INTEGRITY_VIOLATION_CLASS = "23";
 
   private final TransactionState state;
@@ -158,7 +156,9 @@ final class WriteAttempt {
     state.addLockTokens(request);
     settings.commitGuard().listConditions().forEach(request::addCondition);
     request.setCascadeAwaited(CascadeWait.canBeginWithCommit(settings, deltas));
-    return sendCommit(request)
+    return state
+        .getPermitClient()
+        .runCommit(request, () -> sendAttempt(request), settings.cancellation()::throwIfCancelled)
         .then(
             outcome ->
                 switch (outcome) {
@@ -173,31 +173,6 @@ final class WriteAttempt {
                                   SqlException.Field.HINT,
                                   "It either commits entirely or not at all."));
                 });
-  }
-
-  /**
-   * Sends {@code request} until its cascade has a permit. The checks are not repeated meanwhile:
-   * the request's conditions and locks keep them valid.
-   */
-  private Promise<CommitOutcome> sendCommit(CommitRequest request) {
-    var result = new Promise<CommitOutcome>();
-    EventLoop loop = state.getGateway().loop();
-    long startMillis = loop.getMonotonicMillis();
-    return Promise.repeatWhile(
-            () ->
-                sendAttempt(request)
-                    .then(
-                        outcome -> {
-                          if (outcome instanceof CommitOutcome.Aborted aborted
-                              && aborted.reason() == AbortReason.CASCADE_PERMIT_PENDING) {
-                            long delayMillis = (loop.getMonotonicMillis() - startMillis) / 2;
-                            return loop.sleep(Math.clamp(delayMillis, 1, MAX_PERMIT_DELAY_MILLIS))
-                                .map(_ -> true);
-                          }
-                          result.complete(outcome);
-                          return Promise.of(false);
-                        }))
-        .then(_ -> result);
   }
 
   private Promise<CommitOutcome> sendAttempt(CommitRequest request) {
