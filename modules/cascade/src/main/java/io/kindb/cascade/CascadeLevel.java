@@ -336,7 +336,8 @@ final class CascadeLevel {
             steps,
             estimateWidth(stepCount),
             estimateWidth(tombstoneStepCount),
-            longPoll);
+            longPoll,
+            outbox.entries.getFirst().getHandle().getLockWaitMillis());
     Promise<PartitionResponse> result =
         gateway.router().send(outbox.partitionId, request, workClass);
     result

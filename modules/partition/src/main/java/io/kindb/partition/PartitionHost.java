@@ -4,6 +4,7 @@ import io.kindb.catalog.SchemaRegistry;
 import io.kindb.partition.leader.BatchReader;
 import io.kindb.partition.leader.CascadeAdmission;
 import io.kindb.partition.leader.CascadeExecutor;
+import io.kindb.partition.leader.CascadeLockWaits;
 import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.partition.leader.ClockHistory;
 import io.kindb.partition.leader.HolderMonitor;
@@ -109,6 +110,7 @@ public final class PartitionHost implements StateMachine.Factory {
             readAdmission,
             new ClockHistory(loop, runtime.getClock()),
             new CascadeAdmission(loop::getMonotonicMillis),
+            new CascadeLockWaits(loop::getMonotonicMillis),
             new TombstoneBudget(loop, loopThresholds),
             new StaleEntryCollector(
                 loop,
@@ -290,6 +292,7 @@ public final class PartitionHost implements StateMachine.Factory {
     context.pins().removeIdlePins();
     context.clockHistory().sampleClock();
     context.cascadeAdmission().handleTick();
+    context.cascadeLockWaits().handleTick();
     context.tombstoneBudget().handleTick();
     context.staleEntryCollector().handleTick(listStaleEntryQueues());
     visitLeaders(PartitionLeader::handleTick);

@@ -114,6 +114,7 @@ class CascadeStepTest extends PartitionTestBase {
             steps.build(),
             /* width= */ 1,
             /* tombstoneWidth= */ 1,
-            /* longPoll= */ true));
+            /* longPoll= */ true,
+            /* lockWaitMillis= */ 0));
   }
 }

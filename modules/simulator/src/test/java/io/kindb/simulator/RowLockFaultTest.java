@@ -6,7 +6,6 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
-import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -302,17 +301,23 @@ class RowLockFaultTest extends RowLockTestBase {
   }
 
   @Test
-  @ExpectedFailure("a cascade breaks the locks of a healthy transaction after 5 s")
-  void cascadeWaitsForAHealthyHolder() {
+  void oldCascadeWaitsFiveSecondsForItsFirstHolder() {
     client.query("BEGIN; UPDATE tasks SET state = 1 WHERE id = 11");
-    startBlocked(otherClient, "DELETE FROM projects WHERE id = 1");
-    simulation.runFor(6_000);
+    long endMillis = simulation.getNowMillis() + 46_000;
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.ApplySteps
+                ? Math.max(0, endMillis - simulation.getNowMillis())
+                : 0);
+    var delete = otherClient.execute("DELETE FROM projects WHERE id = 1");
+    simulation.runFor(46_000 + 4_800);
 
     assertThat(format(client.awaitResult("COMMIT"))).isEqualTo("COMMIT");
+    assertThat(format(awaitUnblocked(delete))).isEqualTo("DELETE 1");
   }
 
   @Test
-  @ExpectedFailure("each new lock holder delays a cascade by 200 ms, at every level")
   void shortHoldersDoNotExtendTheDeadlineOfADeepCascade() {
     createChain();
     client.query("INSERT INTO chain SELECT id, id - 1 FROM generate_series(31, 450) id");

@@ -225,7 +225,8 @@ class CascadeRaceTest extends IntegrityTestBase {
             steps.build(),
             request.width(),
             request.tombstoneWidth(),
-            request.longPoll());
+            request.longPoll(),
+            /* lockWaitMillis= */ 0);
     var results =
         (PartitionResponse.StepResults)
             await(otherClient.gateway.router().send(envelope.partitionId(), doubledRequest));

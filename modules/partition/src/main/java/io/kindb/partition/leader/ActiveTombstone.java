@@ -148,6 +148,14 @@ final class ActiveTombstone implements TombstoneHandle {
   }
 
   @Override
+  public long getLockWaitMillis() {
+    return leadership.context.runtime().getClusterVersion().getActive()
+            < CascadeLockWaits.MIN_CLUSTER_VERSION
+        ? 0
+        : leadership.context.cascadeLockWaits().getWaitMillis(tombstone.cascadeId());
+  }
+
+  @Override
   public List<EntryPage> takeFirstPages() {
     List<EntryPage> pages = firstPages;
     firstPages = List.of();

@@ -39,16 +39,6 @@ import org.jspecify.annotations.Nullable;
  * include every commit acknowledged before the request (I6), and a commit verifies the lock itself.
  */
 final class RowLockHandler {
-  /** How long a committed cascade and a holder of its rows overlap before the locks break (I11). */
-  static final long CASCADE_WAIT_MILLIS = 5_000;
-
-  /**
-   * From this age on, a cascade waits only for holders younger than {@link #MIN_HOLDER_AGE_MILLIS}.
-   */
-  private static final long CASCADE_DEADLINE_MILLIS = 45_000;
-
-  private static final long MIN_HOLDER_AGE_MILLIS = 200;
-
   private static final long BLOCKER_POLL_MILLIS = 100;
   private static final long CLOSED_RANGE_POLL_MILLIS = 10;
 
@@ -234,29 +224,33 @@ final class RowLockHandler {
       RowLockHolder holder, LockRequest lock, boolean waits, @Nullable TransactionId cascadeId) {
     RowLockClaim claim = table.acquire(holder, lock, waits, cascadeId != null);
     if (cascadeId != null && claim.isWaiting()) {
-      getLoop().execute(() -> breakBlockers(claim, cascadeId));
+      CascadeLockWaits lockWaits = leadership.context.cascadeLockWaits();
+      long originMillis = leadership.getMonotonicMillis() - lockWaits.getWaitMillis(cascadeId);
+      Runnable waitRecorder =
+          () -> lockWaits.recordWait(cascadeId, leadership.getMonotonicMillis() - originMillis);
+      claim.awaitEndOfWait().onValue(_ -> waitRecorder.run());
+      getLoop().execute(() -> breakBlockers(claim, cascadeId, waitRecorder));
     }
     return claim;
   }
 
   /** Other steps that wait for the row may be granted first, and release it at once. */
-  private void breakBlockers(RowLockClaim claim, TransactionId cascadeId) {
+  private void breakBlockers(RowLockClaim claim, TransactionId cascadeId, Runnable waitRecorder) {
     if (leadership.isActive() && claim.isWaiting()) {
+      waitRecorder.run();
       table.listBlockers(claim).stream()
           .filter(holder -> holder.getOwner().hasGateway() && isOverdue(holder, cascadeId))
           .forEach(table::removeHolder);
-      getLoop().schedule(BLOCKER_POLL_MILLIS, () -> breakBlockers(claim, cascadeId));
+      getLoop().schedule(BLOCKER_POLL_MILLIS, () -> breakBlockers(claim, cascadeId, waitRecorder));
     }
   }
 
-  /** Both ages are the same at every level of the cascade, so its waits do not add up. */
   private boolean isOverdue(RowLockHolder holder, TransactionId cascadeId) {
     ClockHistory clock = leadership.context.clockHistory();
-    long cascadeAgeMillis = clock.computeAgeMillis(cascadeId);
-    return Math.min(cascadeAgeMillis, clock.computeAgeMillis(holder.getOwner()))
-        >= (cascadeAgeMillis < CASCADE_DEADLINE_MILLIS
-            ? CASCADE_WAIT_MILLIS
-            : MIN_HOLDER_AGE_MILLIS);
+    return CascadeLockWaits.breaksLock(
+        leadership.context.cascadeLockWaits().getWaitMillis(cascadeId),
+        clock.computeAgeMillis(cascadeId),
+        clock.computeAgeMillis(holder.getOwner()));
   }
 
   /** Completes in a task of its own, so that the table is not changed within one of its calls. */

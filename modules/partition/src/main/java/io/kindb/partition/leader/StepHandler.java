@@ -67,6 +67,10 @@ final class StepHandler {
         .context
         .cascadeAdmission()
         .recordLevel(request.cascade().id(), request.depth(), request.width());
+    leadership
+        .context
+        .cascadeLockWaits()
+        .recordWait(request.cascade().id(), request.lockWaitMillis());
     long pollMillis = POLL_MILLIS;
     if (!leadership.context.staleEntryCollector().isFull()) {
       pollMillis += request.getExtraWaitMillis();

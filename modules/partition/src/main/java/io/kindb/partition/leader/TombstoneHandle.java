@@ -18,6 +18,9 @@ public interface TombstoneHandle {
   /** Returns the priority of the cascade's steps at a level of {@code width} steps. */
   WorkPriority computePriority(int width);
 
+  /** Returns the cascade's total wait for row locks, or 0 if the cluster version cannot send it. */
+  long getLockWaitMillis();
+
   /** Returns false once leadership is lost. The next leader then starts the work again. */
   boolean isActive();
 

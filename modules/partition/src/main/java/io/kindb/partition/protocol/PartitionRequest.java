@@ -316,6 +316,7 @@ public sealed interface PartitionRequest {
    * @param width the estimated number of steps at {@code depth}, in the whole cluster
    * @param tombstoneWidth the estimated number of those steps that can create a tombstone
    * @param longPoll whether the response waits for the steps that are {@code WAITING}
+   * @param lockWaitMillis the total time for which the cascade has waited for row locks so far
    */
   @Tag(12)
   record ApplySteps(
@@ -325,7 +326,8 @@ public sealed interface PartitionRequest {
       StepList steps,
       int width,
       int tombstoneWidth,
-      boolean longPoll)
+      boolean longPoll,
+      @Since(4) long lockWaitMillis)
       implements PartitionRequest {
     private static final long WAIT_MILLIS_PER_DEPTH = 4;
     private static final long MAX_EXTRA_WAIT_MILLIS = 20_000;
