@@ -9,12 +9,10 @@ Filters and upserts did not pass single rows, and the row limit reached a lockin
 
 ## Fix
 
-They share `RowWindow.splitForCalls` with UPDATE, and the row limit also passes filters and WITH items. It still does not pass a
-join.
+They share `RowWindow.splitForCalls` with UPDATE, and the row limit also passes filters and WITH items. A [later fix](bug-locking-subquery-locked-unneeded-rows.md) added joins.
 
 Cost: one sequence request for each row of such a statement; not measured.
 
 ## Test
 
 `sequence_call_order.test` and `PortalTest.executeLocksOnlyTheReturnedRowsOfANestedQuery`, which failed before the fix.
-`executeLocksOnlyTheReturnedRowsOfAJoinedQuery` is expected to fail.

@@ -127,6 +127,18 @@ class RowLockRecheckTest extends RowLockTestBase {
   }
 
   @Test
+  void outerConditionIsEvaluatedOnTheNewestVersion() {
+    client.query("BEGIN; UPDATE tasks SET state = 1 WHERE id = 12");
+    var query =
+        startBlocked(
+            otherClient,
+            "SELECT id FROM (SELECT * FROM tasks ORDER BY -id FOR UPDATE) locked WHERE state = 0");
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(query))).isEqualTo("[[13], [11]]");
+  }
+
+  @Test
   void exchangeOfPrimaryKeysWaitsForAKeyShareLock() {
     client.query("BEGIN; SELECT FROM tasks WHERE id = 11 FOR KEY SHARE");
     var update = startBlocked(otherClient, "UPDATE tasks SET id = 23 - id WHERE id < 13");

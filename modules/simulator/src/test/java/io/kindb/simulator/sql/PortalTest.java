@@ -270,10 +270,24 @@ class PortalTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("a row limit does not reach a locking query below a join")
   void executeLocksOnlyTheReturnedRowsOfAJoinedQuery() {
     executeLocksOnlyTheReturnedRowsOfANestedQuery(
         "WITH q AS (%s) SELECT id FROM q LEFT JOIN t USING (id)");
+  }
+
+  @Test
+  void joinAboveASuspendedLockingQueryKeepsItsSnapshot() {
+    client.executeQuery("CREATE TABLE c (id int PRIMARY KEY, parent_id bigint REFERENCES t)");
+    client.executeQuery("INSERT INTO c SELECT n, n / 2 FROM generate_series(2, 7) n");
+    suspendPortal(
+        "SELECT q.id FROM (SELECT id FROM t ORDER BY id FOR UPDATE) q LEFT JOIN c ON parent_id = q.id");
+
+    assertThat(fetchIds("cursor", 3)).containsExactly("1", "2", "2");
+    assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE SKIP LOCKED"))
+        .containsExactly(List.of("3"));
+    other.executeQuery("DELETE FROM c");
+    simulation.runFor(6_000);
+    assertThat(fetchIds("cursor", 0)).containsExactly("3", "3");
   }
 
   @Test

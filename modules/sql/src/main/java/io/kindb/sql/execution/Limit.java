@@ -31,6 +31,10 @@ public record Limit(Operator input, BoundExpression count, BoundExpression offse
       return RowSource.EMPTY;
     }
     long end = skipCount + Math.min(Math.min(rowCount, rowLimit), NO_LIMIT - skipCount);
+    LockRows locking = end == NO_LIMIT ? null : LockRows.findOutermost(input);
+    if (locking != null) {
+      locking.recordPartialRead(frame, input, end);
+    }
     RowSource source = truncateSource(input.openMeasured(frame, end), end);
     return skipCount == 0 ? source : skipRows(source, skipCount);
   }

@@ -34,17 +34,56 @@ public record LockRows(
   /** How many rows SKIP LOCKED reads beyond its limit, and how many it probes at once. */
   private static final int EXPECTED_SKIPPED_ROW_COUNT = 32;
 
+  /** What one execution knows about the operators that consume the locked rows. */
+  private static final class Consumption {
+    /** Beyond this many, rows are locked one at a time. */
+    long expectedRowCount = NO_LIMIT;
+
+    boolean isJoined;
+  }
+
   /** Returns the operator that locks the rows which {@code root} emits, or null. */
   public static @Nullable LockRows findOutermost(Operator root) {
-    return switch (root) {
-      case LockRows locking -> locking;
-      case Project project -> findOutermost(project.input());
-      case Limit limit -> findOutermost(limit.input());
-      case Filter filter -> findOutermost(filter.input());
-      case Widen widen -> findOutermost(widen.input());
-      case Materialize item -> findOutermost(item.input());
+    Operator operator = root;
+    while (operator != null && !(operator instanceof LockRows)) {
+      operator = findPipelinedInput(operator);
+    }
+    return (LockRows) operator;
+  }
+
+  /**
+   * Returns the input that {@code operator} reads only as far as its own consumer reads, or null.
+   */
+  private static @Nullable Operator findPipelinedInput(Operator operator) {
+    return switch (operator) {
+      case Project project -> project.input();
+      case Limit limit -> limit.input();
+      case Filter filter -> filter.input();
+      case Widen widen -> widen.input();
+      case Materialize item -> item.input();
+      case Join join -> join.left();
       default -> null;
     };
+  }
+
+  /**
+   * Declares that the consumer of {@code root}, whose {@link #findOutermost} this is, may stop
+   * early, and reads at most {@code rowCount} rows.
+   */
+  public void recordPartialRead(Frame frame, Operator root, long rowCount) {
+    Consumption consumption = getConsumption(frame);
+    consumption.expectedRowCount = Math.min(consumption.expectedRowCount, rowCount);
+    for (Operator operator = root; operator != null; operator = findPipelinedInput(operator)) {
+      if (operator instanceof Join join) {
+        consumption.isJoined = true;
+        consumption.expectedRowCount =
+            join.right().isKeyLookup() ? consumption.expectedRowCount : 1;
+      }
+    }
+  }
+
+  private Consumption getConsumption(Frame frame) {
+    return frame.getExecution().computeOnce(this, _ -> Promise.of(new Consumption())).getValue();
   }
 
   @Override
@@ -53,7 +92,10 @@ public record LockRows(
     RowDemand demand = frame.getExecution().findDemand(this);
     // Candidates that are in memory need no pinned snapshot while the portal is suspended.
     boolean readsMore =
-        demand == null || rowLimit != NO_LIMIT || !frame.getExecution().getSlots().isEmpty();
+        demand == null
+            || rowLimit != NO_LIMIT
+            || getConsumption(frame).isJoined
+            || !frame.getExecution().getSlots().isEmpty();
     var run =
         new Run(
             frame,
@@ -177,6 +219,7 @@ public record LockRows(
     private final Supplier<Promise<Long>> demand;
     private List<@Nullable Object[]> unlockedRows = List.of();
     private long remainingCount;
+    private long expectedCount;
     private boolean hasSkippedRow;
 
     /** How many of the first {@code unlockedRows} were free when they were probed. */
@@ -187,6 +230,7 @@ public record LockRows(
       this.frame = frame;
       this.source = source;
       remainingCount = rowLimit;
+      expectedCount = getConsumption(frame).expectedRowCount;
     }
 
     Promise<Optional<RowSource>> lockNextRows() {
@@ -203,7 +247,8 @@ public record LockRows(
                     .get()
                     .then(
                         demandedCount -> {
-                          long maxCount = Math.min(remainingCount, demandedCount);
+                          long maxCount =
+                              Math.clamp(expectedCount, 1, Math.min(remainingCount, demandedCount));
                           return hasSkippedRow && probedCount == 0 && batch.size() > maxCount
                               ? probeFirstRows(batch, maxCount)
                               : lockFirstRows(batch, maxCount);
@@ -234,6 +279,7 @@ public record LockRows(
           .map(
               rows -> {
                 remainingCount -= rows.size();
+                expectedCount -= rows.size();
                 probedCount = Math.max(0, probedCount - rowCount);
                 hasSkippedRow |= policy == WaitPolicy.SKIP_LOCKED && rows.size() < rowCount;
                 return Optional.of(frame.createSource(rows.iterator()));

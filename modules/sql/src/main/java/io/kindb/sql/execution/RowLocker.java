@@ -7,6 +7,7 @@ import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
+import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.TargetFilter;
@@ -44,6 +45,13 @@ public record RowLocker(
 
   /** A join that pads {@code nullableRange} with NULL unless {@code condition} holds. */
   public record OuterJoin(BoundExpression condition, ColumnRange nullableRange) {}
+
+  /** Returns a locker that also evaluates {@code predicates} on a changed row. */
+  public RowLocker addConditions(List<BoundExpression> predicates) {
+    var conjuncts = new ArrayList<>(BoundAnd.splitConjuncts(condition));
+    conjuncts.addAll(predicates);
+    return new RowLocker(tables, outerJoins, BoundAnd.combine(conjuncts));
+  }
 
   /**
    * Opens {@code input}, all of whose rows are about to be locked in {@code mode}, in the order of

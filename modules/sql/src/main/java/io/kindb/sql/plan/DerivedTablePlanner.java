@@ -4,6 +4,7 @@ import io.kindb.sql.execution.Aggregate;
 import io.kindb.sql.execution.Append;
 import io.kindb.sql.execution.Distinct;
 import io.kindb.sql.execution.Filter;
+import io.kindb.sql.execution.LockRows;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.Slot;
@@ -86,6 +87,13 @@ record DerivedTablePlanner(PlanContext context, JoinTree.Derived table) {
 
       case Filter filter -> pushThroughFilter(filter, predicates);
       case Aggregate aggregate -> pushThroughGrouping(aggregate, predicates);
+      case LockRows locking ->
+          new LockRows(
+              pushFilter(locking.input(), predicates),
+              locking.locker().addConditions(predicates),
+              locking.mode(),
+              locking.policy(),
+              locking.ordered());
       default -> Filter.of(operator, predicates);
     };
   }

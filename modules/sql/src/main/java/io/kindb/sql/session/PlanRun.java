@@ -193,6 +193,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
             : LockRows.findOutermost(plan.root());
     if (locking != null) {
       getResolver().recordLockingOnDemand();
+      locking.recordPartialRead(execution.getRootFrame(), plan.root(), Operator.NO_LIMIT);
       execution.setDemand(
           locking, readsMore -> awaitDemand(execution, invocation.rows(), readsMore));
     }
