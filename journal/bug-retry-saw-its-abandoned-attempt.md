@@ -17,3 +17,4 @@ Cost: not measured; a checkpoint copies no state.
 ## Test
 
 `StatementRetryTest` has another session force a retry in six ways, and checks the session's state afterwards.
+`RetryReasonTest` forces every reason for a retry, six of them by injected votes, and checks the gateway's counter of that reason.

@@ -20,6 +20,11 @@ record ObservedMessenger(
     delegate.serve(
         service,
         (sourceNodeId, request) -> {
+          @SuppressWarnings("unchecked") // An override has the response type of its request.
+          R override = (R) simulation.findCallOverride(request);
+          if (override != null) {
+            return Promise.of(override);
+          }
           long delayMillis = simulation.drawCallDelayMillis(request);
           Promise<R> response =
               delayMillis == 0

@@ -11,8 +11,10 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Virtual time and the queue of events. Time advances only between events. An exception that
@@ -32,6 +34,7 @@ public final class Simulation {
   private CallObserver callObserver = (_, _, _, _) -> {};
   private BiConsumer<String, RuntimeException> defectListener = Simulation::throwDefect;
   private ToLongFunction<Object> callDelay = _ -> 0;
+  private Function<Object, @Nullable Object> callOverride = _ -> null;
   private boolean isPacingForced;
   private long nowNanos;
   private long scheduledEventCount;
@@ -90,6 +93,18 @@ public final class Simulation {
   /** Makes nodes handle each request only after the milliseconds that {@code delay} returns. */
   public void setCallDelay(ToLongFunction<Object> delay) {
     callDelay = delay;
+  }
+
+  /**
+   * Makes nodes answer a request with the result of {@code override} instead of handling it, unless
+   * that is null.
+   */
+  public void setCallOverride(Function<Object, @Nullable Object> override) {
+    callOverride = override;
+  }
+
+  @Nullable Object findCallOverride(Object request) {
+    return callOverride.apply(request);
   }
 
   public long getSeed() {

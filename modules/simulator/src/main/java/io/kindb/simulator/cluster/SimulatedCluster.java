@@ -11,6 +11,7 @@ import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.ControlOptions;
 import io.kindb.kvclient.ClusterView;
+import io.kindb.kvclient.RetryException;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.partition.state.Effect;
@@ -235,6 +236,20 @@ public final class SimulatedCluster {
   public SessionFactory getSessionFactory(int nodeIndex) {
     RunningNode running = requireNonNull(runningNodes.get(nodeIndex));
     return running.node.getSessionFactory(running.process.getEventLoop(0));
+  }
+
+  /**
+   * Returns how many attempts the sessions of {@link #getSessionFactory} have repeated for {@code
+   * reason}.
+   */
+  public long countRetries(int nodeIndex, RetryException.Reason reason) {
+    RunningNode running = requireNonNull(runningNodes.get(nodeIndex));
+    return running
+        .node
+        .createStatusCollector()
+        .collectStatistics(running.process.getEventLoop(0))
+        .retryCounts()
+        .getOrDefault(reason, 0L);
   }
 
   /** Returns a connection to a random loop of a node. It is not open unless the node is ready. */

@@ -65,8 +65,12 @@ final class RecordingClient implements SessionClient {
     session.closeStatement(statementName);
     return session
         .prepare(statementName, sql, new int[0])
-        .then(
-            _ -> {
+        .then(_ -> startPreparedQuery(statementName, parameterTexts));
+  }
+
+  Promise<Unit> startPreparedQuery(String statementName, String... parameterTexts) {
+    return Promise.start(
+            () -> {
               List<SqlType> types = session.describeStatement(statementName).parameterTypes();
               var values = new Object[types.size()];
               Arrays.setAll(

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,8 +27,8 @@ class StaleCatalogTest {
 
   private static final List<String> CHANGES =
       List.of(
-          "REVOKE pg_write_all_data FROM app",
-          "DROP ROLE app",
+          "REVOKE pg_write_all_data FROM app; REVOKE kindb FROM migrator",
+          "DROP ROLE app; DROP ROLE migrator",
           """
       ALTER TABLE tasks RENAME TO old_tasks; CREATE TABLE tasks (id int PRIMARY KEY, zip int);
       ALTER SEQUENCE ids RENAME TO old_ids; CREATE SEQUENCE ids""",
@@ -51,13 +52,34 @@ class StaleCatalogTest {
           "INSERT INTO tasks VALUES (13) RETURNING pg_advisory_unlock(id)",
           "SELECT pg_try_advisory_lock(14)",
           "SELECT nextval('tickets')",
-          "SELECT setval('ids', 7)");
+          "SELECT setval('ids', 7)",
+          "EXPLAIN UPDATE tasks SET zip = zip + 1 WHERE id = 1",
+          "DECLARE held CURSOR WITH HOLD FOR SELECT * FROM tasks WHERE id = 1; FETCH ALL FROM held",
+          "BEGIN; INSERT INTO tasks VALUES (15, $1); SAVEPOINT inserted; COMMIT",
+          "INSERT INTO tasks SELECT 16, zip FROM tasks WHERE id = 1");
+
+  /** The statements of one group commute. */
+  private static final List<List<String>> DDL_GROUPS =
+      List.of(
+          List.of(
+              "CREATE INDEX by_zip ON tasks (zip)",
+              "ALTER TABLE tasks ALTER zip SET DEFAULT '00501'",
+              "CREATE TABLE public.notes (id int PRIMARY KEY REFERENCES tasks)",
+              "ALTER SEQUENCE ids RENAME TO renamed_ids",
+              "CREATE ROLE added",
+              "GRANT pg_write_all_data TO other"),
+          List.of("BEGIN; LOCK TABLE tasks; UPDATE tasks SET zip = $1; COMMIT"),
+          List.of("TRUNCATE tasks", "DROP SEQUENCE ids"),
+          List.of("DROP TABLE tasks"));
+
+  /** The name of a statement that is prepared before the change. */
+  private static final String EARLIER_NAME = "earlier";
 
   static Stream<Arguments> listCases() {
     return CHANGES.stream()
         .flatMap(
             change ->
-                Stream.of(null, "", "named")
+                Stream.of(null, "", "named", EARLIER_NAME)
                     .map(statementName -> Arguments.of(change, statementName)));
   }
 
@@ -65,9 +87,26 @@ class StaleCatalogTest {
   @ParameterizedTest
   @MethodSource("listCases")
   void statementsHaveTheResultsOfACurrentNode(String change, String statementName) {
-    assertThat(new Fixture().runStatements(change, statementName, /* isStale= */ true))
+    compareWithCurrentNode("app", STATEMENTS, change, statementName);
+  }
+
+  @ParameterizedTest
+  @FieldSource("CHANGES")
+  void ddlHasTheResultsOfACurrentNode(String change) {
+    for (List<String> statements : DDL_GROUPS) {
+      compareWithCurrentNode("migrator", statements, change, null);
+      compareWithCurrentNode("migrator", statements, change, "");
+    }
+  }
+
+  private static void compareWithCurrentNode(
+      String roleName, List<String> statements, String change, String statementName) {
+    assertThat(
+            new Fixture()
+                .runStatements(roleName, statements, change, statementName, /* isStale= */ true))
         .containsExactlyElementsOf(
-            new Fixture().runStatements(change, statementName, /* isStale= */ false));
+            new Fixture()
+                .runStatements(roleName, statements, change, statementName, /* isStale= */ false));
   }
 
   @ParameterizedTest
@@ -131,6 +170,7 @@ class StaleCatalogTest {
           """
           CREATE TABLE tasks (id int PRIMARY KEY, zip int); CREATE SEQUENCE ids; CREATE SEQUENCE tickets;
           CREATE ROLE app LOGIN; GRANT pg_read_all_data, pg_write_all_data, pg_signal_backend TO app;
+          CREATE ROLE migrator LOGIN; GRANT kindb TO migrator;
           CREATE ROLE other LOGIN; GRANT pg_read_all_data TO other;
           INSERT INTO tasks SELECT generate_series(1, 4)""");
       simulation.runFor(1_000);
@@ -157,12 +197,22 @@ class StaleCatalogTest {
     }
 
     /** Returns the outcome of each statement, followed by all rows and sequence values. */
-    List<String> runStatements(String change, String statementName, boolean isStale) {
+    List<String> runStatements(
+        String roleName,
+        List<String> statements,
+        String change,
+        String statementName,
+        boolean isStale) {
       List<RecordingClient> clients =
-          STATEMENTS.stream().map(_ -> connect(STALE_NODE_INDEX, "app")).toList();
+          statements.stream().map(_ -> connect(STALE_NODE_INDEX, roleName)).toList();
+      for (int index = 0; EARLIER_NAME.equals(statementName) && index < clients.size(); index++) {
+        for (String part : splitStatements(statements.get(index))) {
+          clients.get(index).prepare(EARLIER_NAME + part.hashCode(), part);
+        }
+      }
       applyChange(change, isStale);
       var outcomes = new ArrayList<Promise<String>>();
-      for (String sql : STATEMENTS) {
+      for (String sql : statements) {
         RecordingClient client = clients.get(outcomes.size());
         outcomes.add(
             startStatement(client, statementName, sql)
@@ -187,6 +237,14 @@ class StaleCatalogTest {
           admin
               .executeQuery("SELECT * FROM kindb.sequences ORDER BY schema_name, sequence_name")
               .toString());
+      for (String query :
+          List.of(
+              "SELECT table_schema, table_name, column_default FROM information_schema.columns WHERE column_name = 'zip' ORDER BY 1, 2",
+              "SELECT indexdef FROM pg_indexes WHERE indexname = 'by_zip'",
+              "SELECT confrelid::regclass::text FROM pg_constraint WHERE contype = 'f'",
+              "SELECT rolname, (SELECT count(*) FROM pg_auth_members WHERE member = r.oid) FROM pg_roles r ORDER BY 1")) {
+        results.add(admin.executeQuery(query).toString());
+      }
       results.add(admin.queryValue("SELECT pg_try_advisory_lock(14)"));
       return results;
     }
@@ -195,13 +253,30 @@ class StaleCatalogTest {
     private static Promise<String> startStatement(
         RecordingClient client, String statementName, String sql) {
       client.clearResults("11\t00501\n");
-      Promise<Unit> completion =
-          statementName == null
-              ? client.session.executeQuery(sql.replace("$1", "'00501'"))
-              : client.startExtendedQuery(statementName, sql, "00501");
+      Promise<Unit> completion = Promise.done();
+      for (String part : splitStatements(sql)) {
+        completion = completion.then(_ -> sendStatement(client, statementName, part));
+      }
       return completion.handle(
           _ -> Promise.of(client.getOutcome().toString()),
-          failure -> Promise.of(((SqlException) failure).getSqlState().getCode()));
+          failure ->
+              client
+                  .session
+                  .executeQuery("ROLLBACK")
+                  .map(_ -> ((SqlException) failure).getSqlState().getCode()));
+    }
+
+    private static Promise<Unit> sendStatement(
+        RecordingClient client, String statementName, String sql) {
+      return switch (statementName) {
+        case null -> client.session.executeQuery(sql.replace("$1", "'00501'"));
+        case EARLIER_NAME -> client.startPreparedQuery(EARLIER_NAME + sql.hashCode(), "00501");
+        default -> client.startExtendedQuery(statementName, sql, "00501");
+      };
+    }
+
+    private static List<String> splitStatements(String sql) {
+      return List.of(sql.split("; ", -1));
     }
   }
 }
