@@ -10,22 +10,32 @@ A block copied addresses to a new table, and then marked all users as copied. A 
 
 Each statement has its own snapshot, and an additive block was never checked.
 
+## Failed attempts
+
+Two fixes made `COMMIT` fail if the block had copied a table and then updated a row that was newer than the copy. A second independent model tester (fixes of locks and migrations) broke the first with a fill before the copy. The second missed two fills, two copies, and a copy that inserts nothing.
+
+Failing every block that meets a newer row would refuse any two fills under traffic. It was not built.
+
 ## Fix
 
-`COMMIT` fails with 40001 if the block has copied from a source, and then updated a row that is newer than the copy.
+Later statements read the table at the snapshot of its first read, which was already pinned (`SourceReader`). That snapshot lacks the block's own fills, so each row takes its added columns from its current version. A locking `UPDATE` of added columns computes from the same row, and writes onto the newest version. The earlier condition is deleted.
 
-The first fix required a new table, and the copy to be the source's first read. A second independent model tester (fixes of locks and migrations) showed the bug again with a fill before the copy, and with an existing target table.
+Some reads cannot use that snapshot: after `LOCK TABLE` or a rewrite, through an index that it lacks, or when the pin is lost. `SourceHistory` then has `COMMIT` check the table, unless the later statements write all columns and tables that the earlier ones wrote. That exception keeps a second fill under `LOCK TABLE` that completes the first. It does not compare the two statements' expressions.
 
-This is partial. Two fills or two copies of one block can still read different rows. No write is lost, but no serial order gives that result.
+## Still open
 
-## Alternatives
+A concurrent transaction of several rows can be seen in part. No write is lost.
 
-Failing every block that meets a newer row would refuse any two fills under traffic, and a second fill that completes the first. Reading at the first snapshot would hide the block's own fills, which are stored at once. Neither was built.
+- Each table has its own first snapshot. One snapshot for the block would hide writes that were acknowledged before the second table's DDL, and fail `SET NOT NULL` after a fill.
+- A deleted row loses its filled values, so later statements omit it, although they miss the deleter's other writes.
+- A locking `UPDATE` that is itself the first read follows the rows that change during its run, but misses inserted ones.
+
+Checking these blocks would fail every migration of two tables under traffic.
 
 ## Cost
 
-Such a block needs `LOCK TABLE` under traffic. Statements after a fill still take a certain snapshot, until one has queried the table; that was not timed.
+Later statements read each row twice. They no longer fill the rows that were inserted after the first read, unless the block locks the table. [Migrations](../docs/migrations.md#copying-data-and-dropping-the-original) lists the additive blocks that get 40001.
 
 ## Test
 
-`CopyMigrationTest.rowThatTheCopyMissedIsNotMarkedAsCopied`. `fillsOfOneBlockReadTheSameValues` and `copiesOfOneBlockReadTheSameRows` are expected to fail.
+`CopyMigrationTest.fillsOfOneBlockReadTheSameValues`, `copiesOfOneBlockReadTheSameRows`, `rowThatTheCopyMissedIsNotMarkedAsCopied` and `MigrationInterleavingTest.blocksWithRepeatedReadsHaveASerialOrder`. `fillsOfTwoTablesSeeAllOrNoneOfATransaction` is expected to fail.

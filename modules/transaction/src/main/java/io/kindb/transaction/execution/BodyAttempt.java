@@ -42,7 +42,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -87,8 +86,7 @@ final class BodyAttempt implements RowAccess {
   /** Null unless the statement is an UPDATE or DELETE under READ COMMITTED. */
   private @Nullable TargetSnapshot targetSnapshot;
 
-  /** The table that the statement updates without RETURNING, until its first read. Otherwise 0. */
-  private int updatedTableId;
+  private @Nullable SourceAccess sources;
 
   BodyAttempt(
       TransactionState state,
@@ -129,23 +127,23 @@ final class BodyAttempt implements RowAccess {
     for (@Nullable Object[] values : keyValues) {
       rowKeys.add(table.getPrimaryKeyCodec().encodePrefix(values));
     }
-    Promise<List<@Nullable Row>> read =
-        prepareRead(table).then(_ -> reader.getRows(table, rowKeys));
-    return !isCopySource(table)
-        ? read
-        : read.map(
-            rows -> {
-              rows.stream().filter(Objects::nonNull).forEach(row -> recordCopiedRow(table, row));
-              return rows;
-            });
+    return prepareRead(table)
+        .then(
+            _ ->
+                isCopySource(table)
+                    ? getSources().getReader(table).getRows(rowKeys)
+                    : reader.getRows(table, rowKeys));
   }
 
   @Override
   public RowCursor scanRows(ScanRange range) {
     TableSchema table = range.table();
-    RowCursor cursor =
-        RowCursor.defer(prepareRead(table, range.index()).map(_ -> reader.openCursor(range)));
-    return isCopySource(table) ? cursor.observeRows(row -> recordCopiedRow(table, row)) : cursor;
+    return RowCursor.defer(prepareRead(table, range.index())
+            .map(
+                _ ->
+                    isCopySource(table)
+                        ? getSources().getReader(table).openCursor(range)
+                        : reader.openCursor(range)));
   }
 
   @Override
@@ -176,6 +174,9 @@ final class BodyAttempt implements RowAccess {
               keysOnly);
       state.recordConflictLookup();
     }
+    if (isCopySource(table)) {
+      getSources().getReader(table).recordCurrentRead();
+    }
     ConflictFinder finder = conflictFinder;
     return prepareRead(table).then(_ -> finder.findConflicts(table, uniqueIndex, rowValues));
   }
@@ -187,28 +188,24 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public void insertRow(TableSchema table, @Nullable Object[] values) {
-    for (TableSchema source : readTables) {
-      if (source.getId() != table.getId() && isCopySource(source)) {
-        state.getTransactionSchema().getCopySources().recordInsertSource(source.getId());
-      }
-    }
     writes.addWrite(RowWrite.createPut(table, null, values, state.getGateway().loop().getRandom()));
   }
 
   @Override
   public void updateRow(TableSchema table, Row row, @Nullable Object[] values) {
-    if (isCopySource(table)) {
-      state.getTransactionSchema().getCopySources().recordUpdate(table.getId(), row);
-    }
-    writes.addWrite(
-        RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom())
-            .withFillStamp(state.getTransactionSchema().getFillStamp()));
+    RowWrite.Put put =
+        isCopySource(table)
+            ? getSources().createUpdate(table, row, values)
+            : RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom());
+    writes.addWrite(put.withFillStamp(state.getTransactionSchema().getFillStamp()));
   }
 
   @Override
   public @Nullable ColumnFill beginFill(
       TableSchema table, IntPredicate isAssigned, boolean returnsRows) {
-    updatedTableId = returnsRows ? 0 : table.getId();
+    if (state.getTransactionSchema().isStaging()) {
+      getSources().beginUpdate(table, isAssigned, returnsRows);
+    }
     return state.getTransactionSchema().canFill(table, isAssigned)
         ? new StoredColumnFill(state, this, table, isAssigned, cancellation)
         : null;
@@ -290,6 +287,10 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy) {
+ Promise<List<@Nullable Row>> locked = lockNewestVersions(rows, policy);
+ return sources == null ? locked : locked.map(versions -> getSources().selectVersions(rows, versions)); }
+
+ private Promise<List<@Nullable Row>> lockNewestVersions(List<RowToLock> rows, WaitPolicy policy) {
     rows.forEach(row -> state.checkLockable(row.table()));
     List<RowToLock> targets =
         sharesPatchLock()
@@ -355,7 +356,7 @@ final class BodyAttempt implements RowAccess {
     byte[] key = table.getPrimaryKeyCodec().encodePrefix(keyValues);
     locksFirstRead = readTables.isEmpty();
     // In a read-only table, lockRows waits if the row exists.
-    if (key == null || table.getTable().state() == ElementState.READ_ONLY) {
+    if (key == null || table.getTable().state() == ElementState.READ_ONLY || isCopySource(table)) {
       return getRows(table, List.<Object[]>of(keyValues));
     }
     state.checkLockable(table);
@@ -517,6 +518,9 @@ final class BodyAttempt implements RowAccess {
 
   Promise<BodyAttempt> finishBody() {
     endLockWaits();
+    if (sources != null) {
+      sources.finishStatement(writes.getWrites());
+    }
     if (outlastsCatalog()) {
       checkReadTables();
     }
@@ -583,9 +587,7 @@ final class BodyAttempt implements RowAccess {
       SchemaAdoption.checkUnchanged(table, pinnedView.schema);
     }
     if (isCopySource(table)) {
-      boolean isInPlace = table.getId() == updatedTableId;
-      updatedTableId = isInPlace ? 0 : updatedTableId;
-      state.getTransactionSchema().getCopySources().recordRead(table.getId(), snapshot, isInPlace);
+      getSources().recordRead(table);
     }
     if (!outlastsCatalog()) {
       return state.prepareRead(schema, table, cancellation);
@@ -602,8 +604,23 @@ final class BodyAttempt implements RowAccess {
     return state.getTransactionSchema().isCopySource(table.getId());
   }
 
-  private void recordCopiedRow(TableSchema table, Row row) {
-    state.getTransactionSchema().getCopySources().recordRow(table.getId(), row);
+  private SourceAccess getSources() {
+    if (sources == null) {
+      sources =
+          new SourceAccess(
+              state.getTransactionSchema().getCopySources(),
+              table -> new SourceReader(state, table, snapshot, this::selectReader));
+    }
+    return sources;
+  }
+
+  private RowReader selectReader(Snapshot readSnapshot) {
+    return readSnapshot.equals(snapshot)
+        ? reader
+        : new RowReader(
+            new KeyReader(state.getGateway(), schema, readSnapshot, keys::throwIfCancelled),
+            state.getBuffer(),
+            earlierStatementCount);
   }
 
   private boolean sharesPatchLock() {

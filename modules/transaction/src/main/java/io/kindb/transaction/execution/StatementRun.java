@@ -250,7 +250,8 @@ final class StatementRun<T> {
     Promise<Unit> retried =
         failure instanceof RetryException retry
             ? Promise.start(() -> prepareRetry(schema, retry))
-            : checkDuplicateKey(failure).then(_ -> Promise.failed(failure));
+            : checkDuplicateKey(failure)
+                .then(_ -> Promise.failed(state.getTransactionSchema().convertFailure(failure)));
     return retried.handle(
         _ -> Promise.of(true),
         error -> state.releaseStatementLocks(0).then(_ -> Promise.failed(error)));

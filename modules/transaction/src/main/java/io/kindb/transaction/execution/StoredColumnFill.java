@@ -86,7 +86,7 @@ final class StoredColumnFill implements ColumnFill {
     var declined = new BitSet();
     var stored = new ArrayList<Assignment>();
     for (int index = 0; index < rows.size(); index++) {
-      getSources().recordUpdate(table.getId(), rows.get(index));
+
       if (isHeldByBlock(rows.get(index))) {
         declined.set(index);
       } else {
@@ -96,6 +96,7 @@ final class StoredColumnFill implements ColumnFill {
     if (stored.isEmpty()) {
       return Promise.of(declined);
     }
+    getSources().getHistory(table.getId()).recordFill();
     stored.sort(Comparator.comparing(assignment -> assignment.row.key(), Bytes.ORDER));
     var batches = new ArrayList<List<Assignment>>();
     for (int start = 0; start < stored.size(); start += BATCH_ROW_COUNT) {

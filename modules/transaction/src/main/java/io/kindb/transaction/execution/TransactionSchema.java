@@ -180,6 +180,13 @@ final class TransactionSchema implements SchemaStaging {
     return copySources != null && !validating && copySources.isTracked(tableId);
   }
 
+  /** {@code table} must satisfy {@link #isCopySource}. */
+  SourceHistory recordSourceRead(TableSchema table, Snapshot snapshot) {
+    Table baseTable =
+        requireNonNull(base).getTable(getCopySources().getBaseId(table.getId())).getTable();
+    return getCopySources().recordRead(baseTable, table.getTable(), snapshot);
+  }
+
   /** Returns whether the next statement needs a certain snapshot, for {@link CopySources}. */
   boolean hasUnexportedCopySource() {
     return copySources != null && copySources.hasUnexportedTable();
@@ -191,6 +198,11 @@ final class TransactionSchema implements SchemaStaging {
         new DuplicateKeyCheck(
             getCopySources(), state.getBuffer(), createReaderFactory(cancellation));
     return retryReads(() -> check.checkWrites(writes), cancellation);
+  }
+
+  /** Returns the client's error for the {@code failure} of a statement or of the commit. */
+  RuntimeException convertFailure(RuntimeException failure) {
+    return copySources == null || validating ? failure : copySources.convertFailure(failure);
   }
 
   void close() {
@@ -375,7 +387,8 @@ final class TransactionSchema implements SchemaStaging {
             .anyMatch(
                 id -> !getCopySources().isTracked(id) && state.getBuffer().mayHaveChanges(id));
     for (int tableId : getCopySources().listSourceIds()) {
-      boolean hasOutdatedCopy = getCopySources().hasOutdatedExport(tableId, writesNewTable);
+      boolean hasOutdatedCopy =
+          getCopySources().getHistory(tableId).mayBeInconsistent(writesNewTable);
       changesByTableId.put(tableId, hasOutdatedCopy ? SourceChange.INSERTS : SourceChange.NONE);
     }
     if (changesByTableId.isEmpty()) {
@@ -449,7 +462,7 @@ final class TransactionSchema implements SchemaStaging {
     return current;
   }
 
-  private boolean isWritableByOthers(int tableId) {
+  boolean isWritableByOthers(int tableId) {
     TableSchema published = state.getGateway().getLatestSchema().findTable(tableId);
     return published != null && published.getTable().state() == ElementState.PUBLIC;
   }
