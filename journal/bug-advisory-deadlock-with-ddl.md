@@ -9,13 +9,13 @@ Waits for a schema change were not edges of the deadlock search.
 
 ## Fix
 
-`LockRegistry` records them, and a session reports them from cluster version 4 on. The cluster runs one schema change at a time,
-so a block that has one knows that it is the blocker. Other sessions do not, so a cycle remains undetected if that block waits for
-a row lock in it.
+`LockRegistry` records them. For such a waiter it asks the metadata leader for the request id of the running job, and that request's event loop for its session.
+`pg_blocking_pids` names that session too.
 
-Cost: one wire field.
+A first fix only reported that a session waits for a schema change, and relied on the block to know that it was the blocker. It missed a cycle in which that block waits for a row lock.
+
+Cost: one request of cluster version 4, and two calls for each waiter that a search visits.
 
 ## Test
 
-`AdvisoryLockTest.deadlockWithAWaitForASchemaChangeFailsItsBlock`, which failed before the fix.
-`deadlockOfAnAdvisoryLockASchemaChangeAndARowLockIsDetected` is expected to fail.
+`AdvisoryLockTest.deadlockWithAWaitForASchemaChangeFailsItsBlock` and `deadlockOfAnAdvisoryLockASchemaChangeAndARowLockIsDetected`.

@@ -1,5 +1,6 @@
 package io.kindb.control;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,4 +19,10 @@ public record SchemaChangeStatus(
     String state,
     double progress,
     @Nullable String error,
-    @Nullable String waitingFor) {}
+    @Nullable String waitingFor) {
+
+  /** Returns whether the job is running a step towards its target. */
+  public boolean isProgressing() {
+    return List.of("running", "backfilling", "validating").contains(state);
+  }
+}

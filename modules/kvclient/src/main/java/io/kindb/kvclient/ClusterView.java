@@ -1,6 +1,8 @@
 package io.kindb.kvclient;
 
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
 
 /** What a node knows about placement and the catalog. It may be stale. Thread-safe. */
 public interface ClusterView {
@@ -30,6 +32,14 @@ public interface ClusterView {
   /** Returns the least memory budget that a member has stated, or {@code Long.MAX_VALUE}. */
   default long getMinMemoryBudgetBytes() {
     return Long.MAX_VALUE;
+  }
+
+  /**
+   * Asks the metadata leader from {@code loop}, so the result is not stale. Fails if no leader
+   * answers soon.
+   */
+  default Promise<SchemaChangeOwner> fetchSchemaChangeOwner(EventLoop loop) {
+    return Promise.of(SchemaChangeOwner.NONE);
   }
 
   /** Returns whether {@code nodeId} has exceeded the dead-node timeout or has left the cluster. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.control.AdminRequest;
+import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
@@ -122,7 +123,6 @@ class AdvisoryLockTest {
   }
 
   @Test
-  @ExpectedFailure("only the block of a schema change follows the waits for that change")
   void deadlockOfAnAdvisoryLockASchemaChangeAndARowLockIsDetected() {
     SimulatedConnection migration = cluster.connect(1);
     holder.query("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
@@ -252,7 +252,6 @@ class AdvisoryLockTest {
   }
 
   @Test
-  @ExpectedFailure("a schema change outside a block continues without its session and its locks")
   void ddlDoesNotTakeEffectAfterItsLockWasTaken() {
     holder.query("CREATE TABLE t (id int PRIMARY KEY, n int)");
     holder.query(
@@ -270,6 +269,56 @@ class AdvisoryLockTest {
     cluster.getSimulation().runFor(30_000);
 
     assertThat(queryFlag(contender, isValid)).isEqualTo(wasValid);
+  }
+
+  @Test
+  void queuedDdlDoesNotStartAfterItsLockWasTaken() {
+    cluster
+        .getSimulation()
+        .await(cluster.callAdmin(new AdminRequest.Configure(null, null, 20, null, null)));
+    holder.query("CREATE TABLE first (id int); SELECT pg_advisory_lock(7)");
+
+    assertThat(pauseDdlAndTakeLock().getSqlState()).isEqualTo(SqlState.CONNECTION_FAILURE);
+    assertThat(queryFlag(contender, "to_regclass('later') IS NULL")).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("the metadata group starts a job without verifying its session's advisory locks")
+  void delayedDdlRequestDoesNotStartAfterItsLockWasTaken() {
+    holder.query("SELECT pg_advisory_lock(7)");
+    cluster
+        .getSimulation()
+        .setCallDelay(call -> call instanceof MetadataRequest.StartJob ? 20_000 : 0);
+    holder.execute("CREATE TABLE later (id int)");
+    cluster.getSimulation().runFor(1_000);
+    cluster.getMachine(3).pause();
+    cluster.getSimulation().runFor(5_000);
+    cluster
+        .getSimulation()
+        .await(cluster.callAdmin(new AdminRequest.Configure(null, null, 10, null, null)));
+    contender.query("SELECT pg_advisory_lock(7)");
+    boolean wasAbsent = queryFlag(contender, "to_regclass('later') IS NULL");
+    cluster.getMachine(3).resume();
+    cluster.getSimulation().runFor(30_000);
+
+    assertThat(queryFlag(contender, "to_regclass('later') IS NULL")).isEqualTo(wasAbsent);
+  }
+
+  private SqlResult pauseDdlAndTakeLock() {
+    boolean[] isSent = {false};
+    cluster
+        .getSimulation()
+        .setCallDelay(
+            call -> {
+              isSent[0] |= call instanceof MetadataRequest.AcquireTurn;
+              return 0;
+            });
+    Promise<SqlResult> ddl = holder.execute("CREATE TABLE later (id int)");
+    cluster.getSimulation().runUntil(() -> isSent[0]);
+    cluster.getMachine(3).pause();
+    contender.query("SELECT pg_advisory_lock(7)");
+    cluster.getMachine(3).resume();
+    return cluster.getSimulation().await(ddl);
   }
 
   private static boolean queryFlag(SimulatedConnection connection, String call) {

@@ -40,11 +40,9 @@ public interface Database {
   /** Tries to take the cluster-wide lock on {@code key} for the session {@code processId}. */
   Promise<AdvisoryLocks.Acquisition> tryAdvisoryLock(AdvisoryKey key, int processId);
 
-  /** Yields the sessions whose row locks the session {@code processId} of this loop waits for. */
-  Promise<List<Integer>> listBlockers(int processId);
-
   /**
-   * Returns whether a session of this loop waits for the running schema change, if there is one.
+   * Yields the sessions whose row locks or schema change the session {@code processId} of this loop
+   * waits for.
    */
-  boolean awaitsSchemaChange(int processId);
+  Promise<List<Integer>> listBlockers(int processId);
 }

@@ -1,7 +1,9 @@
 package io.kindb.control.image;
 
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.control.metadata.MetadataClient;
 import io.kindb.kvclient.ClusterView;
+import io.kindb.kvclient.SchemaChangeOwner;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
@@ -54,6 +56,12 @@ public final class ImageFetcher implements ClusterView {
   @Override
   public SchemaRegistry getSchemas() {
     return store.getSchemas();
+  }
+
+  @Override
+  public Promise<SchemaChangeOwner> fetchSchemaChangeOwner(EventLoop callerLoop) {
+    return new MetadataClient(callerLoop, this)
+        .fetchJobOwner(store.getTopology().getActiveVersion());
   }
 
   @Override

@@ -76,11 +76,7 @@ final class BlockChanges implements StagedChanges {
     }
     var first = new FirstChange(binder);
     return jobs.startJob(
-            statement,
-            first::planJob,
-            settings.lockSettings().processId(),
-            selectTurnTimeoutMillis(settings),
-            cancellation)
+            statement, first::planJob, settings, selectTurnTimeoutMillis(settings), cancellation)
         .recover(failure -> Promise.failed(convertStartFailure(failure)))
         .then(
             jobId -> jobId.isEmpty() ? Promise.done() : first.stageChange(settings, cancellation));

@@ -18,6 +18,7 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.StatementSettings;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
@@ -41,13 +42,13 @@ record JobClient(
    *
    * @param planner receives the cluster's catalog and the job's header, again if another statement
    *     was ordered first.
-   * @param processId the session whose wait a deadlock search can follow
+   * @param settings names the session for deadlock searches, and the locks that it must still hold
    * @param timeoutMillis limits the wait with SQLSTATE 55P03, unless it is 0
    */
   Promise<Optional<Long>> startJob(
       String statement,
       BiFunction<Catalog, JobHeader, PlannedJob> planner,
-      int processId,
+      StatementSettings settings,
       long timeoutMillis,
       Promise<Unit> cancellation) {
     var abandoned = new Promise<Unit>();
@@ -58,7 +59,9 @@ record JobClient(
             : gateway.loop().schedule(timeoutMillis, () -> abandoned.complete(Unit.VALUE));
     return gateway
         .lockRegistry()
-        .recordSchemaWait(processId, startInTurn(statement, planner, abandoned))
+        .recordSchemaWait(
+            settings.lockSettings().processId(),
+            startInTurn(statement, planner, settings, abandoned))
         .andFinally(() -> Optional.ofNullable(timer).ifPresent(EventLoop.Timer::cancel))
         .recover(
             failure -> Promise.failed(cancellation.isDone() ? failure : convertTimeout(failure)));
@@ -76,7 +79,9 @@ record JobClient(
   private Promise<Optional<Long>> startInTurn(
       String statement,
       BiFunction<Catalog, JobHeader, PlannedJob> planner,
+      StatementSettings settings,
       Promise<Unit> cancellation) {
+
     TransactionId requestId = gateway.committer().createTransactionId();
     String text = statement.substring(0, Math.min(statement.length(), MAX_STATEMENT_LENGTH));
     var clearance = new CascadeClearance(this, cancellation::isDone);
@@ -91,6 +96,7 @@ record JobClient(
                                 base.get(),
                                 new JobHeader(base.get().version() + 1, requestId, text),
                                 planner,
+                                settings,
                                 clearance)));
   }
 
@@ -190,6 +196,7 @@ record JobClient(
       Catalog base,
       JobHeader header,
       BiFunction<Catalog, JobHeader, PlannedJob> planner,
+      StatementSettings settings,
       CascadeClearance clearance) {
     PlannedJob job = null;
     try {
@@ -207,16 +214,27 @@ record JobClient(
     }
     return clearance
         .obtainClearance(header, base, job.steps())
-        .then(clear -> clear ? sendStart(header, request) : Promise.of(Optional.empty()));
+        .then(
+            clear ->
+                clear
+                    ? settings
+                        .commitGuard()
+                        .confirmLocks()
+                        .then(_ -> sendStart(header, request, settings.lockSettings().processId()))
+                    : Promise.of(Optional.empty()));
   }
 
-  private Promise<Optional<Optional<Long>>> sendStart(JobHeader header, MetadataRequest request) {
+  private Promise<Optional<Optional<Long>>> sendStart(
+      JobHeader header, MetadataRequest request, int processId) {
     return client
         .sendForStatement(request, SqlState.STATEMENT_COMPLETION_UNKNOWN)
         .map(
             response ->
                 switch (response) {
-                  case MetadataResponse.Done _ -> Optional.of(Optional.of(header.jobId()));
+                  case MetadataResponse.Done _ -> {
+                    gateway.lockRegistry().recordSchemaChange(header.requestId(), processId);
+                    yield Optional.of(Optional.of(header.jobId()));
+                  }
                   case MetadataResponse.Rejected _ -> Optional.empty();
                   default -> throw createUnknownOutcomeError();
                 });

@@ -10,6 +10,7 @@ import io.kindb.control.metadata.Leadership;
 import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.kvclient.SchemaChangeOwner;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
@@ -103,6 +104,17 @@ public final class JobQueue {
               return job != null && job.error() != null
                   ? new MetadataResponse.Done()
                   : new MetadataResponse.Rejected();
+            });
+  }
+
+  public Promise<MetadataResponse> describeOwner() {
+    return leadership
+        .confirm()
+        .map(
+            _ -> {
+              Job job = leadership.getState().job();
+              return new MetadataResponse.JobOwner(
+                  job == null ? SchemaChangeOwner.NONE : job.getOwner());
             });
   }
 

@@ -63,7 +63,7 @@ public final class JobSubmitter implements SchemaChanger {
               return new JobClient.PlannedJob(
                   steps.isEmpty() ? null : new MetadataRequest.StartJob(header, steps), steps);
             },
-            settings.lockSettings().processId(),
+            settings,
             settings.lockSettings().lockTimeoutMillis(),
             cancellation)
         .then(jobId -> jobId.isEmpty() ? Promise.done() : followJob(jobId.get(), cancellation));

@@ -102,6 +102,7 @@ public final class MetadataLeader {
       case MetadataRequest.EndBlock(long jobId) -> blockService.endBlock(jobId);
       case MetadataRequest.AwaitJob(long jobId) -> jobQueue.awaitJob(jobId);
       case MetadataRequest.CancelJob(long jobId) -> jobQueue.cancelJob(jobId);
+      case MetadataRequest.GetJobOwner _ -> jobQueue.describeOwner();
       case MetadataRequest.ListJobs _ ->
           leadership
               .confirm()

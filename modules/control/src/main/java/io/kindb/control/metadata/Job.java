@@ -6,6 +6,7 @@ import io.kindb.catalog.Catalog;
 import io.kindb.control.plan.CatalogDelta;
 import io.kindb.control.plan.Step;
 import io.kindb.control.plan.Work;
+import io.kindb.kvclient.SchemaChangeOwner;
 import io.kindb.runtime.Since;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,10 @@ public record Job(
     var step = new Step(unchanged, List.of(), List.of(unchanged));
     return new Job(
         header, List.of(step), 0, WorkProgress.INITIAL, null, false, List.of(), OpenBlock.INITIAL);
+  }
+
+  public SchemaChangeOwner getOwner() {
+    return new SchemaChangeOwner(header.requestId(), block == null || block.mayCommit());
   }
 
   public Step getStep() {

@@ -2,8 +2,10 @@ package io.kindb.control.metadata;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.control.SchemaChangeStatus;
 import io.kindb.control.async.Tasks;
 import io.kindb.control.image.ImageFetcher;
+import io.kindb.kvclient.SchemaChangeOwner;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HandlerException;
@@ -18,6 +20,7 @@ public final class MetadataClient {
   public static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
 
   private static final long CALL_TIMEOUT_MILLIS = MetadataRequest.MAX_WAIT_MILLIS + 1_000;
+  private static final long OWNER_TIMEOUT_MILLIS = 1_000;
   private static final long MIN_RETRY_DELAY_MILLIS = 50;
   private static final long HANDLER_FAILURE_PAUSE_MILLIS = 1_000;
 
@@ -37,7 +40,11 @@ public final class MetadataClient {
    * HandlerException}, without a retry, if the leader's handler fails.
    */
   public Promise<MetadataResponse> send(MetadataRequest request) {
-    long deadlineMillis = loop.getMonotonicMillis() + DEFAULT_TIMEOUT_MILLIS;
+    return send(request, DEFAULT_TIMEOUT_MILLIS);
+  }
+
+  private Promise<MetadataResponse> send(MetadataRequest request, long timeoutMillis) {
+    long deadlineMillis = loop.getMonotonicMillis() + timeoutMillis;
     return Tasks.repeatUntilPresent(
         () ->
             loop.getMonotonicMillis() < deadlineMillis
@@ -72,6 +79,23 @@ public final class MetadataClient {
     return callLeader(request)
         .reportDefect(loop, "a request to the metadata leader")
         .recover(_ -> loop.sleep(HANDLER_FAILURE_PAUSE_MILLIS).map(_ -> Optional.empty()));
+  }
+
+  /** As {@link #send}, with a short timeout, since the callers poll. */
+  public Promise<SchemaChangeOwner> fetchJobOwner(int clusterVersion) {
+    // Each poll has a new client, which must not always begin with the same unreachable voter.
+    nextVoterIndex = loop.getRandom().nextInt(Integer.MAX_VALUE);
+    if (clusterVersion < 4) {
+      return send(new MetadataRequest.ListJobs(), OWNER_TIMEOUT_MILLIS)
+          .map(
+              response ->
+                  new SchemaChangeOwner(
+                      null,
+                      ((MetadataResponse.Jobs) response)
+                          .jobs().stream().anyMatch(SchemaChangeStatus::isProgressing)));
+    }
+    return send(new MetadataRequest.GetJobOwner(), OWNER_TIMEOUT_MILLIS)
+        .map(response -> ((MetadataResponse.JobOwner) response).owner());
   }
 
   private Promise<Optional<MetadataResponse>> callLeader(MetadataRequest request) {

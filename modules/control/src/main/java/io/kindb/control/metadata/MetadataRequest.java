@@ -113,4 +113,9 @@ public sealed interface MetadataRequest {
    */
   @Tag(25)
   record EndBlock(long jobId) implements MetadataRequest {}
+
+  /** Yields {@code JobOwner}. */
+  @Tag(26)
+  @Since(4)
+  record GetJobOwner() implements MetadataRequest {}
 }

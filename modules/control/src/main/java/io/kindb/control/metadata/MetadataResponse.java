@@ -3,6 +3,8 @@ package io.kindb.control.metadata;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.SchemaChangeStatus;
 import io.kindb.control.image.ImageUpdate;
+import io.kindb.kvclient.SchemaChangeOwner;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,4 +51,8 @@ public sealed interface MetadataResponse {
   /** A batch has stopped at {@code catalogVersion}, which is rolled out. */
   @Tag(20)
   record BatchFinished(long catalogVersion, @Nullable JobError error) implements MetadataResponse {}
+
+  @Tag(21)
+  @Since(4)
+  record JobOwner(SchemaChangeOwner owner) implements MetadataResponse {}
 }

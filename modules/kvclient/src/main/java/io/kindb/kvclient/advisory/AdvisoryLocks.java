@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  * still holds the key. Invariant: a stored holder is replaced only after its loop has denied
  * holding the key, or does not answer and its node is dead or removed. Such a node may still be
  * running, so a session calls {@link Lock#confirm} before each statement. Replacing such a holder
- * also changes the row's key stamp, which is a condition of the session's commits.
+ * also changes the row's key stamp, which is a condition of the session's commits. A schema change
+ * can outlast its session's process, so the holders of a failed node stay active until that node's
+ * change has ended.
  */
 public final class AdvisoryLocks {
   private record HolderStatus(boolean active, @Since(4) int processId) {}
@@ -43,6 +45,9 @@ public final class AdvisoryLocks {
   private static final Service<Holder, HolderStatus> HOLDER_SERVICE =
       new Service<>(39, RecordCodec.create(Holder.class), RecordCodec.create(HolderStatus.class));
   private static final long QUERY_TIMEOUT_MILLIS = 1_000;
+
+  /** The bits that all tokens of one run of a loop share. */
+  private static final long RUN_MASK = -1L << 36;
 
   /** The outcome of an attempt at a key. */
   public sealed interface Acquisition {}
@@ -72,13 +77,13 @@ public final class AdvisoryLocks {
   /** The acquisitions that are held or in progress. */
   private final Map<Holder, Integer> processIdsByHolder = new HashMap<>();
 
+  /** The latest token, or 0 before the first. */
+  private long lastToken;
+
   /** Must be called on the gateway's loop when the node starts, to answer for its earlier runs. */
   public AdvisoryLocks(Gateway gateway) {
     this.gateway = gateway;
-    gateway
-        .loop()
-        .getMessenger()
-        .serve(HOLDER_SERVICE, (_, holder) -> Promise.of(describeHolder(holder)));
+    gateway.loop().getMessenger().serve(HOLDER_SERVICE, (_, holder) -> describeHolder(holder));
   }
 
   /**
@@ -86,12 +91,12 @@ public final class AdvisoryLocks {
    * 54000.
    */
   public Promise<Acquisition> tryAcquire(AdvisoryKey key, int processId) {
+    lastToken =
+        lastToken == 0
+            ? gateway.loop().getRandom().nextLong()
+            : (lastToken & RUN_MASK) | ((lastToken + 1) & ~RUN_MASK);
     var holder =
-        new Holder(
-            key,
-            gateway.network().getLocalNodeId(),
-            gateway.loop().getIndex(),
-            gateway.loop().getRandom().nextLong());
+        new Holder(key, gateway.network().getLocalNodeId(), gateway.loop().getIndex(), lastToken);
     processIdsByHolder.put(holder, processId);
     return InternalRows.executeWithRetries(gateway, rows -> attemptAcquisition(rows, holder))
         .handle(
@@ -107,10 +112,25 @@ public final class AdvisoryLocks {
             });
   }
 
-  private HolderStatus describeHolder(Holder holder) {
-    return new HolderStatus(
-        processIdsByHolder.containsKey(holder),
-        gateway.clusterVersion().getActive() >= 4 ? processIdsByHolder.getOrDefault(holder, 0) : 0);
+  private Promise<HolderStatus> describeHolder(Holder holder) {
+    if (((holder.token() ^ lastToken) & RUN_MASK) != 0) {
+      return mayChangeSchema(holder).map(isActive -> new HolderStatus(isActive, 0));
+    }
+    return Promise.of(
+        new HolderStatus(
+            processIdsByHolder.containsKey(holder),
+            gateway.clusterVersion().getActive() >= 4
+                ? processIdsByHolder.getOrDefault(holder, 0)
+                : 0));
+  }
+
+  /** Yields whether a schema change of the failed {@code holder} may still take effect. */
+  private Promise<Boolean> mayChangeSchema(Holder holder) {
+    return gateway
+        .cluster()
+        .fetchSchemaChangeOwner(gateway.loop())
+        .handle(
+            owner -> Promise.of(owner.mayOutlastSessionOf(holder.nodeId())), _ -> Promise.of(true));
   }
 
   private final class HeldLock implements Lock {
@@ -219,10 +239,10 @@ public final class AdvisoryLocks {
         .map(status -> status.active ? HolderState.ACTIVE : HolderState.ENDED)
         .recover(
             _ ->
-                Promise.of(
-                    gateway.cluster().isNodeDeadOrRemoved(holder.nodeId())
-                        ? HolderState.EXPIRED
-                        : HolderState.ACTIVE));
+                gateway.cluster().isNodeDeadOrRemoved(holder.nodeId())
+                    ? mayChangeSchema(holder)
+                        .map(isActive -> isActive ? HolderState.ACTIVE : HolderState.EXPIRED)
+                    : Promise.of(HolderState.ACTIVE));
   }
 
   private Promise<HolderStatus> queryHolder(Holder holder) {

@@ -2,6 +2,7 @@ package io.kindb.kvclient.lock;
 
 import io.kindb.catalog.Keys;
 import io.kindb.kvclient.AttemptFence;
+import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.PartitionRouter;
 import io.kindb.kvclient.RetryException;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,11 @@ public final class LockRegistry {
   private final FollowedTerms followedTerms;
   private final Map<Integer, Integer> schemaWaitCountsByProcessId = new HashMap<>();
   private final Map<TransactionId, TransactionLocks> transactionsByOwner = new LinkedHashMap<>();
+
+  /** This loop's latest schema change. The cluster runs one at a time. */
+  private @Nullable TransactionId schemaRequestId;
+
+  private int schemaProcessId;
 
   /** Must be called on {@code loop} when the node starts, to answer for its earlier runs. */
   public LockRegistry(EventLoop loop, PartitionRouter router, FollowedTerms followedTerms) {
@@ -88,15 +95,15 @@ public final class LockRegistry {
   }
 
   /** Yields the sessions that the session {@code processId} of this loop waits for. */
-  public Promise<List<Integer>> listBlockers(int processId) {
+  public Promise<List<Integer>> listBlockers(int processId, ClusterView cluster) {
+    if (schemaWaitCountsByProcessId.containsKey(processId)) {
+      return listSchemaBlockers(cluster)
+          .map(ids -> ids.stream().filter(id -> id != processId).toList());
+    }
     for (TransactionLocks transaction : transactionsByOwner.values()) {
       Status status = transaction.getStatus();
       if (status.processId == processId && status.currentWait != null) {
-        return fetchBlockers(status.currentWait)
-            .then(blockers -> Parallel.map(blockers, owner -> fetchStatus(owner, false)))
-            .map(
-                statuses ->
-                    statuses.stream().map(Status::processId).filter(id -> id != 0).toList());
+        return fetchBlockers(status.currentWait).then(this::fetchProcessIds);
       }
     }
     return Promise.of(List.of());
@@ -114,8 +121,26 @@ public final class LockRegistry {
                 processId, (_, count) -> count == 1 ? null : count - 1));
   }
 
-  public boolean awaitsSchemaChange(int processId) {
-    return schemaWaitCountsByProcessId.containsKey(processId);
+  /**
+   * Notes that the session {@code processId} has started the schema change of {@code requestId}.
+   */
+  public void recordSchemaChange(TransactionId requestId, int processId) {
+    schemaRequestId = requestId;
+    schemaProcessId = processId;
+  }
+
+  /** Yields no session if the metadata leader does not answer. */
+  private Promise<List<Integer>> listSchemaBlockers(ClusterView cluster) {
+    return cluster
+        .fetchSchemaChangeOwner(loop)
+        .handle(
+            owner -> fetchProcessIds(Stream.ofNullable(owner.requestId()).toList()),
+            _ -> Promise.of(List.of()));
+  }
+
+  private Promise<List<Integer>> fetchProcessIds(List<TransactionId> owners) {
+    return Parallel.map(owners, owner -> fetchStatus(owner, false))
+        .map(statuses -> statuses.stream().map(Status::processId).filter(id -> id != 0).toList());
   }
 
   void addTransaction(TransactionId owner, TransactionLocks transaction) {
@@ -155,7 +180,7 @@ public final class LockRegistry {
   private Status answerStatusQuery(StatusQuery query) {
     TransactionLocks transaction = transactionsByOwner.get(query.owner);
     if (transaction == null) {
-      return ENDED;
+      return query.owner.equals(schemaRequestId) ? new Status(schemaProcessId, null) : ENDED;
     }
     if (query.endsSchemaWait) {
       transaction.endSchemaWait();

@@ -350,10 +350,6 @@ final class ClientSession implements Session {
                     : Promise.of(blockers));
   }
 
-  boolean awaitsSchemaChange() {
-    return engine.getServices().database().awaitsSchemaChange(state.getProcessId());
-  }
-
   Promise<SessionStatus> describeSession(int nodeId) {
     return runningInterruption != null
         ? listBlockers().map(blockers -> state.describeSession(nodeId, true, blockers))

@@ -7,7 +7,6 @@ import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
-import io.kindb.runtime.Since;
 import io.kindb.sql.activity.SessionStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +26,7 @@ public final class SessionDirectory {
   private static final int SESSION_NUMBER_COUNT = 1 << SESSION_BITS;
   private static final int MAX_NODE_ID = Integer.MAX_VALUE >> SESSION_BITS;
   private static final long SIGNAL_TIMEOUT_MILLIS = 2_000;
-  private static final Blockers NO_BLOCKERS = new Blockers(List.of(), false);
+  private static final Blockers NO_BLOCKERS = new Blockers(List.of());
   private static final Service<Signal, Receipt> SERVICE =
       new Service<>(70, RecordCodec.create(Signal.class), RecordCodec.create(Receipt.class));
   private static final Service<BlockerQuery, Blockers> BLOCKER_SERVICE =
@@ -49,7 +48,7 @@ public final class SessionDirectory {
 
   record BlockerQuery(int processId) {}
 
-  record Blockers(List<Integer> processIds, @Since(4) boolean awaitsSchemaChange) {}
+  record Blockers(List<Integer> processIds) {}
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -114,16 +113,7 @@ public final class SessionDirectory {
 
   private Promise<Blockers> listBlockers(int processId) {
     ClientSession session = sessionsByProcessId.get(processId);
-    return session == null
-        ? Promise.of(NO_BLOCKERS)
-        : session
-            .listBlockers()
-            .map(
-                processIds ->
-                    new Blockers(
-                        processIds,
-                        runtime.getClusterVersion().getActive() >= 4
-                            && session.awaitsSchemaChange()));
+    return session == null ? Promise.of(NO_BLOCKERS) : session.listBlockers().map(Blockers::new);
   }
 
   private Promise<Receipt> deliverSignal(Signal signal) {

@@ -336,14 +336,7 @@ final class SessionState implements SessionContext {
 
   @Override
   public Promise<List<Integer>> listBlockers(int targetProcessId) {
-    // The cluster runs one schema change at a time.
-    return directory
-        .fetchBlockers(targetProcessId)
-        .map(
-            blockers ->
-                blockers.awaitsSchemaChange() && block.findStagedSchema() != null
-                    ? List.of(getProcessId())
-                    : blockers.processIds());
+    return directory.fetchBlockers(targetProcessId).map(SessionDirectory.Blockers::processIds);
   }
 
   private Promise<Boolean> warnOfUndeliveredSignal(String message) {

@@ -75,12 +75,10 @@ public final class ClusterDatabase implements Database {
   }
 
   @Override
-  public boolean awaitsSchemaChange(int processId) {
-    return resources.gateway().lockRegistry().awaitsSchemaChange(processId);
-  }
-
-  @Override
   public Promise<List<Integer>> listBlockers(int processId) {
-    return resources.gateway().lockRegistry().listBlockers(processId);
+    return resources
+        .gateway()
+        .lockRegistry()
+        .listBlockers(processId, resources.gateway().cluster());
   }
 }

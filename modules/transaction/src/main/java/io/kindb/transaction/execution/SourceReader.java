@@ -188,7 +188,7 @@ final class SourceReader {
                 () ->
                     pageSupplier
                         .get()
-                        .then(mapper::apply)
+                        .then(mapper)
                         .map(
                             page -> {
                               page.stream().filter(Objects::nonNull).forEach(rows::add);
