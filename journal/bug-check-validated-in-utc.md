@@ -16,8 +16,8 @@ The session's time zone is one of the `StatementSettings`, and `Work.ValidateRow
 
 ## Cost
 
-The job's time zone is a field of cluster version 4. Until that is active, the workers still validate in UTC.
+The job's time zone is a field of cluster version 4. Until that is active, the workers know only UTC, and the first fix left them to it. A session in another zone now validates each `CHECK` itself, in a block of its own if necessary. One node then scans the table.
 
 ## Test
 
-`MigrationConstraintTest.checkIsValidatedInTheTimeZoneOfTheSession`, `bufferedRowMeetsANewCheckInTheTimeZoneOfItsSession` and `checkIsValidatedWithTheRenamedLabel`.
+`MigrationConstraintTest.checkIsValidatedInTheTimeZoneOfTheSession`, `bufferedRowMeetsANewCheckInTheTimeZoneOfItsSession` and `checkIsValidatedWithTheRenamedLabel`. `MigrationDuringUpgradeTest` covers cluster version 3.

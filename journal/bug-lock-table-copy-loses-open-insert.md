@@ -22,8 +22,8 @@ A second tester found four faults in the first version, each of which now has a 
 
 ## Cost
 
-Open transactions that wrote such a table get 40001, even if their columns were not copied. The epochs are a field of cluster version 4. Until that is active all tables share one epoch, which counts only for a table whose definition has changed too. So `LOCK TABLE` without DDL then lets an open transaction commit after the block (`MigrationDuringUpgradeTest`). Sessions on nodes of the earlier release keep its behavior.
+Open transactions that wrote such a table get 40001, even if their columns were not copied. The epochs are a field of cluster version 4. Until that is active all tables share one epoch, which at first counted only for a table whose definition had changed too. So `LOCK TABLE` without DDL let an open transaction commit after the block. It now counts for the tables that the node has seen locked (`TableLockHistory`), and for all tables on a node that has skipped a catalog version. Sessions on nodes of the earlier release keep its behavior.
 
 ## Test
 
-`MigrationLockTest.insertThatIsBufferedAtTheLockFailsIfTheTableIsRead` and `bufferedInsertDoesNotGetTheDefaultOfAReplacedColumn`.
+`MigrationLockTest.insertThatIsBufferedAtTheLockFailsIfTheTableIsRead` and `bufferedInsertDoesNotGetTheDefaultOfAReplacedColumn`. `MigrationDuringUpgradeTest` covers cluster version 3.

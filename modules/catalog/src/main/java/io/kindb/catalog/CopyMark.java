@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * those cannot commit in a later epoch. An epoch is the catalog version on which its block began.
  *
  * @param baseVersion the epoch that all tables share before cluster version 4. It concerns only the
- *     tables whose definition has changed with it
+ *     tables that its block has locked, according to the {@link TableLockHistory}
  */
 @Tag(5)
 @Since(3)

@@ -15,6 +15,7 @@ public final class SchemaRegistry {
 
   private final IndexExpressions.Compiler compiler;
   private final List<Runnable> installListeners = new ArrayList<>();
+  private final TableLockHistory lockHistory = new TableLockHistory();
   private volatile @Nullable Versions versions;
 
   /** Creates a registry for a node that has no SQL layer. */
@@ -35,6 +36,10 @@ public final class SchemaRegistry {
       if (previousSchema == null && previous != null) {
         previousSchema = new Schema(previous, partitionCount, compiler, Set.of());
       }
+      if (previous != null) {
+        lockHistory.recordCatalog(previous);
+      }
+      lockHistory.recordCatalog(latest);
       versions =
           new Versions(
               new Schema(latest, partitionCount, compiler, Set.of()),
@@ -42,6 +47,10 @@ public final class SchemaRegistry {
               previousSchema == null ? null : new CascadeReach(previousSchema, latest));
       installListeners.forEach(Runnable::run);
     }
+  }
+
+  public TableLockHistory getLockHistory() {
+    return lockHistory;
   }
 
   /** Calls {@code listener} after each new version, on the thread that has installed it. */

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.catalog.SqlState;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
-import io.kindb.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Migrations at cluster version 3, whose formats have no table epochs and no time zone of a job.
@@ -36,7 +37,6 @@ class MigrationDuringUpgradeTest {
   }
 
   @Test
-  @ExpectedFailure("LOCK TABLE without DDL does not cover open transactions at cluster version 3")
   void lockCoversABufferedInsertIntoAnUnalteredTable() {
     writer.query("BEGIN; INSERT INTO prices VALUES (7)");
     migration.query("BEGIN; LOCK TABLE prices; UPDATE prices SET amount = amount * 100; COMMIT");
@@ -46,7 +46,6 @@ class MigrationDuringUpgradeTest {
   }
 
   @Test
-  @ExpectedFailure("a job validates a CHECK in UTC at cluster version 3")
   void checkIsValidatedInTheTimeZoneOfTheSession() {
     migration.query(
         "SET TimeZone = 'America/New_York'; INSERT INTO events VALUES ('2020-01-01 22:00')");
@@ -56,5 +55,33 @@ class MigrationDuringUpgradeTest {
                 .awaitResult("ALTER TABLE events ADD CHECK (due_at::date = '2020-01-01')")
                 .error())
         .isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE events ADD CHECK (due_at::date = '%s')",
+        "SELECT 1; ALTER TABLE events ADD CHECK (due_at::date = '%s')",
+        "ALTER TABLE events ADD CONSTRAINT due CHECK (due_at::date = '%s') NOT VALID; ALTER TABLE events VALIDATE CONSTRAINT due",
+        "ALTER TABLE events ADD token uuid DEFAULT gen_random_uuid(), ADD CHECK (due_at::date = '%s')"
+      })
+  void checkThatHoldsOnlyInUtcIsRefused(String statement) {
+    migration.query(
+        "SET TimeZone = 'America/New_York'; INSERT INTO events VALUES ('2020-01-01 22:00')");
+
+    assertThat(migration.awaitResult(statement.formatted("2020-01-02")).getSqlState())
+        .isEqualTo(SqlState.CHECK_VIOLATION);
+    migration.query(statement.formatted("2020-01-01"));
+  }
+
+  @Test
+  void lockCoversABufferedInsertOnANodeThatMissedIt() {
+    writer.query("BEGIN; INSERT INTO prices VALUES (7)");
+    cluster.getMachine(1).pause();
+    migration.query("BEGIN; LOCK TABLE prices; UPDATE prices SET amount = amount * 100; COMMIT");
+    migration.query("CREATE INDEX ON events (due_at)");
+    cluster.getMachine(1).resume();
+
+    assertThat(writer.awaitResult("COMMIT").error()).hasMessageContaining("was altered");
   }
 }

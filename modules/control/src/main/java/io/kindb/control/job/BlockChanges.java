@@ -76,7 +76,11 @@ final class BlockChanges implements StagedChanges {
     }
     var first = new FirstChange(binder);
     return jobs.startJob(
-            statement, first::planJob, settings, selectTurnTimeoutMillis(settings), cancellation)
+            statement,
+            (catalog, header) -> first.planJob(catalog, header, settings),
+            settings,
+            selectTurnTimeoutMillis(settings),
+            cancellation)
         .recover(failure -> Promise.failed(convertStartFailure(failure)))
         .then(
             jobId -> jobId.isEmpty() ? Promise.done() : first.stageChange(settings, cancellation));
@@ -157,10 +161,18 @@ final class BlockChanges implements StagedChanges {
         : timeoutMillis;
   }
 
+  private StatementStage createStage(
+      StagedCatalog staged, SchemaChange change, StatementSettings settings) {
+    return new StatementStage(
+        staged,
+        change,
+        jobs.gateway().clusterVersion().getActive(),
+        jobs.supportsTimeZone(settings.timeZone()));
+  }
+
   private Promise<Unit> stageChange(
       SchemaChange change, StatementSettings settings, Promise<Unit> cancellation) {
-    var stage =
-        new StatementStage(history.getLast(), change, jobs.gateway().clusterVersion().getActive());
+    var stage = createStage(history.getLast(), change, settings);
     return staging
         .expandDeletes(stage.listChangedTableIds(), settings.cancellation())
         .then(
@@ -310,17 +322,14 @@ final class BlockChanges implements StagedChanges {
       this.binder = binder;
     }
 
-    JobClient.PlannedJob planJob(Catalog catalog, JobHeader jobHeader) {
+    JobClient.PlannedJob planJob(Catalog catalog, JobHeader jobHeader, StatementSettings settings) {
       header = jobHeader;
       base = catalog;
       change = binder.apply(catalog);
       List<Step> steps =
           change.lockedTableIds().isEmpty()
               ? SchemaChangePlanner.planChange(catalog, change)
-              : new StatementStage(
-                      StagedCatalog.create(catalog),
-                      change,
-                      jobs.gateway().clusterVersion().getActive())
+              : createStage(StagedCatalog.create(catalog), change, settings)
                   .planStatement(Set.of(), renamer)
                   .batch()
                   .steps();

@@ -20,6 +20,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.StatementSettings;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -130,6 +131,12 @@ record JobClient(
         Math.min(
             gateway.loop().getMemoryBudget().getCapacityBytes(),
             fetcher.getMinMemoryBudgetBytes()));
+  }
+
+  /** Returns whether a job's workers can evaluate a CHECK in {@code timeZone}. */
+  boolean supportsTimeZone(ZoneId timeZone) {
+    return gateway.clusterVersion().getActive() >= TIME_ZONE_CLUSTER_VERSION
+        || timeZone.normalized().equals(ZoneOffset.UTC);
   }
 
   /** Returns {@code steps} with the session's {@code timeZone}, if every node can read that. */

@@ -52,6 +52,7 @@ public final class StatementStage {
 
   private final StagedCatalog previous;
   private final int clusterVersion;
+  private final boolean workersHaveTimeZone;
   private final ViewChange change;
   private final SchemaChange schemaChange;
   private final CatalogDelta delta;
@@ -64,7 +65,13 @@ public final class StatementStage {
   private final Set<Integer> writtenTableIds = new TreeSet<>();
   private final List<Work> copies = new ArrayList<>();
 
-  public StatementStage(StagedCatalog previous, SchemaChange schemaChange, int clusterVersion) {
+  /** Unless {@code workersHaveTimeZone}, that of the session, the block validates each CHECK. */
+  public StatementStage(
+      StagedCatalog previous,
+      SchemaChange schemaChange,
+      int clusterVersion,
+      boolean workersHaveTimeZone) {
+    this.workersHaveTimeZone = workersHaveTimeZone;
     this.clusterVersion = clusterVersion;
     this.previous = previous;
     this.schemaChange = schemaChange;
@@ -281,6 +288,7 @@ public final class StatementStage {
       return false;
     }
     return tableIds.stream().anyMatch(writtenTableIds::contains)
+        || (work.mayDependOnTimeZone() && !workersHaveTimeZone)
         || (work instanceof Work.ValidateRows && hasNewColumnType(scannedId));
   }
 

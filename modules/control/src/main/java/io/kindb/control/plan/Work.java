@@ -19,6 +19,10 @@ public sealed interface Work {
     return this;
   }
 
+  default boolean mayDependOnTimeZone() {
+    return false;
+  }
+
   /** Adds the entries that existing rows have in the indexes {@code indexIds}. */
   @Tag(1)
   record Backfill(int tableId, List<Integer> indexIds) implements Work {}
@@ -47,6 +51,11 @@ public sealed interface Work {
     @Override
     public Work withTimeZone(ZoneId timeZone) {
       return new ValidateRows(tableId, notNullColumnIds, checks, matchFullKeys, timeZone.getId());
+    }
+
+    @Override
+    public boolean mayDependOnTimeZone() {
+      return !checks.isEmpty();
     }
 
     ValidateRows mapChecks(UnaryOperator<CheckConstraint> mapper) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableLockHistory;
 import io.kindb.kvclient.AttemptFence;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.KeyBatch;
@@ -65,6 +66,10 @@ public final class KeyReader {
     this.snapshot = snapshot;
     sender = new ReadSender(gateway, fence.getTag(), partitionCount, cancellationCheck);
     snapshotReader = new SnapshotReader(sender, snapshot);
+  }
+
+  public TableLockHistory getLockHistory() {
+    return gateway.cluster().getSchemas().getLockHistory();
   }
 
   public int getClusterVersion() {

@@ -4,9 +4,9 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.control.BlockRequiredException;
 import io.kindb.control.SchemaChange;
 import io.kindb.partition.protocol.SequenceCounter;
-import io.kindb.runtime.ExpectedFailure;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.HashMap;
@@ -18,16 +18,6 @@ import java.util.function.Function;
  * statement has been staged, since only then no other session can pass the new bounds.
  */
 public final class SequenceBoundsCheck {
-  /** Ends a statement outside a block that narrows a sequence, before it has changed anything. */
-  public static final class BlockRequiredException extends RuntimeException
-      implements ExpectedFailure {
-    private static final long serialVersionUID = 1;
-
-    BlockRequiredException() {
-      super(null, null, false, false);
-    }
-  }
-
   private final Function<Sequence, Promise<SequenceCounter>> counterReader;
   private List<Sequence> narrowedSequences = List.of();
 

@@ -2,6 +2,7 @@ package io.kindb.sql.session;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.control.BlockRequiredException;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -10,7 +11,6 @@ import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.ddl.DdlExecutor;
-import io.kindb.sql.ddl.SequenceBoundsCheck;
 import io.kindb.sql.execution.SessionEvaluation;
 import io.kindb.sql.execution.SessionLocks;
 import io.kindb.transaction.StatementSettings;
@@ -112,7 +112,7 @@ final class StatementDispatcher {
                 // A job does not know the reason for its cancellation.
                 interruption.getCancellation().throwIfCancelled();
               }
-              return failure instanceof SequenceBoundsCheck.BlockRequiredException
+              return failure instanceof BlockRequiredException
                   ? executeInOwnBlock(statement, interruption)
                   : Promise.failed(failure);
             });

@@ -38,7 +38,7 @@ final class CheckedCatalog {
     tableIds.addAll(lockedRelationIds);
     var mark =
         new CopyMark(
-            0,
+            CopyMark.getMark(catalog).baseVersion(),
             CopyMark.getMark(catalog).tableEpochs().stream()
                 .filter(entry -> tableIds.contains(entry.tableId()))
                 .toList());

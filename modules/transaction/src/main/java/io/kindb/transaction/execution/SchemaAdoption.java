@@ -1,5 +1,6 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.catalog.TableLockHistory;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Column;
@@ -54,7 +55,7 @@ final class SchemaAdoption {
     var alteredTables = new ArrayList<TableSchema>();
     for (TableSchema table :
         buffer.collectDeltas(previous, 0).stream().map(RowDelta::table).distinct().toList()) {
-      if (!isSameDefinition(table, getSuccessor(table, previous, scope.schema()))) {
+      if (!isSameDefinition(table, getSuccessor(table, previous, scope))) {
         alteredTables.add(table);
       }
     }
@@ -66,7 +67,7 @@ final class SchemaAdoption {
     }
     for (Edge edge : edges) {
       if (edge.getDeleteBehavior().changesChildren()
-          && hasNewEpoch(edge.getChild(), previous, scope.schema())) {
+          && hasNewEpoch(edge.getChild(), previous, scope.schema(), scope.keys().getLockHistory())) {
         throw createAlteredError(edge.getChild());
       }
     }
@@ -130,10 +131,11 @@ final class SchemaAdoption {
    * Returns {@code table} of {@code previous} as {@code schema} has it. Throws if it takes no
    * earlier writes.
    */
-  private static TableSchema getSuccessor(TableSchema table, Schema previous, Schema schema) {
+  private static TableSchema getSuccessor(TableSchema table, Schema previous, WriteScope scope) {
+    Schema schema = scope.schema();
     TableSchema current = schema.findTable(table.getId());
     if (current == null
-        || hasNewEpoch(table, previous, schema)
+        || hasNewEpoch(table, previous, schema, scope.keys().getLockHistory())
         || hasLostName(table, schema)
         || !listActions(current.getParentEdges())
             .containsAll(listActions(table.getParentEdges()))) {
@@ -197,9 +199,9 @@ final class SchemaAdoption {
    * Returns whether {@code table} of {@code previous} has another definition or epoch in {@code
    * schema}.
    */
-  static boolean isAltered(TableSchema table, Schema previous, Schema schema) {
+  static boolean isAltered(TableSchema table, Schema previous, Schema schema, TableLockHistory lockHistory) {
     TableSchema current = schema.findTable(table.getId());
-    return current == null || !isUnchanged(table, current) || hasNewEpoch(table, previous, schema);
+    return current == null || !isUnchanged(table, current) || hasNewEpoch(table, previous, schema, lockHistory);
   }
 
   /**
@@ -256,12 +258,13 @@ final class SchemaAdoption {
             });
   }
 
-  static boolean hasNewEpoch(TableSchema table, Schema previous, Schema schema) {
-    CopyMark previousMark = CopyMark.getMark(previous.getCatalog());
+  static boolean hasNewEpoch(TableSchema table, Schema previous, Schema schema, TableLockHistory lockHistory) {
+CopyMark previousMark = CopyMark.getMark(previous.getCatalog());
     CopyMark mark = CopyMark.getMark(schema.getCatalog());
     return mark.getEpoch(table.getId()) != previousMark.getEpoch(table.getId())
         || (mark.baseVersion() != previousMark.baseVersion()
-            && !isSameDefinition(table, schema.getTable(table.getId())));
+            && lockHistory
+                .mayHaveBeenLocked(table.getId(), previous.getVersion()));
   }
 
   private static boolean hasLostName(TableSchema table, Schema schema) {

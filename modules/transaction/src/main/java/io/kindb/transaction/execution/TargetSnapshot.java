@@ -1,5 +1,6 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.catalog.TableLockHistory;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.IndexSchema;
@@ -60,7 +61,7 @@ final class TargetSnapshot {
   private boolean hasAwaitedMigration(Schema previous, Schema attemptSchema) {
     return state.getLockWaitCounts().forMigrations() > earlierWaits.forMigrations()
         && lockedTables.stream()
-            .anyMatch(table -> SchemaAdoption.isAltered(table, previous, attemptSchema));
+            .anyMatch(table -> SchemaAdoption.isAltered(table, previous, attemptSchema, getLockHistory()));
   }
 
   boolean isFixedAt(long attemptTimestamp) {
@@ -89,7 +90,7 @@ final class TargetSnapshot {
   /** Returns whether the holder of a table lock may have replaced the rows of {@code table}. */
   boolean hasReplacedRows(TableSchema table, Schema attemptSchema) {
     return requireNonNull(schema).findTable(table.getId()) == null
-        || SchemaAdoption.hasNewEpoch(schema.getTable(table.getId()), schema, attemptSchema);
+        || SchemaAdoption.hasNewEpoch(schema.getTable(table.getId()), schema, attemptSchema, getLockHistory());
   }
 
   /** See {@link io.kindb.transaction.TargetFilter}. */
@@ -151,7 +152,9 @@ final class TargetSnapshot {
     return !fixed || isFixedAt(attemptTimestamp);
   }
 
-  private boolean keepsLineages() {
+  private TableLockHistory getLockHistory() { return state.getGateway().cluster().getSchemas().getLockHistory(); }
+
+private boolean keepsLineages() {
     return state.getGateway().clusterVersion().getActive() >= 4;
   }
 }
