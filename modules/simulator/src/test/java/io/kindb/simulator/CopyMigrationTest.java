@@ -174,6 +174,29 @@ class CopyMigrationTest {
   }
 
   @Test
+  void fillThatMissesARowWithANewPrimaryKeyFailsTheCommit() {
+    migration.query("BEGIN; ALTER TABLE tasks ADD CHECK (points > 0); SELECT count(*) FROM tasks");
+    other.query("UPDATE tasks SET id = 0 WHERE id = 1");
+    migration.query("ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
+
+    assertCommitIsRefused();
+  }
+
+  @Test
+  void rowThatAnUpdateFoundDeletedStaysDeleted() {
+    other.query("BEGIN; DELETE FROM tasks WHERE id = 1");
+    Promise<SqlResult> update =
+        migration.execute(
+            "BEGIN; ALTER TABLE tasks ADD score int; SAVEPOINT s; UPDATE tasks SET score = points");
+    simulation.runFor(1_000);
+    other.query("COMMIT");
+    simulation.await(update).requireSuccess();
+
+    assertThat(migration.query("SELECT id FROM tasks WHERE score IS NULL")).isEmpty();
+    migration.query("COMMIT");
+  }
+
+  @Test
   void fillAfterLockTableCompletesAnEarlierFill() {
     migration.query("BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
     other.query("INSERT INTO tasks VALUES (0, 0, 1)");

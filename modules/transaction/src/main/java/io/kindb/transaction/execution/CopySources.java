@@ -144,6 +144,24 @@ final class CopySources {
                     : Promise.done());
   }
 
+  /** Fails with SQLSTATE 40001 if an UPDATE may have missed a row whose primary key had changed. */
+  Promise<Unit> checkMovedRows(
+      TableSchema table, Function<@Nullable Snapshot, KeyReader> readerFactory) {
+    Set<Long> lineages = getHistory(table.getId()).getMissedLineages(table.getId());
+    return lineages.isEmpty()
+        ? Promise.done()
+        : TableScan.visitRows(
+                readerFactory.apply(null),
+                table,
+                row -> {
+                  if (isConcurrentWrite(table.getId(), row)
+                      && lineages.contains(Row.getLineage(row.creationStamp()))) {
+                    throw createError(table.getTable());
+                  }
+                })
+            .map(_ -> Unit.VALUE);
+  }
+
   /** Notes that a statement has read a row of {@code table} that has lost a key or a reference. */
   void recordOutdatedKey(Table table) {
     outdatedTable = table;

@@ -1,5 +1,6 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.catalog.Column;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Table;
@@ -36,6 +37,7 @@ final class SourceHistory {
   private final Snapshot statementSnapshot;
   private final Snapshot firstSnapshot;
   private final int baseColumnCount;
+  private final int firstColumnCount;
 
   /** The indexes whose entries at the first snapshot, or in the buffer, match a repeated read. */
   private final List<Index> firstIndexes;
@@ -45,7 +47,12 @@ final class SourceHistory {
 
   private final Set<Destination> firstDestinations = new HashSet<>();
   private final Set<Destination> currentDestinations = new HashSet<>();
+
+  /** The lineages of the rows that a repeated read found gone, and that may have a new key. */
+  private final Set<Long> removedLineages = new HashSet<>();
+
   private long exportTimestamp;
+  private boolean hasSkippedRow;
   private boolean filled;
   private boolean repeatable = true;
   private boolean missesExportedRow;
@@ -54,6 +61,7 @@ final class SourceHistory {
   /** Pins {@code snapshot}, which must be certain. {@code table} is the block's definition. */
   SourceHistory(Table table, int baseColumnCount, Snapshot snapshot) {
     this.baseColumnCount = baseColumnCount;
+    firstColumnCount = table.columns().size();
     statementSnapshot = snapshot;
     firstSnapshot = snapshot.createCopy();
     firstIndexes = new ArrayList<>(table.indexes());
@@ -76,9 +84,18 @@ final class SourceHistory {
     return repeatable;
   }
 
-  /** Returns whether the block has stored values, which the first snapshot lacks. */
-  boolean isFilled() {
-    return filled;
+  /** Returns whether the first version of a deleted row may lack one of the block's updates. */
+  boolean hasIncompleteDeletedRows() {
+    return filled || hasSkippedRow;
+  }
+
+  /**
+   * Returns the lineages of the rows that an UPDATE of the table may have missed at their old key.
+   */
+  Set<Long> getMissedLineages(int tableId) {
+    return firstDestinations.stream().anyMatch(destination -> destination.tableId == tableId)
+        ? removedLineages
+        : Set.of();
   }
 
   /** Returns whether values may have left their rows. Otherwise a delete removes the copy too. */
@@ -114,6 +131,22 @@ final class SourceHistory {
 
   void recordDestination(Destination destination, boolean isCurrentRead) {
     (isCurrentRead ? currentDestinations : firstDestinations).add(destination);
+  }
+
+  void recordSkippedRow() {
+    hasSkippedRow = true;
+  }
+
+  /**
+   * No primary key changes while the block has an added column. {@code table} is its definition.
+   */
+  void recordRemovedRow(Table table, Row row) {
+    if (table.columns().stream()
+        .limit(firstColumnCount)
+        .skip(baseColumnCount)
+        .noneMatch(Column::isVisible)) {
+      removedLineages.add(Row.getLineage(row.creationStamp()));
+    }
   }
 
   void recordFill() {

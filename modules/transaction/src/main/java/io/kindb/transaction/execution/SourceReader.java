@@ -113,6 +113,9 @@ final class SourceReader {
    * @param assignedIds the columns that the statement assigns, if it is an UPDATE of this table
    */
   @Nullable Row selectVersion(Row row, @Nullable Row locked, List<Integer> assignedIds) {
+    if (locked == null) {
+      history.recordSkippedRow();
+    }
     if (!repeatsRead) {
       return locked;
     }
@@ -244,7 +247,8 @@ final class SourceReader {
       compareKeys(merged, current);
       return merged;
     }
-    if (!history.isFilled()) {
+    history.recordRemovedRow(table.getTable(), first);
+    if (!history.hasIncompleteDeletedRows()) {
       compareKeys(first, null);
       return first;
     }

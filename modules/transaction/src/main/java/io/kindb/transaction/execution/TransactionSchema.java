@@ -11,6 +11,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
+import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetrySchedule;
 import io.kindb.kvclient.read.KeyReader;
@@ -410,6 +411,19 @@ final class TransactionSchema implements SchemaStaging {
     TableSchema table = requireNonNull(base).getTable(tableId);
     return retryReads(
         () -> getCopySources().checkTable(table, createReaderFactory(cancellation)), cancellation);
+  }
+
+  @Override
+  public Promise<Unit> checkMovedRows(Cancellation cancellation) {
+    return retryReads(
+        () ->
+            Parallel.forEach(
+                getCopySources().listSourceIds(),
+                id ->
+                    getCopySources()
+                        .checkMovedRows(
+                            requireNonNull(base).getTable(id), createReaderFactory(cancellation))),
+        cancellation);
   }
 
   @Override
