@@ -22,7 +22,7 @@ Later statements read the table at the snapshot of its first read, which was alr
 
 Some reads cannot use that snapshot: after `LOCK TABLE` or a rewrite, through an index that it lacks, or when the pin is lost. `SourceHistory` then has `COMMIT` check the table, unless the later statements write all columns and tables that the earlier ones wrote. That exception keeps a second fill under `LOCK TABLE` that completes the first. It does not compare the two statements' expressions.
 
-The first version failed at least eight of 5,000 interleavings. A row that a locking `UPDATE` had found deleted returned unfilled (seed 1368). And a fill missed a row whose primary key had changed before the column was added (seed 2149); `COMMIT` now looks for its lineage, whose 24 bits can also match by chance.
+The first version failed at least eight of 5,000 interleavings. A row that a locking `UPDATE` had found deleted returned unfilled (seed 1368). And a fill missed a row whose primary key had changed before the column was added (seed 2149); `COMMIT` now looks for its lineage, whose 24 bits can also match by chance. Seed 9311 then showed a copy after `LOCK TABLE` that passed as the repetition of an empty one.
 
 ## Still open
 

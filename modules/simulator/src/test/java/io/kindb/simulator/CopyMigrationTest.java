@@ -197,6 +197,16 @@ class CopyMigrationTest {
   }
 
   @Test
+  void copyAfterLockTableDoesNotCompleteAnEmptyCopyToAnotherTable() {
+    migration.query(
+        "BEGIN; CREATE TABLE first (id int REFERENCES tasks); CREATE TABLE second (id int); INSERT INTO first SELECT id FROM tasks WHERE id < 1");
+    other.query("INSERT INTO tasks VALUES (0)");
+    migration.query("LOCK TABLE tasks; INSERT INTO second SELECT id FROM tasks WHERE id < 1");
+
+    assertCommitIsRefused();
+  }
+
+  @Test
   void fillAfterLockTableCompletesAnEarlierFill() {
     migration.query("BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
     other.query("INSERT INTO tasks VALUES (0, 0, 1)");

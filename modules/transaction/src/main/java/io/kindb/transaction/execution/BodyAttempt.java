@@ -138,7 +138,8 @@ final class BodyAttempt implements RowAccess {
   @Override
   public RowCursor scanRows(ScanRange range) {
     TableSchema table = range.table();
-    return RowCursor.defer(prepareRead(table, range.index())
+    return RowCursor.defer(
+        prepareRead(table, range.index())
             .map(
                 _ ->
                     isCopySource(table)
@@ -287,10 +288,13 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy) {
- Promise<List<@Nullable Row>> locked = lockNewestVersions(rows, policy);
- return sources == null ? locked : locked.map(versions -> getSources().selectVersions(rows, versions)); }
+    Promise<List<@Nullable Row>> locked = lockNewestVersions(rows, policy);
+    return sources == null
+        ? locked
+        : locked.map(versions -> getSources().selectVersions(rows, versions));
+  }
 
- private Promise<List<@Nullable Row>> lockNewestVersions(List<RowToLock> rows, WaitPolicy policy) {
+  private Promise<List<@Nullable Row>> lockNewestVersions(List<RowToLock> rows, WaitPolicy policy) {
     rows.forEach(row -> state.checkLockable(row.table()));
     List<RowToLock> targets =
         sharesPatchLock()

@@ -1,6 +1,5 @@
 package io.kindb.transaction.execution;
 
-import io.kindb.catalog.TableLockHistory;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Column;
@@ -15,6 +14,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.TableLockHistory;
 import io.kindb.catalog.TableSchema;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.RecordCodec;
@@ -67,7 +67,8 @@ final class SchemaAdoption {
     }
     for (Edge edge : edges) {
       if (edge.getDeleteBehavior().changesChildren()
-          && hasNewEpoch(edge.getChild(), previous, scope.schema(), scope.keys().getLockHistory())) {
+          && hasNewEpoch(
+              edge.getChild(), previous, scope.schema(), scope.keys().getLockHistory())) {
         throw createAlteredError(edge.getChild());
       }
     }
@@ -199,9 +200,12 @@ final class SchemaAdoption {
    * Returns whether {@code table} of {@code previous} has another definition or epoch in {@code
    * schema}.
    */
-  static boolean isAltered(TableSchema table, Schema previous, Schema schema, TableLockHistory lockHistory) {
+  static boolean isAltered(
+      TableSchema table, Schema previous, Schema schema, TableLockHistory lockHistory) {
     TableSchema current = schema.findTable(table.getId());
-    return current == null || !isUnchanged(table, current) || hasNewEpoch(table, previous, schema, lockHistory);
+    return current == null
+        || !isUnchanged(table, current)
+        || hasNewEpoch(table, previous, schema, lockHistory);
   }
 
   /**
@@ -258,13 +262,13 @@ final class SchemaAdoption {
             });
   }
 
-  static boolean hasNewEpoch(TableSchema table, Schema previous, Schema schema, TableLockHistory lockHistory) {
-CopyMark previousMark = CopyMark.getMark(previous.getCatalog());
+  static boolean hasNewEpoch(
+      TableSchema table, Schema previous, Schema schema, TableLockHistory lockHistory) {
+    CopyMark previousMark = CopyMark.getMark(previous.getCatalog());
     CopyMark mark = CopyMark.getMark(schema.getCatalog());
     return mark.getEpoch(table.getId()) != previousMark.getEpoch(table.getId())
         || (mark.baseVersion() != previousMark.baseVersion()
-            && lockHistory
-                .mayHaveBeenLocked(table.getId(), previous.getVersion()));
+            && lockHistory.mayHaveBeenLocked(table.getId(), previous.getVersion()));
   }
 
   private static boolean hasLostName(TableSchema table, Schema schema) {

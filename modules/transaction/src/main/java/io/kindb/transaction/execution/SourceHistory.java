@@ -29,6 +29,10 @@ final class SourceHistory {
     /** The client, or a write that has found no row. */
     static final Destination UNKNOWN = forRows(0);
 
+    boolean hasWholeRows() {
+      return columnId < 0;
+    }
+
     static Destination forRows(int tableId) {
       return new Destination(tableId, -1);
     }
@@ -183,16 +187,19 @@ final class SourceHistory {
    *     as a copy then, since the client may have inserted its result.
    */
   boolean mayBeInconsistent(boolean writesNewTable) {
+    boolean isCopied = hasWrite(firstDestinations, writesNewTable, true);
+    boolean isRewritten =
+        !firstDestinations.contains(Destination.UNKNOWN)
+            && currentDestinations.containsAll(firstDestinations);
     return conflicting
-        || (missesExportedRow && hasWrite(firstDestinations, writesNewTable, true))
-        || (hasWrite(currentDestinations, writesNewTable, false)
-            && !currentDestinations.containsAll(firstDestinations));
+        || (missesExportedRow && isCopied)
+        || (hasWrite(currentDestinations, writesNewTable || isCopied, false) && !isRewritten);
   }
 
   private static boolean hasWrite(
       Set<Destination> destinations, boolean writesNewTable, boolean wholeRowsOnly) {
     return destinations.stream()
-        .filter(destination -> !wholeRowsOnly || destination.columnId < 0)
+        .filter(destination -> !wholeRowsOnly || destination.hasWholeRows())
         .anyMatch(destination -> writesNewTable || !destination.equals(Destination.UNKNOWN));
   }
 

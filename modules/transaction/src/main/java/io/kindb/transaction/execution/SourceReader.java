@@ -77,7 +77,7 @@ final class SourceReader {
   /** Notes what the finished statement has written. */
   void recordDestinations(List<Destination> destinations) {
     destinations.forEach(destination -> history.recordDestination(destination, hasCurrentRead));
-    if (exportsRows) {
+    if (exportsRows && destinations.stream().noneMatch(Destination::hasWholeRows)) {
       history.recordDestination(Destination.UNKNOWN, hasCurrentRead);
     }
   }

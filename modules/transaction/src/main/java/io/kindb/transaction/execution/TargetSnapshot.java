@@ -1,11 +1,11 @@
 package io.kindb.transaction.execution;
 
-import io.kindb.catalog.TableLockHistory;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableLockHistory;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.lock.WaitCounts;
 import io.kindb.transaction.RowToLock;
@@ -61,7 +61,9 @@ final class TargetSnapshot {
   private boolean hasAwaitedMigration(Schema previous, Schema attemptSchema) {
     return state.getLockWaitCounts().forMigrations() > earlierWaits.forMigrations()
         && lockedTables.stream()
-            .anyMatch(table -> SchemaAdoption.isAltered(table, previous, attemptSchema, getLockHistory()));
+            .anyMatch(
+                table ->
+                    SchemaAdoption.isAltered(table, previous, attemptSchema, getLockHistory()));
   }
 
   boolean isFixedAt(long attemptTimestamp) {
@@ -90,7 +92,8 @@ final class TargetSnapshot {
   /** Returns whether the holder of a table lock may have replaced the rows of {@code table}. */
   boolean hasReplacedRows(TableSchema table, Schema attemptSchema) {
     return requireNonNull(schema).findTable(table.getId()) == null
-        || SchemaAdoption.hasNewEpoch(schema.getTable(table.getId()), schema, attemptSchema, getLockHistory());
+        || SchemaAdoption.hasNewEpoch(
+            schema.getTable(table.getId()), schema, attemptSchema, getLockHistory());
   }
 
   /** See {@link io.kindb.transaction.TargetFilter}. */
@@ -152,9 +155,11 @@ final class TargetSnapshot {
     return !fixed || isFixedAt(attemptTimestamp);
   }
 
-  private TableLockHistory getLockHistory() { return state.getGateway().cluster().getSchemas().getLockHistory(); }
+  private TableLockHistory getLockHistory() {
+    return state.getGateway().cluster().getSchemas().getLockHistory();
+  }
 
-private boolean keepsLineages() {
+  private boolean keepsLineages() {
     return state.getGateway().clusterVersion().getActive() >= 4;
   }
 }
