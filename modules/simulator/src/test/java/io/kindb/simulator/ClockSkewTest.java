@@ -6,7 +6,6 @@ import io.kindb.partition.protocol.MergedScan;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,8 +43,6 @@ class ClockSkewTest {
   }
 
   @Test
-  @ExpectedFailure(
-      "under clock skew, a snapshot can hold the later of two writes that overlap its start")
   void snapshotHasNoWriteWithoutItsPredecessor() {
     List<SimulatedConnection> writers =
         IntStream.range(0, NODE_COUNT).mapToObj(cluster::connect).toList();

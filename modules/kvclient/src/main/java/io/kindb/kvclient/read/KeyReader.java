@@ -65,7 +65,7 @@ public final class KeyReader {
     this.partitionCount = schema.getPartitionCount();
     this.snapshot = snapshot;
     sender = new ReadSender(gateway, fence.getTag(), partitionCount, cancellationCheck);
-    snapshotReader = new SnapshotReader(sender, snapshot);
+    snapshotReader = new SnapshotReader(gateway, sender, snapshot);
   }
 
   public TableLockHistory getLockHistory() {

@@ -2,9 +2,7 @@ package io.kindb.kvclient.read;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.KeyCodec;
-import io.kindb.catalog.Keys;
-import io.kindb.kvclient.Parallel;
+import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -14,10 +12,7 @@ import io.kindb.partition.read.PinRegistry;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import java.util.Collections;
-import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +26,12 @@ final class SnapshotReader {
    */
   private static final long PIN_HOLDER_RETRY_MILLIS = PinRegistry.IDLE_TIMEOUT_MILLIS;
 
+  private final Gateway gateway;
   private final ReadSender sender;
   private final @Nullable Snapshot snapshot;
 
-  SnapshotReader(ReadSender sender, @Nullable Snapshot snapshot) {
+  SnapshotReader(Gateway gateway, ReadSender sender, @Nullable Snapshot snapshot) {
+    this.gateway = gateway;
     this.sender = sender;
     this.snapshot = snapshot;
   }
@@ -58,12 +55,8 @@ final class SnapshotReader {
     // Some partition accepted the catalog version at the highest timestamp, so the version can read
     // it.
     Promise<Unit> observation =
-        observePartitions(ReadTime.LATEST)
-            .then(
-                timestamp ->
-                    snapshot.isRepeatable() || snapshot.retainsCatalog()
-                        ? excludeLaterWrites(timestamp)
-                        : Promise.of(timestamp))
+        new CertainTimestamp(gateway, sender)
+            .chooseTimestamp()
             .then(
                 timestamp -> {
                   snapshot.becomeCertain(timestamp, sender.getPartitionCount());
@@ -74,41 +67,6 @@ final class SnapshotReader {
                 });
     snapshot.setPendingTimestamp(observation);
     return observation;
-  }
-
-  /**
-   * Has every partition confirm the catalog version at {@code time}. Yields the highest timestamp.
-   */
-  private Promise<Long> observePartitions(ReadTime time) {
-    byte[] key = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, 0);
-    return sender
-        .sendMergedScan(new KeyRange(key, key, false, 0), time, 1, 1)
-        .then(
-            page ->
-                page.isPresent() ? Promise.of(page.get().timestamp()) : observeEachPartition(time));
-  }
-
-  private Promise<Long> observeEachPartition(ReadTime time) {
-    var request = new PartitionRequest.GetRows(sender.getTag(), time, List.of());
-    return Parallel.map(
-            IntStream.rangeClosed(1, sender.getPartitionCount()).boxed().toList(),
-            id ->
-                sender
-                    .send(id, request)
-                    .map(
-                        response ->
-                            ((PartitionResponse.Rows) sender.checkFence(response)).timestamp()))
-        .map(Collections::max);
-  }
-
-  /**
-   * Raises the clock of every partition, so that each write that begins afterwards follows {@code
-   * timestamp}, which is the result. A partition that still accepts this catalog version has
-   * accepted no later one, so every write of a later version follows it too.
-   */
-  private Promise<Long> excludeLaterWrites(long timestamp) {
-    return observePartitions(new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.CERTAIN))
-        .map(_ -> timestamp);
   }
 
   /** {@code alone} lets the partition choose the timestamp, since no other request is waiting. */

@@ -63,6 +63,7 @@ final class Leadership {
   final PendingWrites pendingWrites = new PendingWrites();
   final VersionHistory history;
   final CascadePermits cascadePermits;
+  final SnapshotBarriers barriers;
 
   /** The ranges that {@link SubtreeRemover} is about to delete. Equal arrays are distinct items. */
   final List<byte[]> closedPrefixes = new ArrayList<>(0);
@@ -99,6 +100,7 @@ final class Leadership {
     rowLocks = new RowLockTable(() -> context.loop().getRandom().nextLong() | 1);
     cascadePermits = new CascadePermits(loop, context.cascadeExecutor(), getPartitionId());
     history = new VersionHistory(context.historyBudget(), nextTimestamp());
+    barriers = new SnapshotBarriers(loop, nextTimestamp());
   }
 
   boolean replicatesExclusiveWrites() {

@@ -178,14 +178,14 @@ public final class PartitionLeader {
     return switch (request) {
       // A read changes no state, so its failure does not end the leadership.
       case PartitionRequest.Read read -> Promise.start(() -> reads.read(read));
-      case PartitionRequest.Prepare prepare ->
-          tombstones.awaitCascade(prepare, participant.prepare(sourceNodeId, prepare));
+      case PartitionRequest.Prepare prepare -> prepareBetweenBarriers(sourceNodeId, prepare);
       case PartitionRequest.Resolve resolve -> participant.resolve(resolve);
-      case PartitionRequest.RecoverVote(TransactionId id) -> participant.recoverVote(id);
+      case PartitionRequest.RecoverVote(TransactionId id) ->
+          delayAcknowledgement(participant.recoverVote(id));
       case PartitionRequest.ApplySteps apply -> steps.applySteps(apply);
       case PartitionRequest.AwaitSteps await -> tombstones.awaitSteps(await);
       case PartitionRequest.RemoveEntries remove -> steps.removeEntries(remove.entryKeys());
-      case PartitionRequest.AwaitRows await -> tombstones.awaitRows(await);
+      case PartitionRequest.AwaitRows await -> delayAcknowledgement(tombstones.awaitRows(await));
       case PartitionRequest.ListTombstones _ ->
           participant.awaitPreparedDeletes().then(_ -> tombstones.listRunningRoots());
       case PartitionRequest.UpdateCascadePermit update ->
@@ -233,6 +233,23 @@ public final class PartitionLeader {
                     PartitionRequest.SampleEntries.selectSample(keys, request.sampleSize())));
   }
 
+  private Promise<PartitionResponse> prepareBetweenBarriers(
+      int sourceNodeId, PartitionRequest.Prepare request) {
+    Supplier<Promise<PartitionResponse>> handler =
+        () -> tombstones.awaitCascade(request, participant.prepare(sourceNodeId, request));
+    // Messages order a step after its delete, and before the acknowledgement of that delete.
+    if (request.tag().cascadeStep()) {
+      return handler.get();
+    }
+    Promise<Unit> passed = leadership.barriers.passBarriers(Unit.VALUE);
+    return delayAcknowledgement(passed.isDone() ? handler.get() : dispatchAfter(passed, handler));
+  }
+
+  /** Applies to every response after which a gateway may acknowledge a write. */
+  private Promise<PartitionResponse> delayAcknowledgement(Promise<PartitionResponse> response) {
+    return response.then(leadership.barriers::passBarriers);
+  }
+
   private Promise<PartitionResponse> allocateSequenceValues(
       PartitionRequest.AllocateSequenceValues request) {
     PartitionResponse refusal =
@@ -247,18 +264,18 @@ public final class PartitionLeader {
       Consumer<NonBlockingReader> reads, Supplier<Promise<PartitionResponse>> handler) {
     NonBlockingReader storage = leadership.storage.openReader();
     reads.accept(storage);
-    if (!storage.hasMisses()) {
-      return handler.get();
-    }
+    return storage.hasMisses() ? dispatchAfter(storage.loadMisses(), handler) : handler.get();
+  }
+
+  private Promise<PartitionResponse> dispatchAfter(
+      Promise<Unit> wait, Supplier<Promise<PartitionResponse>> handler) {
     var response = new Promise<PartitionResponse>();
-    storage
-        .loadMisses()
-        .onValue(
-            _ -> {
-              if (leadership.isActive()) {
-                leadership.runGuarded(() -> handler.get().forwardTo(response));
-              }
-            });
+    wait.onValue(
+        _ -> {
+          if (leadership.isActive()) {
+            leadership.runGuarded(() -> handler.get().forwardTo(response));
+          }
+        });
     return response;
   }
 

@@ -35,6 +35,9 @@ final class ReadHandler {
 
   Promise<PartitionResponse> read(PartitionRequest.Read request) {
     ReadTime.Snapshot time = startRead(request);
+    if (time == null) {
+      return Promise.of(new PartitionResponse.SnapshotUnavailable());
+    }
     return attemptRead(
         leadership.storage.openReader(),
         request,
@@ -51,6 +54,9 @@ final class ReadHandler {
   @Nullable PartitionResponse readWithoutWaiting(
       NonBlockingReader storage, PartitionRequest.Read request) {
     ReadTime.Snapshot time = startRead(request);
+    if (time == null) {
+      return new PartitionResponse.SnapshotUnavailable();
+    }
     PartitionResponse refusal = fence.findRefusal(request.tag());
     if (refusal != null) {
       return refusal;
@@ -85,9 +91,18 @@ final class ReadHandler {
 
   /**
    * Raises the clock, and chooses the timestamp and observed clock that the request leaves open.
+   * Returns null if the request closes a barrier that has not lasted.
    */
-  private ReadTime.Snapshot startRead(PartitionRequest.Read request) {
-
+  private ReadTime.@Nullable Snapshot startRead(PartitionRequest.Read request) {
+    if (request.time() instanceof ReadTime.CloseBarrier close) {
+      leadership.context.runtime().getClock().observeTimestamp(close.timestamp());
+      return leadership.barriers.closeBarrier(close.id())
+          ? new ReadTime.Snapshot(close.timestamp(), ReadTime.Snapshot.CERTAIN)
+          : null;
+    }
+    if (request.time() instanceof ReadTime.OpenBarrier open) {
+      leadership.barriers.openBarrier(open);
+    }
     if (request.time() instanceof ReadTime.Snapshot time) {
       leadership.context.runtime().getClock().observeTimestamp(time.timestamp());
       return time.observedClock() != 0

@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 
 /** The state that a read sees. Every read first waits for the prepared writes that it may need. */
@@ -29,4 +30,20 @@ public sealed interface ReadTime {
   /** A view from {@code Pin}. It is read from the node that pinned it, leader or not. */
   @Tag(3)
   record Pinned(long pinId) implements ReadTime {}
+
+  /**
+   * As {@link Latest}, and delays commits until {@link CloseBarrier}, for at most {@code
+   * timeoutMillis}. It is the first round of a certain snapshot.
+   */
+  @Tag(4)
+  @Since(4)
+  record OpenBarrier(TransactionId id, long timeoutMillis) implements ReadTime {}
+
+  /**
+   * As a certain {@link Snapshot}, once every partition has opened the barrier {@code id}. The
+   * response is {@code SnapshotUnavailable} unless the barrier has lasted until this request.
+   */
+  @Tag(5)
+  @Since(4)
+  record CloseBarrier(TransactionId id, long timestamp) implements ReadTime {}
 }
