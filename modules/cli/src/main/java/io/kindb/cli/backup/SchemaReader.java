@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -146,12 +147,7 @@ final class SchemaReader {
     for (DumpTable table : tablesByOid.values()) {
       for (DumpTable.DumpColumn column : table.columns()) {
         sequences.formatAlteration(table, column).ifPresent(statements::add);
-        String expression = defaultsByColumn.get(new ColumnId(table.oid(), column.number()));
-        if (expression != null && usesSequence(expression)) {
-          statements.add(
-              "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s"
-                  .formatted(table.name(), column.name(), expression));
-        }
+        formatDefault(table, column, SchemaReader::usesOnlySequences).ifPresent(statements::add);
       }
     }
     return statements;
@@ -169,6 +165,11 @@ final class SchemaReader {
     statements.addAll(formatIndexes(true));
     statements.addAll(formatAdditions(TableConstraint::isForeignKey));
     formatIndexes(false).stream().map(DumpFormat::hideLocalClause).forEach(statements::add);
+    for (DumpTable table : tablesByOid.values()) {
+      for (DumpTable.DumpColumn column : table.columns()) {
+        formatDefault(table, column, SchemaReader::namesRelation).ifPresent(statements::add);
+      }
+    }
     return statements;
   }
 
@@ -221,8 +222,26 @@ final class SchemaReader {
   }
 
   /** Such a default is set after all tables exist, because the sequence may be another table's. */
-  private static boolean usesSequence(String expression) {
-    return expression.contains("nextval(");
+  private static boolean usesOnlySequences(String expression) {
+    return expression.contains("nextval(") && !namesRelation(expression);
+  }
+
+  /**
+   * Such a default is set last, because PostgreSQL resolves the name at once, and it may be that of
+   * an index.
+   */
+  private static boolean namesRelation(String expression) {
+    return expression.replaceAll("nextval\\(('[^']*+')++::regclass", "").contains("::regclass");
+  }
+
+  private Optional<String> formatDefault(
+      DumpTable table, DumpTable.DumpColumn column, Predicate<String> filter) {
+    return Optional.ofNullable(defaultsByColumn.get(new ColumnId(table.oid(), column.number())))
+        .filter(filter)
+        .map(
+            expression ->
+                "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s"
+                    .formatted(table.name(), column.name(), expression));
   }
 
   private DumpTable.DumpColumn readColumn(ResultSet row) throws SQLException {
@@ -238,7 +257,7 @@ final class SchemaReader {
               .formatted(
                   identity.equals("a") ? "ALWAYS" : "BY DEFAULT",
                   sequences.formatIdentityOptions(id, type));
-    } else if (expression != null && !usesSequence(expression)) {
+    } else if (expression != null && !usesOnlySequences(expression) && !namesRelation(expression)) {
       clauses += " DEFAULT " + expression;
     }
     return new DumpTable.DumpColumn(id.number(), row.getString("name"), type, clauses);

@@ -1,5 +1,7 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.Table;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.ArrayComparison;
 import io.kindb.sql.ast.Expression.ArrayConstructor;
@@ -17,6 +19,7 @@ import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.ExpressionBinder;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCategory;
@@ -29,7 +32,7 @@ import java.util.List;
  * expression then keeps its meaning as in PostgreSQL: {@code price / 2} remains a numeric division
  * when {@code price} becomes an integer.
  */
-final class ImplicitCasts {
+public final class ImplicitCasts {
   private final FunctionRegistry functions;
   private final BindingScope scope;
   private final IdentityHashMap<Expression, SqlType> targetsByOperand = new IdentityHashMap<>();
@@ -45,6 +48,32 @@ final class ImplicitCasts {
     var casts = new ImplicitCasts(functions, scope);
     casts.collectCasts(expression);
     return StoredExpressions.formatText(expression, casts::addCast);
+  }
+
+  /**
+   * Returns the stored {@code text} of an expression on {@code table} with its casts from one array
+   * type to another, which PostgreSQL's operators do not insert.
+   */
+  public static String addArrayCasts(Table table, String text) {
+    if (table.columns().stream().noneMatch(column -> SqlType.of(column.type()).isArray())) {
+      return text;
+    }
+    Expression expression = SqlParser.parseExpression(text);
+    var casts =
+        new ImplicitCasts(
+            BoundIndex.FUNCTIONS, StoredExpressions.createRowScope(table, expression));
+    try {
+      casts.collectCasts(expression);
+    } catch (SqlException _) {
+      return text; // An earlier release accepted it, and the catalog must stay readable.
+    }
+    casts
+        .targetsByOperand
+        .keySet()
+        .removeIf(operand -> !casts.bind(casts.scope, operand).type().isArray());
+    return casts.targetsByOperand.isEmpty()
+        ? text
+        : StoredExpressions.formatText(expression, casts::addCast);
   }
 
   private void collectCasts(Expression node) {

@@ -126,7 +126,11 @@ final class StoredExpressions {
     checkEnumTypes(draft, expression, List.of(column));
     bindDefault(column, expression, ParameterTypes.createEmpty());
     return formatText(
-        StringLiterals.convertToUtc(expression, context.getTimeZone(), createDefaultProbe(column)),
+        StringLiterals.convertToUtc(
+            SequenceReferences.qualifyRelationConstants(
+                draft, context.getDatabaseName(), expression),
+            context.getTimeZone(),
+            createDefaultProbe(column)),
         node -> SequenceReferences.normalizeCall(draft, node));
   }
 

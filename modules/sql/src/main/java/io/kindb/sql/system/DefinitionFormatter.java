@@ -11,6 +11,7 @@ import io.kindb.catalog.Table;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.ddl.ImplicitCasts;
 import io.kindb.sql.parser.SqlParser;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -25,6 +26,7 @@ final class DefinitionFormatter {
 
   static String formatIndex(CatalogRelation.OfIndex relation, boolean pretty) {
     Index index = relation.index();
+    String predicate = findPredicate(index);
     return "CREATE %sINDEX %s ON %s%s USING btree (%s)%s%s"
         .formatted(
             index.kind() == Index.Kind.UNIQUE ? "UNIQUE " : "",
@@ -35,7 +37,9 @@ final class DefinitionFormatter {
             quoteIdentifier(relation.table().name()),
             String.join(", ", listKeyParts(relation)),
             index.kind() == Index.Kind.LOCAL ? " WITH (local='true')" : "",
-            findPredicate(index) == null ? "" : " WHERE " + findPredicate(index));
+            predicate == null
+                ? ""
+                : " WHERE " + ImplicitCasts.addArrayCasts(relation.table(), predicate));
   }
 
   /** Returns the SQL of each part of the key. An expression other than a call needs parentheses. */
@@ -46,9 +50,10 @@ final class DefinitionFormatter {
               if (column.id() < relation.table().columns().size()) {
                 return quoteIdentifier(column.name());
               }
-              return SqlParser.parseExpression(column.name()) instanceof Expression.FunctionCall
-                  ? column.name()
-                  : "(" + column.name() + ")";
+              String text = ImplicitCasts.addArrayCasts(relation.table(), column.name());
+              return SqlParser.parseExpression(text) instanceof Expression.FunctionCall
+                  ? text
+                  : "(" + text + ")";
             })
         .toList();
   }
@@ -73,7 +78,8 @@ final class DefinitionFormatter {
           case CatalogConstraint.OfKey key ->
               formatColumns(key.table(), key.key().index().columnIds());
           case CatalogConstraint.OfCheck check ->
-              formatCondition(check.check().expression(), pretty);
+              formatCondition(
+                  ImplicitCasts.addArrayCasts(check.table(), check.check().expression()), pretty);
           case CatalogConstraint.OfForeignKey key -> formatForeignKey(key);
         };
     return getConstraintKeyword(constraint)
