@@ -6,4 +6,16 @@
 - **Fix:** `ModifiedType.formatDeclaration` names the type for both callers. The dump adds `ALTER SEQUENCE ... AS` and `DROP SCHEMA public` where needed. A line may have 32 MiB. A first attempt put all options into `ALTER SEQUENCE`, which KinDB refuses.
 - **Cost:** A `COPY` can buffer a line of twice the earlier length.
 - **Test:** The `restores...` tests of `DumpTest`.
-- **Still open:** A row that an added column's default takes past 8 MiB does not restore. Refusing that `ADD COLUMN` needs a scan of the table, and a higher limit for `COPY` only moves the boundary; neither was built. A row whose text exceeds 32 MiB does not restore either (`DumpTest.restoresRowWhoseTextExceedsTheLineLimit`): renaming an enum label multiplies the text of a stored array. The test's small nodes already refuse the line at their share of memory, 26,208 kB, so a higher line limit was not tried. PostgreSQL refuses two kinds of expression, which `BackupTest` has as expected failures.
+
+## The remaining cases
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `row is too big` | An added column's default counts when the row is loaded, but not when it is added | A dump sets `kindb.copy_oversized_rows`, under which `COPY` has only the transaction's limit. PostgreSQL takes it for a custom setting | `DumpTest.restoresRowThatAnAddedDefaultTakesPastTheRowLimit` |
+| A line exceeded the limit of `COPY`, or its memory | An array's text has no fixed ratio to its stored size: renaming an enum label multiplies it | `COPY` converts a line in parts of 4 MiB, cut between fields or array elements | `DumpTest.restoresRowWhoseTextExceedsTheLineLimit`, `CutFinderTest` |
+| PostgreSQL: `operator does not exist` | KinDB compares arrays of different types, as after a change of the column's type | The definitions of checks and indexes show those casts | `BackupTest.postgresLoads...OfAnArrayWhoseTypeHasChanged` |
+| PostgreSQL: `relation "p" does not exist` | A `regclass` constant was stored without its schema, and dumped before its relation | DDL stores the schema, and the dump sets such defaults last | `BackupTest.postgresLoadsRegclassDefault...` |
+
+Rejected: refusing the `ADD COLUMN` needs a scan of the table and leaves existing rows, and any higher limit on a row or line only moves the boundary.
+
+Cost: any role that can write can load rows above 8 MiB. A `regclass` default that 0.2.0 stored has no schema, and none can be inferred; `SET DEFAULT` stores it anew.

@@ -6,4 +6,3 @@
 - **Fix:** Under `retain_catalog` the read is repeated for 60 s while the holder is a member. Other readers still restart or get 40001 at once, so that a failover does not stall them.
 - **Cost:** A dump reports a lost node a minute later.
 - **Test:** `DumpSnapshotTest.survivesPauseThatExceedsTheRequestTimeout`.
-- **Still open:** A refused reservation for a scan of wide rows still ends a dump. The batch is already in memory by then, so a wait would hold it outside the budget. `DumpSnapshotTest` has it as an expected failure.

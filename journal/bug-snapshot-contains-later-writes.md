@@ -8,13 +8,19 @@ returned, and sometimes not the update before that.
 **Cause.** The snapshot took the highest clock of all partitions, but did not raise the others. Their commits got lower timestamps
 until a message brought the higher clock.
 
-**Fix.** A second round raises every clock before the first statement runs. One case remains open: of two successive writes that
-both overlap the start of a snapshot, it can hold only the second. No further round closes that window, since each reaches the
-partitions at different times: the first write commits above the timestamp on a node that has been reached, and the second below
-it on one that has not. Closing it needs writers to wait, either for every snapshot in progress or for the clocks of all nodes.
-Then one slow reader or dead node would stop all writes, so I did not build it.
+**First fix.** A second round raised every clock before the first statement ran. Of two successive writes that both overlapped the
+start of a snapshot, it could still hold only the second: the first committed above the timestamp on a node that the round had reached,
+and the second below it on one that it had not. No further round closes that window.
 
-**Cost.** One more round to all nodes at the start of a REPEATABLE READ transaction.
+**Fix.** Commits wait between the two rounds (`SnapshotBarriers`), and every certain snapshot takes both. A barrier expires, so a dead
+reader or node stops no write; the reader learns of that in the second round and starts again. A watermark on the barriers' ids keeps a
+duplicate request or a new leader from hiding an expiry, so no answer depends on the timeout.
 
-**Test.** `ClockSkewTest.repeatableReadSeesNoWriteThatFollowsItsFirstStatement`, which failed before the fix.
-`snapshotHasNoWriteWithoutItsPredecessor` shows the open case.
+**Cost.** One more round for long scans, cursors and `SKIP LOCKED`. A commit that meets a barrier waits for up to two of the reader's
+rounds, so a slow node slows all writes while certain snapshots are taken. With an unreachable node, each wait is 100 ms.
+
+**Test.** `ClockSkewTest.repeatableReadSeesNoWriteThatFollowsItsFirstStatement` and `snapshotHasNoWriteWithoutItsPredecessor`, which failed before their fixes.
+
+**Still open.** A READ COMMITTED statement that reads by key or makes a short scan has no barrier. If it has read one partition, a write
+commits there, and a later write commits on a partition with a slower clock before the statement reaches it, it sees only the later one
+(`readByKeysHasNoWriteWithoutItsPredecessor`). The two writes must come through different nodes, with no message between them.

@@ -56,7 +56,7 @@ public final class MemoryRefusals {
     return switch (memoryClass) {
       case SORTS -> "sorted, hashed and buffered rows";
       case WRITE_BUFFERS -> "uncommitted writes";
-      case SCANS, READS, DISK_QUEUE -> "rows that are read or computed together";
+      case SCANS, DUMPS, READS, DISK_QUEUE -> "rows that are read or computed together";
       case SESSIONS -> "prepared statements, settings and savepoints";
       case SNAPSHOTS -> "old row versions";
       case CLIENT_INPUT -> "large messages";

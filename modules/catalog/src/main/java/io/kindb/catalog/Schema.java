@@ -97,6 +97,13 @@ public final class Schema {
     return tablesById.values();
   }
 
+  /** Returns whether {@link Edge#allowsDanglingReferences} holds for any foreign key. */
+  public boolean allowsDanglingReferences() {
+    return getTables().stream()
+        .flatMap(table -> table.getParentEdges().stream())
+        .anyMatch(Edge::allowsDanglingReferences);
+  }
+
   public TableSchema getTable(int tableId) {
     return requireNonNull(findTable(tableId), "unknown tableId");
   }

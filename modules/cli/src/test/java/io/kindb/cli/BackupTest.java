@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.kindb.cli.backup.Dump;
 import io.kindb.runtime.NodeAddress;
-import io.kindb.testing.ExpectedFailure;
 import io.kindb.testing.PostgresServer;
 import java.io.StringWriter;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -123,7 +121,7 @@ class BackupTest {
           """
           DROP SCHEMA IF EXISTS "Old data" CASCADE;
           DROP TABLE IF EXISTS replies, notes, "Odd; ""name", watchers, leaves, links, numbers,
-            events, columnless, limits, altered, moods;
+            events, columnless, limits, altered, moods, p;
           DROP TYPE IF EXISTS "Mood";
           DROP SEQUENCE IF EXISTS tickets, extremes;
           """);
@@ -219,19 +217,35 @@ class BackupTest {
   }
 
   @Test
-  @ExpectedFailure("the check compares arrays of two types, for which PostgreSQL has no operator")
   void postgresLoadsCheckOfAnArrayWhoseTypeHasChanged() throws Exception {
     assertPostgresLoadsDump(
         "CREATE TABLE altered (a varchar[] CHECK (a <> '{}')); ALTER TABLE altered ALTER a TYPE text[];");
   }
 
   @Test
-  @ExpectedFailure("a regclass literal is stored without its schema")
   void postgresLoadsRegclassDefaultOfAnotherSearchPath() throws Exception {
     assertPostgresLoadsDump(
         """
         CREATE SCHEMA "Old data"; SET search_path = "Old data"; CREATE TABLE p (id integer);
         CREATE TABLE public.altered (a text DEFAULT 'p'::regclass::text);
+        """);
+  }
+
+  @Test
+  void postgresLoadsIndexOfAnArrayWhoseTypeHasChanged() throws Exception {
+    assertPostgresLoadsDump(
+        """
+        CREATE TABLE altered (a integer[]); CREATE INDEX ON altered ((a @> '{1}')) WHERE a <> '{}';
+        ALTER TABLE altered ALTER a TYPE bigint[];
+        """);
+  }
+
+  @Test
+  void postgresLoadsRegclassDefaultOfARelationThatIsDumpedLater() throws Exception {
+    assertPostgresLoadsDump(
+        """
+        CREATE TABLE p (id integer UNIQUE);
+        CREATE TABLE altered (a text DEFAULT 'p'::regclass::text || 'p_id_key'::regclass::text);
         """);
   }
 
@@ -282,25 +296,10 @@ class BackupTest {
         ALTER TABLE notes ADD FOREIGN KEY (link_id) REFERENCES links ON DELETE CASCADE NOT VALID;
         SET cascade_wait = 0;
         DELETE FROM links WHERE id = 1;
+        DELETE FROM links WHERE id = 1501;
         """);
-    Consumer<String> log =
-        line -> {
-          if (line.startsWith("Waiting for the running cascades")) {
-            assertThatNoException()
-                .isThrownBy(
-                    () ->
-                        runSql(
-                            kindb,
-                            """
-                            INSERT INTO links VALUES (1); DELETE FROM links WHERE id = 1;
-                            SET cascade_wait = 0; DELETE FROM links WHERE id = 1501;
-                            """));
-          }
-        };
 
-    try (Writer output = Files.newBufferedWriter(dumpFile)) {
-      Dump.writeDump(() -> cluster.connect(0), output, log);
-    }
+    runBackupCommand("dump");
 
     loadDumpWithPsql(postgres);
     assertThat(runSql(postgres, "TABLE links; TABLE notes")).isEqualTo("-1|-2\n2|9999|\n");

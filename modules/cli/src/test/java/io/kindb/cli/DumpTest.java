@@ -3,7 +3,6 @@ package io.kindb.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.cli.backup.Dump;
-import io.kindb.testing.ExpectedFailure;
 import java.io.StringWriter;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -110,8 +109,6 @@ class DumpTest {
   }
 
   @Test
-  @ExpectedFailure(
-      "the row limit counts a default when the row is loaded, but not when it is added")
   void restoresRowThatAnAddedDefaultTakesPastTheRowLimit() throws Exception {
     runSql(
         """
@@ -122,7 +119,6 @@ class DumpTest {
   }
 
   @Test
-  @ExpectedFailure("COPY TO writes lines above the limit of COPY FROM")
   void restoresRowWhoseTextExceedsTheLineLimit() throws Exception {
     runSql(
         """
@@ -133,6 +129,17 @@ class DumpTest {
         ALTER TYPE label RENAME VALUE 'a' TO '%s'"""
             .formatted("a".repeat(63)));
     assertSameAfterRestore("SELECT cardinality(a) + cardinality(b) FROM t");
+  }
+
+  @Test
+  void restoresLongArraysWhoseElementsNeedQuotes() throws Exception {
+    runSql(
+        """
+        CREATE TABLE t (a text, b text[], c integer, d text[]);
+        INSERT INTO t (a, b) SELECT repeat('a,', 500000),
+          array_agg(nullif(repeat(E'a,"b\\\\",\\t}{é', i % 100), '')) FROM generate_series(1, 3000) i;
+        UPDATE t SET d = b""");
+    assertSameAfterRestore("SELECT md5(a) || md5(b::text) || (c IS NULL) || md5(d::text) FROM t");
   }
 
   @Test
@@ -155,7 +162,6 @@ class DumpTest {
   }
 
   @Test
-  @ExpectedFailure("a key whose parent is absent at every snapshot is taken for a dangling one")
   void omitsDoomedRowsOfAKeyThatIsCreatedAndDeletedBeforeEverySnapshot() throws Exception {
     runSql(LINKS);
     assertThat(countLinksDumpedDuringCascades(Integer.MAX_VALUE)).isEqualTo(1);
@@ -170,15 +176,14 @@ class DumpTest {
         .doesNotContain("-1\t1");
   }
 
-  /** The fifth snapshot is the first that earlier surveys can confirm. */
   @Test
-  void omitsDoomedRowsOfAKeyThatGrowsAfterEarlierSurveys() throws Exception {
+  void omitsDoomedRowsOfAKeyThatGrowsJustBeforeTheSnapshot() throws Exception {
     runSql(DANGLING_LINKS);
     runSql("DELETE FROM links WHERE id > 15000;\nDELETE FROM links WHERE id > 0");
     String dump =
         createInterceptedDump(
             (statement, beginSql, snapshotNumber) -> {
-              if (snapshotNumber == 5) {
+              if (snapshotNumber == 1) {
                 runSql(START_CASCADE.replace("99", "20"));
               }
               beginAfterDanglingRowDelete(statement, beginSql, snapshotNumber);
@@ -194,7 +199,6 @@ class DumpTest {
   }
 
   @Test
-  @ExpectedFailure("a cascade that ends between the snapshot and the next query is not detected")
   void omitsDoomedRowsOfAConfirmedKeyWhoseCascadeEndsJustAfterTheSnapshot() throws Exception {
     for (int index = 0; index < 5; index++) {
       runSql(DANGLING_LINKS);
@@ -205,19 +209,18 @@ class DumpTest {
   }
 
   @Test
-  @ExpectedFailure("a running cascade of an unrelated parent makes the dump abandon its snapshot")
   void keepsSnapshotDuringUnrelatedCascadeWhileDanglingRowsAreDeleted() throws Exception {
     runSql(DANGLING_LINKS);
     runSql(CHAIN);
     String dump =
         createInterceptedDump(
             (statement, beginSql, snapshotNumber) -> {
-              if (snapshotNumber == 5) {
+              if (snapshotNumber == 1) {
                 runSql("SET cascade_wait = 0;\nDELETE FROM roots");
               }
               beginAfterDanglingRowDelete(statement, beginSql, snapshotNumber);
             });
-    assertThat(dump.lines().filter(line -> line.startsWith("-"))).contains("-6\t6");
+    assertThat(dump.lines().filter(line -> line.startsWith("-"))).contains("-2\t2");
   }
 
   @Test
@@ -297,12 +300,12 @@ class DumpTest {
         });
   }
 
-  /** Counts the links of a root that is created and deleted just before the fifth snapshot. */
+  /** Counts the links of a root that is created and deleted just before the first snapshot. */
   private static long countRowsDumpedAfterLateCascade(String afterSnapshotScript) throws Exception {
     String script = "INSERT INTO roots VALUES (99);\nSET cascade_wait = 0;\nDELETE FROM roots";
     return createInterceptedDump(
             (statement, beginSql, snapshotNumber) -> {
-              if (snapshotNumber == 5) {
+              if (snapshotNumber == 1) {
                 runSql(script);
                 statement.execute(beginSql);
                 statement.execute("SELECT 1");

@@ -11,6 +11,10 @@ public enum MemoryClass {
   CLIENT_OUTPUT(0.25, false),
   /** The rows that scans, expressions and open portals hold, read-ahead included. */
   SCANS(1.0 / 3, false),
+  /**
+   * The rows of a dump's scan for which {@link #SCANS} has no room. That share limits their size.
+   */
+  DUMPS(0.0625, true),
   /** The rows that statements sort, hash and buffer. */
   SORTS(0.125, false),
   /** The uncommitted writes of this node's clients. */

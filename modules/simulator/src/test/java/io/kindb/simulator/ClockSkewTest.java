@@ -3,9 +3,13 @@ package io.kindb.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.MergedScan;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
+import io.kindb.testing.ExpectedFailure;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class ClockSkewTest {
   private static final int NODE_COUNT = 7;
   private static final int ROW_COUNT = 24;
+  private static final String VALUES_QUERY = "SELECT value FROM counters ORDER BY id";
 
   private final SimulatedCluster cluster = SimulatedCluster.start(1, NODE_COUNT, 16);
   private final Simulation simulation = cluster.getSimulation();
@@ -64,5 +69,97 @@ class ClockSkewTest {
           .isEqualTo(reader.query("SELECT value FROM counters ORDER BY value DESC"));
       reader.query("COMMIT");
     }
+  }
+
+  @Test
+  void overlappingSlowSnapshotsHaveNoWriteWithoutItsPredecessor() {
+    List<SimulatedConnection> readers = IntStream.range(1, 5).mapToObj(cluster::connect).toList();
+    simulation.setCallDelay(request -> isRead(request) ? simulation.getRandom().nextInt(200) : 0);
+    for (int value = 1; value <= 100; value++) {
+      assertReadsSeePrefixOfWrites(
+          readers, "BEGIN ISOLATION LEVEL REPEATABLE READ; " + VALUES_QUERY, value);
+      readers.forEach(connection -> connection.query("COMMIT"));
+    }
+  }
+
+  @Test
+  @ExpectedFailure("an uncertain snapshot has no barrier, so it can hold the later write alone")
+  void readByKeysHasNoWriteWithoutItsPredecessor() {
+    for (int round = 0; round < 200; round++) {
+      int firstId = simulation.getRandom().nextInt(ROW_COUNT);
+      // The reader's node stalls between its two reads.
+      simulation.setCallDelay(
+          request -> {
+            if (request instanceof ReadBatch) {
+              simulation.setCallDelay(_ -> 0);
+              cluster.getMachine(1).pause();
+              cluster.getMachine(0).jumpClock(100);
+            }
+            return 0;
+          });
+      var result =
+          reader.execute(
+              "SELECT a.value >= b.value FROM counters a JOIN counters b ON b.id = a.id + 1 + a.value * 0 WHERE a.id = "
+                  + firstId);
+      simulation.runFor(2);
+      for (int id = firstId; id <= firstId + 1; id++) {
+        cluster
+            .connect(2 + simulation.getRandom().nextInt(NODE_COUNT - 2))
+            .query("UPDATE counters SET value = 1 WHERE id = " + id);
+      }
+      cluster.getMachine(1).resume();
+
+      assertThat(simulation.await(result).requireSuccess().rows()).hasToString("[[true]]");
+      reader.query("UPDATE counters SET value = 0");
+      simulation.runFor(1_000);
+    }
+  }
+
+  @Test
+  void writesContinueWhileASnapshotWaitsForAPartition() {
+    simulation.setCallDelay(
+        request ->
+            (request instanceof MergedScan scan && scan.partitionIds()[0] == 1)
+                    || (request
+                            instanceof PartitionRequest.Envelope(int id, PartitionRequest.Read _, _)
+                        && id == 1)
+                ? 5_000
+                : 0);
+    var snapshot = reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; " + VALUES_QUERY);
+    simulation.runFor(10);
+
+    SimulatedConnection writer = cluster.connect(2);
+    for (int id = 0; id <= ROW_COUNT; id++) {
+      writer.query("UPDATE counters SET value = 1 WHERE id = " + id);
+    }
+
+    assertThat(snapshot.isDone()).isFalse();
+  }
+
+  private static boolean isRead(Object request) {
+    return request instanceof MergedScan
+        || request instanceof PartitionRequest.Envelope(_, PartitionRequest.Read _, _);
+  }
+
+  /** Runs {@code query} on each reader while the rows get {@code value}, one after the other. */
+  private void assertReadsSeePrefixOfWrites(
+      List<SimulatedConnection> readers, String query, int value) {
+    List<SimulatedConnection> writers =
+        IntStream.range(0, NODE_COUNT).mapToObj(cluster::connect).toList();
+    cluster.getMachine(0).jumpClock(100);
+    var results = readers.stream().map(connection -> connection.execute(query)).toList();
+    for (int id = 0; id <= ROW_COUNT; id++) {
+      writers
+          .get(simulation.getRandom().nextInt(NODE_COUNT))
+          .query("UPDATE counters SET value = %d WHERE id = %d".formatted(value, id));
+    }
+    for (var result : results) {
+      assertThat(
+              simulation.await(result).requireSuccess().rows().stream()
+                  .map(row -> (Long) row.getFirst()))
+          .hasSize(ROW_COUNT + 1)
+          .isSortedAccordingTo(Comparator.reverseOrder());
+    }
+    writers.forEach(SimulatedConnection::close);
   }
 }

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.control.AdminRequest;
+import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,7 +87,6 @@ class DumpSnapshotTest {
   }
 
   @Test
-  @ExpectedFailure("a scan fails with 40001 instead of waiting for memory")
   void survivesBriefShortageOfScanMemory() {
     writer.query("CREATE TABLE files (id int PRIMARY KEY, body text)");
     for (int id = 0; id < 4; id++) {
@@ -102,6 +101,25 @@ class DumpSnapshotTest {
     others.forEach(SimulatedConnection::close);
 
     assertThat(cluster.getSimulation().await(result).error()).isNull();
+  }
+
+  @Test
+  void failsAtItsStartUnlessEveryPartitionPinsIt() {
+    reader.query("COMMIT");
+    cluster
+        .getSimulation()
+        .setCallDelay(
+            request ->
+                request instanceof PartitionRequest.Envelope(_, PartitionRequest.Pin _, _)
+                    ? 8_000
+                    : 0);
+    var snapshot = reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1");
+    cluster.getSimulation().runFor(200);
+
+    writer.query("DELETE FROM tasks");
+
+    assertThat(cluster.getSimulation().await(snapshot).getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
   private void startDecommission() {

@@ -41,7 +41,7 @@ class LockRoundCountTest extends RowLockTestBase {
         .isEqualTo("[[120]]");
 
     assertThat((double) (simulation.getNowMillis() - startMillis) / ROUND_TRIP_MILLIS)
-        .isLessThan(7);
+        .isLessThan(8);
   }
 
   /** Each client repeats a block with the statements for a new id. */

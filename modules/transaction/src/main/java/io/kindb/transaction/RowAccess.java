@@ -12,6 +12,7 @@ import io.kindb.runtime.Unit;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,11 @@ public interface RowAccess {
   ValueCursor scanValues(ScanRange range, RowProjection projection);
 
   /**
+   * Opens a scan whose calls yield the snapshot's next doomed keys, or an empty list at the end.
+   */
+  Supplier<Promise<List<DoomedKey>>> scanDoomedKeys(int databaseId);
+
+  /**
    * For ON CONFLICT: returns, for each proposed row, the row that has its key, or null. Unlike
    * other reads it sees this statement's writes. Results are cached, so a call with many rows makes
    * later calls for those rows complete at once. A conflict that appears before the commit restarts
@@ -61,7 +67,12 @@ public interface RowAccess {
   /** Returns whether this statement has inserted, updated or deleted the row at this row's key. */
   boolean isWrittenByStatement(Row row);
 
-  void insertRow(TableSchema table, @Nullable Object[] values);
+  default void insertRow(TableSchema table, @Nullable Object[] values) {
+    insertRow(table, values, /* limitsRowSize= */ true);
+  }
+
+  /** Without {@code limitsRowSize}, only the limits of the transaction apply. */
+  void insertRow(TableSchema table, @Nullable Object[] values, boolean limitsRowSize);
 
   /** Updates a row that this attempt read and has not written. The primary key may change. */
   void updateRow(TableSchema table, Row row, @Nullable Object[] values);

@@ -1,5 +1,6 @@
 package io.kindb.cli.backup;
 
+import io.kindb.sql.execution.CopyFrom;
 import java.io.IOException;
 import java.io.Writer;
 import java.sql.Connection;
@@ -20,6 +21,7 @@ public final class Dump {
           "SET client_encoding = 'UTF8'",
           "SET standard_conforming_strings = on",
           "SET statement_timeout = 0",
+          "SET " + CopyFrom.OVERSIZED_ROWS_SETTING + " = on",
           "SET TimeZone = 'UTC'");
 
   private static final String OTHER_DATABASES_QUERY =
@@ -34,39 +36,27 @@ public final class Dump {
   private long doomedRowCount;
 
   /** Takes the snapshot and searches its cascades. Nothing is written yet, so it can be retried. */
-  private Dump(
-      ConnectionSource source,
-      Connection connection,
-      DanglingReferences dangling,
-      Progress progress)
+  private Dump(ConnectionSource source, Connection connection, Progress progress)
       throws SQLException, IOException, InterruptedException {
     this.progress = progress;
     snapshot = new SnapshotReader(connection);
-    dangling.recordRunningCascades(snapshot);
     sequenceStatements = SequenceValues.listStatements(snapshot, source);
     schema = new SchemaReader(snapshot);
-    pendingDeletes =
-        PendingDeletes.findDeletes(snapshot, schema.listReferences(), dangling, progress);
+    pendingDeletes = PendingDeletes.findDeletes(snapshot, schema.listReferences(), progress);
   }
 
   public static void writeDump(ConnectionSource source, Writer output, Consumer<String> log)
       throws SQLException, IOException, InterruptedException {
     var progress = new Progress(log);
-    var dangling = new DanglingReferences(source, progress);
     try (Connection connection = source.openConnection()) {
-      Retries.runWithRetries(() -> startDump(source, connection, dangling, progress))
-          .writeScript(output);
+      Retries.runWithRetries(() -> startDump(source, connection, progress)).writeScript(output);
     }
   }
 
-  private static Dump startDump(
-      ConnectionSource source,
-      Connection connection,
-      DanglingReferences dangling,
-      Progress progress)
+  private static Dump startDump(ConnectionSource source, Connection connection, Progress progress)
       throws SQLException, IOException, InterruptedException {
     try {
-      return new Dump(source, connection, dangling, progress);
+      return new Dump(source, connection, progress);
     } catch (SQLException exception) {
       progress.printStep("Abandoning this snapshot: %s", String.valueOf(exception.getMessage()));
       throw exception;

@@ -10,8 +10,10 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,9 +22,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Completes, in a dump, the cascades that were running at its snapshot.
  *
- * <p>A reference without a parent is an unfinished cascade step, unless it is one of the {@link
- * DanglingReferences}. The search starts at those references and follows the CASCADE edges, all at
- * the snapshot. It holds the keys of the doomed parents in memory.
+ * <p>Under a validated key, each reference without a parent is an unfinished cascade step. A NOT
+ * VALID key also has dangling references, so the server lists its steps, from the snapshot's
+ * tombstones. The search starts at those references and follows the CASCADE edges, all at the
+ * snapshot. It holds the keys of the doomed parents in memory.
  */
 final class PendingDeletes {
   private static final int LOOKUP_BATCH_SIZE = 1_000;
@@ -52,17 +55,22 @@ final class PendingDeletes {
   }
 
   static PendingDeletes findDeletes(
-      SnapshotReader snapshot,
-      List<DumpReference> references,
-      DanglingReferences dangling,
-      Progress progress)
-      throws SQLException, IOException, InterruptedException {
+      SnapshotReader snapshot, List<DumpReference> references, Progress progress)
+      throws SQLException, IOException {
     var deletes = new PendingDeletes(snapshot, references, progress);
     var finder = new OrphanFinder(snapshot, progress);
+    var hasUnvalidatedOrphans = new AtomicBoolean();
     for (RemovedKeys foreignKey : deletes.foreignKeys) {
-      dangling.surveyReference(foreignKey.reference(), finder, foreignKey::addKey);
+      if (foreignKey.reference().validated()) {
+        finder.findOrphans(foreignKey.reference(), foreignKey::addKey);
+      } else if (!hasUnvalidatedOrphans.get()) {
+        finder.findOrphans(foreignKey.reference(), _ -> hasUnvalidatedOrphans.set(true));
+      }
     }
-    dangling.confirmCandidates(references);
+    // A cluster of version 3 cannot list its doomed keys.
+    if (hasUnvalidatedOrphans.get()) {
+      deletes.readDoomedKeys();
+    }
     while (deletes.foreignKeys.stream().anyMatch(key -> !key.unvisited().isEmpty())) {
       for (RemovedKeys foreignKey : deletes.foreignKeys) {
         while (!foreignKey.unvisited().isEmpty()) {
@@ -71,6 +79,30 @@ final class PendingDeletes {
       }
     }
     return deletes;
+  }
+
+  private void readDoomedKeys() throws SQLException, IOException {
+    Map<Long, RemovedKeys> keysByOid =
+        foreignKeys.stream().collect(Collectors.toMap(key -> key.reference().oid(), key -> key));
+    int maxColumnCount =
+        foreignKeys.stream()
+            .mapToInt(key -> key.reference().childColumns().size())
+            .max()
+            .orElseThrow();
+    snapshot.streamLines(
+        IntStream.rangeClosed(1, maxColumnCount)
+            .mapToObj(number -> "key[" + number + "]")
+            .collect(
+                Collectors.joining(", ", "(SELECT constraint_oid, ", " FROM kindb.doomed_keys)")),
+        line -> {
+          List<String> fields = List.of(CopyFields.splitLine(line));
+          RemovedKeys foreignKey = keysByOid.get(Long.valueOf(fields.getFirst()));
+          if (foreignKey != null) {
+            int columnCount = foreignKey.reference().childColumns().size();
+            foreignKey.addKey(String.join("\t", fields.subList(1, 1 + columnCount)));
+          }
+          progress.addRows("Reading the unfinished cascades", 1);
+        });
   }
 
   /** Returns a function from a row of {@code table} to that row after the cascades, if it stays. */

@@ -36,8 +36,10 @@ final class CertainTimestamp {
 
   private final Gateway gateway;
   private final ReadSender sender;
+  private final boolean recordsTombstones;
 
-  CertainTimestamp(Gateway gateway, ReadSender sender) {
+  CertainTimestamp(Gateway gateway, ReadSender sender, boolean recordsTombstones) {
+    this.recordsTombstones = recordsTombstones;
     this.gateway = gateway;
     this.sender = sender;
   }
@@ -56,7 +58,7 @@ final class CertainTimestamp {
     }
     TransactionId id = gateway.committer().createTransactionId();
     long timeoutMillis = Math.min(INITIAL_TIMEOUT_MILLIS << attemptIndex, MAX_TIMEOUT_MILLIS);
-    return runRound(new ReadTime.OpenBarrier(id, timeoutMillis))
+    return runRound(new ReadTime.OpenBarrier(id, timeoutMillis, recordsTombstones))
         .then(timestamp -> runRound(new ReadTime.CloseBarrier(id, timestamp)))
         .then(
             timestamp ->

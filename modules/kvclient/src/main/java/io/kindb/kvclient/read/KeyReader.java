@@ -65,7 +65,7 @@ public final class KeyReader {
     this.partitionCount = schema.getPartitionCount();
     this.snapshot = snapshot;
     sender = new ReadSender(gateway, fence.getTag(), partitionCount, cancellationCheck);
-    snapshotReader = new SnapshotReader(gateway, sender, snapshot);
+    snapshotReader = new SnapshotReader(gateway, schema, sender, snapshot);
   }
 
   public TableLockHistory getLockHistory() {
@@ -297,6 +297,22 @@ public final class KeyReader {
       KeyRange range, int limit, ReadTime time) {
     return sender.sendMergedScan(
         range, time, MergingCursor.computePageSize(limit, partitionCount), limit);
+  }
+
+  /** Returns whether the snapshot serves {@link #readTombstones}. */
+  public boolean hasPinnedTombstones() {
+    SnapshotPin pin = snapshot == null ? null : snapshot.getPin();
+    return pin != null && pin.includesTombstones();
+  }
+
+  /** Reads a page of a partition's tombstones, as in {@link PartitionRequest.ScanTombstones}. */
+  public Promise<PartitionResponse.Page> readTombstones(
+      int partitionId, byte[] startKey, int limit) {
+    return sendRead(
+            partitionId,
+            true,
+            time -> new PartitionRequest.ScanTombstones(fence.getTag(), time, startKey, limit))
+        .map(PartitionResponse.Page.class::cast);
   }
 
   /** Makes later scans of all partitions read only {@code partitionIds}. */

@@ -125,9 +125,9 @@ public final class Snapshot {
   }
 
   /** {@code certainTimestamp} is the highest of the clocks that all partitions have reported. */
-  void becomeCertain(long certainTimestamp, int partitionCount) {
+  void becomeCertain(long certainTimestamp, int partitionCount, boolean pinsTombstones) {
     timestamp = certainTimestamp;
-    pin = new SnapshotPin(gateway, timestamp, partitionCount);
+    pin = new SnapshotPin(gateway, timestamp, partitionCount, pinsTombstones);
     pin.addOwner(this);
     if (closed) {
       releasePin();

@@ -1,5 +1,7 @@
 package io.kindb.kvclient.read;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.PartitionRouter;
@@ -27,6 +29,7 @@ final class SnapshotPin {
   private final Gateway gateway;
   private final long timestamp;
   private final long pinId;
+  private final boolean includesTombstones;
 
   /** By partition id, the node that holds the pin. */
   private final int[] nodeIds;
@@ -36,7 +39,8 @@ final class SnapshotPin {
   private @Nullable Promise<Unit> acquisition;
   private boolean released;
 
-  SnapshotPin(Gateway gateway, long timestamp, int partitionCount) {
+  SnapshotPin(Gateway gateway, long timestamp, int partitionCount, boolean includesTombstones) {
+    this.includesTombstones = includesTombstones;
     this.gateway = gateway;
     this.timestamp = timestamp;
     pinId = gateway.loop().getRandom().nextLong();
@@ -51,6 +55,31 @@ final class SnapshotPin {
   /** Returns the node that holds the pin, or {@link Network#NO_NODE}. */
   int getNodeId(int partitionId) {
     return nodeIds[partitionId];
+  }
+
+  boolean includesTombstones() {
+    return includesTombstones;
+  }
+
+  /** As {@link #acquire}, but fails with SQLSTATE 40001 unless every partition holds the pin. */
+  Promise<Unit> acquireAll() {
+    return acquire()
+        .map(
+            unit -> {
+              checkComplete();
+              return unit;
+            });
+  }
+
+  private void checkComplete() {
+    for (int partitionId = 1; partitionId < nodeIds.length; partitionId++) {
+      if (nodeIds[partitionId] == Network.NO_NODE) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "partition %d could not pin the snapshot: its leader has changed, or lacks memory for old row versions"
+                .formatted(partitionId));
+      }
+    }
   }
 
   void recordLoss(int partitionId) {
@@ -90,7 +119,7 @@ final class SnapshotPin {
     }
     return gateway
         .router()
-        .send(partitionId, new PartitionRequest.Pin(pinId, timestamp))
+        .send(partitionId, new PartitionRequest.Pin(pinId, timestamp, includesTombstones))
         .handle(
             response -> {
               if (response instanceof PartitionResponse.Pinned(int nodeId)) {

@@ -2,6 +2,7 @@ package io.kindb.kvclient.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Schema;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
@@ -27,10 +28,12 @@ final class SnapshotReader {
   private static final long PIN_HOLDER_RETRY_MILLIS = PinRegistry.IDLE_TIMEOUT_MILLIS;
 
   private final Gateway gateway;
+  private final Schema schema;
   private final ReadSender sender;
   private final @Nullable Snapshot snapshot;
 
-  SnapshotReader(Gateway gateway, ReadSender sender, @Nullable Snapshot snapshot) {
+  SnapshotReader(Gateway gateway, Schema schema, ReadSender sender, @Nullable Snapshot snapshot) {
+    this.schema = schema;
     this.gateway = gateway;
     this.sender = sender;
     this.snapshot = snapshot;
@@ -52,18 +55,22 @@ final class SnapshotReader {
     if (sender.isRestarted() || snapshot.hasTimestamp()) {
       return Promise.failed(sender.restart(snapshot::restartWithCertainty));
     }
+    // Under a validated key, every reference without a parent has a tombstone.
+    boolean pinsTombstones =
+        snapshot.retainsCatalog()
+            && gateway.clusterVersion().getActive() >= CertainTimestamp.MIN_BARRIER_CLUSTER_VERSION
+            && schema.allowsDanglingReferences();
     // Some partition accepted the catalog version at the highest timestamp, so the version can read
     // it.
     Promise<Unit> observation =
-        new CertainTimestamp(gateway, sender)
+        new CertainTimestamp(gateway, sender, pinsTombstones)
             .chooseTimestamp()
             .then(
                 timestamp -> {
-                  snapshot.becomeCertain(timestamp, sender.getPartitionCount());
+                  snapshot.becomeCertain(timestamp, sender.getPartitionCount(), pinsTombstones);
+                  SnapshotPin pin = requireNonNull(snapshot.getPin());
                   // The rows of a dropped table have no versions, so only a pin keeps them.
-                  return snapshot.retainsCatalog()
-                      ? requireNonNull(snapshot.getPin()).acquire()
-                      : Promise.done();
+                  return snapshot.retainsCatalog() ? pin.acquireAll() : Promise.done();
                 });
     snapshot.setPendingTimestamp(observation);
     return observation;

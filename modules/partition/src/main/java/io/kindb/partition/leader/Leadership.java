@@ -64,6 +64,7 @@ final class Leadership {
   final VersionHistory history;
   final CascadePermits cascadePermits;
   final SnapshotBarriers barriers;
+  final TombstoneHistory tombstoneHistory = new TombstoneHistory(this);
 
   /** The ranges that {@link SubtreeRemover} is about to delete. Equal arrays are distinct items. */
   final List<byte[]> closedPrefixes = new ArrayList<>(0);
@@ -220,6 +221,7 @@ final class Leadership {
         index,
         proposal.index);
     for (int position = 0; position < proposal.effects.size(); position++) {
+      tombstoneHistory.recordEffect(proposal.effects.get(position));
       applier.accept(proposal.effects.get(position));
       if (active) {
         runGuarded(proposal.callbacks.get(position));

@@ -8,6 +8,7 @@ import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.StoredRow;
 import io.kindb.partition.read.PinnedState;
+import io.kindb.partition.read.PinnedTombstones;
 import io.kindb.partition.read.SnapshotView;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -102,6 +103,9 @@ final class ReadHandler {
     }
     if (request.time() instanceof ReadTime.OpenBarrier open) {
       leadership.barriers.openBarrier(open);
+      if (open.recordsTombstones()) {
+        leadership.tombstoneHistory.startRecording();
+      }
     }
     if (request.time() instanceof ReadTime.Snapshot time) {
       leadership.context.runtime().getClock().observeTimestamp(time.timestamp());
@@ -134,9 +138,14 @@ final class ReadHandler {
             new PinnedState(
                 leadership.storage.createSnapshot(leadership.getPartitionId()),
                 leadership.history,
-                request.timestamp());
+                request.timestamp(),
+                request.includesTombstones()
+                    ? new PinnedTombstones(partitionId, leadership.state.getTombstones())
+                    : null);
 
     return view.getOutcome() == SnapshotView.Outcome.VALID
+            && (!request.includesTombstones()
+                || leadership.tombstoneHistory.coversTimestamp(request.timestamp()))
             && leadership.context.pins().addPin(request.pinId(), partitionId, factory)
         ? new PartitionResponse.Pinned(leadership.context.runtime().getNetwork().getLocalNodeId())
         : new PartitionResponse.SnapshotUnavailable();

@@ -201,9 +201,24 @@ public sealed interface PartitionRequest {
    * until {@code Unpin} or until no request has used {@code pinId} on the partition's event loop
    * for a minute. {@code pinId} is random and may be used for many partitions. Yields {@code
    * Pinned}.
+   *
+   * @param includesTombstones whether the pin serves {@code ScanTombstones}
    */
   @Tag(4)
-  record Pin(long pinId, long timestamp) implements PartitionRequest {}
+  record Pin(long pinId, long timestamp, @Since(4) boolean includesTombstones)
+      implements PartitionRequest {
+    public Pin(long pinId, long timestamp) {
+      this(pinId, timestamp, /* includesTombstones= */ false);
+    }
+  }
+
+  /**
+   * Reads up to {@code limit} tombstones of a pin that includes them. Yields a {@code Page} with
+   * values in {@code SpillStore}'s format, which are null for the keys to skip.
+   */
+  @Tag(31)
+  @Since(4)
+  record ScanTombstones(FenceTag tag, ReadTime time, byte[] startKey, int limit) implements Read {}
 
   /** Sent to the node that holds the pin. Yields {@code Done}. */
   @Tag(5)

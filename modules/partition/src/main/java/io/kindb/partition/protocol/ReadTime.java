@@ -34,10 +34,13 @@ public sealed interface ReadTime {
   /**
    * As {@link Latest}, and delays commits until {@link CloseBarrier}, for at most {@code
    * timeoutMillis}. It is the first round of a certain snapshot.
+   *
+   * @param recordsTombstones whether the snapshot will be pinned with its tombstones
    */
   @Tag(4)
   @Since(4)
-  record OpenBarrier(TransactionId id, long timeoutMillis) implements ReadTime {}
+  record OpenBarrier(TransactionId id, long timeoutMillis, boolean recordsTombstones)
+      implements ReadTime {}
 
   /**
    * As a certain {@link Snapshot}, once every partition has opened the barrier {@code id}. The

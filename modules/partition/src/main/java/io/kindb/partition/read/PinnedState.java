@@ -8,6 +8,7 @@ import io.kindb.partition.state.Effect.KeySpan;
 import io.kindb.storage.StorageSnapshot;
 import java.util.List;
 import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A partition's state at one timestamp. It outlives the leadership and the replica that pinned it.
@@ -22,10 +23,15 @@ public final class PinnedState implements ChangeSource {
 
   private final List<KeySpan> unreadableRanges;
   private final long timestamp;
+  private final @Nullable PinnedTombstones tombstones;
 
   /** No write that voted by {@code timestamp} may be pending. */
-  public PinnedState(StorageSnapshot storage, VersionHistory history, long timestamp) {
-
+  public PinnedState(
+      StorageSnapshot storage,
+      VersionHistory history,
+      long timestamp,
+      @Nullable PinnedTombstones tombstones) {
+    this.tombstones = tombstones;
     this.storage = storage;
     this.timestamp = timestamp;
     changes = history.copyChangesAfter(timestamp);
@@ -47,6 +53,7 @@ public final class PinnedState implements ChangeSource {
 
   private long estimateUnsharedBytes() {
     long byteCount = OVERHEAD_BYTES + changes.size() * MAP_ENTRY_BYTES;
+    byteCount += tombstones == null ? 0 : tombstones.estimateHeapBytes();
     for (Change change : changes.values()) {
       if (change.pinCount == 1) {
         byteCount += HistoryBudget.OVERHEAD_BYTES + change.key.length + change.previousValue.length;
@@ -57,6 +64,9 @@ public final class PinnedState implements ChangeSource {
 
   /** Blocks. It may be called from any thread. */
   PartitionResponse answerRead(PartitionRequest.Read request) {
+    if (tombstones != null && request instanceof PartitionRequest.ScanTombstones scan) {
+      return tombstones.readPage(scan, storage, changes);
+    }
     var view =
         new SnapshotView(storage, this, NO_PENDING_WRITES, timestamp, ReadTime.Snapshot.CERTAIN);
     PartitionResponse response = view.answerRead(request, _ -> false);

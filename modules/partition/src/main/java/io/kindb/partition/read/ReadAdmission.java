@@ -99,6 +99,7 @@ public final class ReadAdmission {
           REQUEST_BYTES + scan.startKey().length + scan.endKey().length;
       case PartitionRequest.ScanEntries scan ->
           REQUEST_BYTES + scan.startKey().length + scan.endKey().length;
+      case PartitionRequest.ScanTombstones scan -> REQUEST_BYTES + scan.startKey().length;
       case PartitionRequest.ProjectRows(var scan, var projection) ->
           estimateBytes(scan) + (long) ELEMENT_BYTES * projection.columns().size();
     };

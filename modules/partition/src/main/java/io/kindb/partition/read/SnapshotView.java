@@ -140,6 +140,7 @@ public final class SnapshotView {
           limitPage(scanRows(scan, scan.maxBytes()), scan.maxBytes());
       case PartitionRequest.ProjectRows scan -> projectRows(scan);
       case PartitionRequest.ScanEntries scan -> scanEntries(scan);
+      case PartitionRequest.ScanTombstones _ -> new PartitionResponse.SnapshotUnavailable();
     };
   }
 

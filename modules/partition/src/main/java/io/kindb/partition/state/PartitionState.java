@@ -150,6 +150,10 @@ public final class PartitionState {
     return tombstonesByRowKey.isEmpty() ? null : tombstonesByRowKey.get(rowKey);
   }
 
+  public Effect.@Nullable Prepare findPrepared(TransactionId id) {
+    return preparedById.get(id);
+  }
+
   public boolean isPrepared(TransactionId id) {
     return preparedById.containsKey(id);
   }

@@ -70,7 +70,25 @@ public final class SpillStore {
 
   @Nullable Tombstone findTombstone(byte[] rowKey) {
     byte[] value = cascadesById.isEmpty() ? null : storage.get(createRowKey(rowKey));
-    return value == null ? null : decodeBatch(value).getFirst();
+    return value == null ? null : decodeTombstone(value);
+  }
+
+  /** Returns the prefix of the results of {@link #createRowKey}. */
+  public static byte[] createRowPrefix(int partitionId) {
+    return Keys.createRelationPrefix(partitionId, ROW_RELATION_ID);
+  }
+
+  /** Returns the key under which the tombstone of {@code rowKey} is stored. */
+  public static byte[] createRowKey(byte[] rowKey) {
+    return Keys.createRowKey(Keys.getPartitionId(rowKey), ROW_RELATION_ID, rowKey);
+  }
+
+  public static byte[] encodeTombstone(Tombstone tombstone) {
+    return encodeBatch(List.of(tombstone));
+  }
+
+  public static Tombstone decodeTombstone(byte[] value) {
+    return decodeBatch(value).getFirst();
   }
 
   void applySpill(Effect.SpillTombstones spill) {
@@ -79,7 +97,7 @@ public final class SpillStore {
         cascadesById.computeIfAbsent(first.cascadeId(), _ -> SpilledCascade.createEmpty(first));
     SpilledCascade.BatchQueue queue = cascade.getQueue(spill.stepsDone());
     for (Tombstone tombstone : spill.tombstones()) {
-      storage.put(createRowKey(tombstone.rowKey()), encodeBatch(List.of(tombstone)));
+      storage.put(createRowKey(tombstone.rowKey()), encodeTombstone(tombstone));
     }
     storage.put(
         createBatchKey(first.cascadeId(), spill.stepsDone(), queue.end()),
@@ -111,10 +129,6 @@ public final class SpillStore {
 
   private void putCascade(SpilledCascade cascade) {
     cascadesById.put(cascade.address().id(), cascade);
-  }
-
-  private byte[] createRowKey(byte[] rowKey) {
-    return Keys.createRowKey(partitionId, ROW_RELATION_ID, rowKey);
   }
 
   private byte[] createBatchKey(TransactionId cascadeId, boolean stepsDone, long batchNumber) {

@@ -4,22 +4,34 @@ import io.kindb.catalog.SqlException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the text and CSV formats of COPY FROM. */
 public final class CopyDecoder implements RowDecoder {
   private static final int MAX_QUOTED_LENGTH = 100;
+  private static final int PART_BYTES = 4 << 20;
 
   private final CopyFormat format;
   private final String tableName;
   private final List<String> columnNames;
+  private final IntPredicate isArrayColumn;
   private final LineScanner scanner;
 
   private final List<@Nullable String> fields = new ArrayList<>();
   private FieldSplitter splitter;
   private boolean headerPending;
+  private int firstColumnIndex;
 
-  public CopyDecoder(CopyFormat format, String tableName, List<String> columnNames) {
+  /** The column at which the unread input starts. */
+  private int nextColumnIndex;
+
+  /** The length of the incomplete line at which a cut is searched. */
+  private int cutSearchBytes = PART_BYTES;
+
+  public CopyDecoder(
+      CopyFormat format, String tableName, List<String> columnNames, IntPredicate isArrayColumn) {
+    this.isArrayColumn = isArrayColumn;
     this.format = format;
     this.tableName = tableName;
     this.columnNames = columnNames;
@@ -47,6 +59,9 @@ public final class CopyDecoder implements RowDecoder {
     while (findNextLine()) {
       try {
         if (!headerPending) {
+          firstColumnIndex = nextColumnIndex;
+          nextColumnIndex = 0;
+          cutSearchBytes = PART_BYTES;
           checkNoExtraField(splitLine());
           return true;
         }
@@ -59,14 +74,64 @@ public final class CopyDecoder implements RowDecoder {
   }
 
   @Override
+  public int readRowPart() {
+    int start = scanner.getLineStart();
+    int end = scanner.getScannedEnd();
+    if (end - start < cutSearchBytes || headerPending || !isDefaultTextFormat()) {
+      return 0;
+    }
+    firstColumnIndex = nextColumnIndex;
+    byte[] buffer = scanner.getBuffer();
+    int cut =
+        CutFinder.findLastCut(
+            buffer,
+            start,
+            end,
+            format.delimiter(),
+            index ->
+                firstColumnIndex + index < columnNames.size()
+                    && isArrayColumn.test(firstColumnIndex + index));
+    cutSearchBytes = end - Math.max(start, cut) + PART_BYTES;
+    if (cut == CutFinder.NO_CUT) {
+      return 0;
+    }
+    scanner.discardLinePrefix(cut + 1);
+    // The comma ends the array of this part, and then starts that of the next.
+    boolean cutsArray = buffer[cut] == ',';
+    buffer[cut] = '}';
+    try {
+      checkNoExtraField(
+          splitter.splitLine(buffer, start, cutsArray ? cut + 1 : cut, columnNames.size(), fields));
+    } catch (SqlException exception) {
+      throw addLineContext(exception, getLine());
+    }
+    nextColumnIndex += fields.size();
+    if (cutsArray) {
+      buffer[cut] = '{';
+      scanner.discardLinePrefix(cut);
+      nextColumnIndex--;
+    }
+    return firstColumnIndex + fields.size();
+  }
+
+  private boolean isDefaultTextFormat() {
+    return !format.csv() && format.delimiter() == '\t' && format.nullText().equals("\\N");
+  }
+
+  @Override
+  public int getFirstColumnIndex() {
+    return firstColumnIndex;
+  }
+
+  @Override
   public @Nullable String getField(int columnIndex) {
-    if (columnIndex >= fields.size()) {
+    if (columnIndex - firstColumnIndex >= fields.size()) {
       throw addLineContext(
           LineScanner.createFormatError(
               "missing data for column \"" + columnNames.get(columnIndex) + "\""),
           getLine());
     }
-    String text = fields.get(columnIndex);
+    String text = fields.get(columnIndex - firstColumnIndex);
     if (text == null) {
       return format.forceNotNull().get(columnIndex) ? format.nullText() : null;
     }
@@ -136,7 +201,7 @@ public final class CopyDecoder implements RowDecoder {
   }
 
   private void checkNoExtraField(int fieldCount) {
-    if (fieldCount > columnNames.size()) {
+    if (firstColumnIndex + fieldCount > columnNames.size()) {
       throw LineScanner.createFormatError("extra data after last expected column");
     }
   }

@@ -12,7 +12,10 @@ import io.kindb.catalog.SqlState;
  * marker {@code \.} ends the data. Each byte is scanned once.
  */
 final class LineScanner {
-  /** An array element's backslash is escaped twice, and so takes four bytes. */
+  /**
+   * The limit on what remains of a line after its cuts. An array element's backslash takes four
+   * bytes.
+   */
   static final int MAX_LINE_BYTES = 4 * RowCodec.MAX_PAYLOAD_LENGTH;
 
   /** The longest sequence that one step inspects: the end marker with CRLF. */
@@ -102,6 +105,17 @@ final class LineScanner {
     checkLineLength();
     position = Math.min(position, limit);
     return inputEnded && position > lineStart && endLine(0);
+  }
+
+  /** Returns the end of the scanned part of a line that {@link #findNextLine} found incomplete. */
+  int getScannedEnd() {
+    return endMarkerFound ? lineStart : position;
+  }
+
+  /** Discards the bytes of the incomplete line that precede {@code restStart}. */
+  void discardLinePrefix(int restStart) {
+    lineEnd = restStart;
+    nextLineStart = restStart;
   }
 
   private int stepCsv(byte current) {

@@ -2,6 +2,7 @@ package io.kindb.sql.copy;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.SqlException;
+import io.kindb.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,11 @@ public interface RowDecoder {
   static RowDecoder create(CopyFormat format, String tableName, List<Column> columns) {
     return format.binary()
         ? new BinaryCopyDecoder(tableName, columns)
-        : new CopyDecoder(format, tableName, columns.stream().map(Column::name).toList());
+        : new CopyDecoder(
+            format,
+            tableName,
+            columns.stream().map(Column::name).toList(),
+            index -> SqlType.of(columns.get(index).type()).isArray());
   }
 
   /** Appends {@code chunk} to the input. An empty chunk ends the input. */
@@ -24,6 +29,23 @@ public interface RowDecoder {
 
   /** Advances to the next row, or returns false if the input so far holds no complete row. */
   boolean readRow();
+
+  /**
+   * After {@link #readRow} has returned false, makes the beginning of a long row current, and
+   * returns the index after its last column, or 0 if there is none. The text of a row can be many
+   * times its stored size.
+   */
+  default int readRowPart() {
+    return 0;
+  }
+
+  /**
+   * Returns the first column of the current row or part. If the previous part ended with that
+   * column, the field holds the following elements of the same array.
+   */
+  default int getFirstColumnIndex() {
+    return 0;
+  }
 
   boolean isInputEnded();
 

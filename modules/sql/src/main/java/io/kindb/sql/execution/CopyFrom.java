@@ -22,6 +22,13 @@ public record CopyFrom(
     List<BoundExpression> columnValues,
     RowConstraints constraints)
     implements Operator {
+  /**
+   * With the value {@code on}, rows may exceed the row limit, as the default of an added column
+   * makes stored rows do. PostgreSQL and earlier releases accept the name as that of a custom
+   * setting.
+   */
+  public static final String OVERSIZED_ROWS_SETTING = "kindb.copy_oversized_rows";
+
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     return RowSource.defer(frame.disableRetry().map(_ -> beginCopy(frame)));
@@ -32,19 +39,24 @@ public record CopyFrom(
     input.beginCopyIn(columns.size(), format.binary());
     var decoder = RowDecoder.create(format, constraints.table().getTable().name(), columns);
     RowSource lines = new CopyLineSource(frame, input, decoder, fieldValues);
+    boolean limitsRowSize = !"on".equals(frame.findSetting(OVERSIZED_ROWS_SETTING));
     return lines.mapBatches(
         batch ->
             frame
                 .getRowAccess()
                 .awaitWriteMemory()
-                .then(_ -> frame.evaluateRows(batch, line -> insertLine(frame, decoder, line))));
+                .then(
+                    _ ->
+                        frame.evaluateRows(
+                            batch, line -> insertLine(frame, decoder, line, limitsRowSize))));
   }
 
-  private @Nullable Object[] insertLine(Frame frame, RowDecoder decoder, @Nullable Object[] line) {
+  private @Nullable Object[] insertLine(
+      Frame frame, RowDecoder decoder, @Nullable Object[] line, boolean limitsRowSize) {
     try {
       @Nullable Object[] values =
           constraints.validateRow(frame, frame.evaluateAll(columnValues, line));
-      frame.getRowAccess().insertRow(constraints.table(), values);
+      frame.getRowAccess().insertRow(constraints.table(), values, limitsRowSize);
       return values;
     } catch (SqlException exception) {
       throw decoder.addLineContext(exception, (RowDecoder.Line) line[columns.size()]);

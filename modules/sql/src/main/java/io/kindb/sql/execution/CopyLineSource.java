@@ -1,11 +1,13 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.SqlException;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.copy.RowDecoder;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +22,18 @@ final class CopyLineSource implements RowSource {
   private final List<BoundExpression> fieldValues;
   private @Nullable SqlException lineError;
 
+  /** The converted fields of the parts of the current line. */
+  private @Nullable Object[] line;
+
+  private long partBytes;
+
   CopyLineSource(
       Frame frame, CopyInput input, RowDecoder decoder, List<BoundExpression> fieldValues) {
     this.frame = frame;
     this.input = input;
     this.decoder = decoder;
     this.fieldValues = fieldValues;
+    line = new Object[fieldValues.size() + 1];
   }
 
   @Override
@@ -38,7 +46,10 @@ final class CopyLineSource implements RowSource {
   private Promise<Boolean> fillBatch(List<@Nullable Object[]> lines) {
     try {
       while (lineError == null && lines.size() < BATCH_SIZE && decoder.readRow()) {
-        lines.add(convertFields());
+        lines.add(finishLine());
+      }
+      if (lineError == null && lines.isEmpty()) {
+        convertLinePart();
       }
     } catch (SqlException exception) {
       lineError = exception;
@@ -49,7 +60,7 @@ final class CopyLineSource implements RowSource {
     if (!lines.isEmpty() || decoder.isInputEnded()) {
       return Promise.of(false);
     }
-    frame.holdBatch(this, null, decoder.trimBuffer());
+    frame.holdBatch(this, null, partBytes + decoder.trimBuffer());
     return input
         .readCopyData()
         .map(
@@ -59,17 +70,36 @@ final class CopyLineSource implements RowSource {
             });
   }
 
-  private @Nullable Object[] convertFields() {
-    @Nullable Object[] line = new Object[fieldValues.size() + 1];
-    for (int index = 0; index < fieldValues.size(); index++) {
+  private void convertLinePart() {
+    int endIndex = decoder.readRowPart();
+    if (endIndex > 0) {
+      convertFields(endIndex);
+      partBytes = HeapSizes.estimateRowBytes(line);
+    }
+  }
+
+  private @Nullable Object[] finishLine() {
+    convertFields(fieldValues.size());
+    @Nullable Object[] finishedLine = line;
+    finishedLine[fieldValues.size()] = decoder.getLine();
+    line = new Object[line.length];
+    partBytes = 0;
+    return finishedLine;
+  }
+
+  private void convertFields(int endIndex) {
+    for (int index = decoder.getFirstColumnIndex(); index < endIndex; index++) {
+      Object previousPart = line[index];
       line[index] = decoder.getField(index);
       try {
         line[index] = fieldValues.get(index).evaluate(line, frame);
       } catch (SqlException exception) {
         throw decoder.addColumnContext(exception, index);
       }
+      if (previousPart instanceof List<?> firstElements
+          && line[index] instanceof List<?> nextElements) {
+        line[index] = Stream.concat(firstElements.stream(), nextElements.stream()).toList();
+      }
     }
-    line[fieldValues.size()] = decoder.getLine();
-    return line;
   }
 }

@@ -185,7 +185,13 @@ public final class StatementExecution {
   StatementMemory getScanMemory() {
     if (scanMemory == null) {
       checkRunning();
-      scanMemory = new StatementMemory(services.loop().getMemoryBudget(), MemoryClass.SCANS);
+      // A dump cannot repeat a statement, since a failure ends its snapshot.
+      boolean isDump = "on".equals(inputs.findSetting("retain_catalog"));
+      scanMemory =
+          new StatementMemory(
+              services.loop().getMemoryBudget(),
+              MemoryClass.SCANS,
+              isDump ? MemoryClass.DUMPS : null);
     }
     return scanMemory;
   }

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 public record VirtualScan(VirtualTable table) implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
+    if (table.isStreamed()) {
+      return table.streamRows(frame.getRowAccess(), frame)::get;
+    }
     Promise<List<@Nullable Object[]>> rows =
         frame
             .getExecution()

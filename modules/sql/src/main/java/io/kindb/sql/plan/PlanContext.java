@@ -155,7 +155,9 @@ final class PlanContext {
   }
 
   @Nullable VirtualTable findSystemTable(QualifiedName name) {
-    return systemRelations.findTable(name);
+    VirtualTable table = systemRelations.findTable(name);
+    usesTables |= table != null && table.isStreamed();
+    return table;
   }
 
   TableSchema resolveTable(QualifiedName name) {

@@ -31,6 +31,7 @@ final class ClusterViews {
         defineNodes(),
         definePartitions(),
         defineCascades(),
+        DoomedKeyView.DEFINITION,
         defineSchemaChanges(),
         defineSequences(),
         defineCheck());

@@ -5,11 +5,13 @@ import io.kindb.runtime.Promise;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.type.SqlType;
+import io.kindb.transaction.RowAccess;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,20 +20,36 @@ import org.jspecify.annotations.Nullable;
  * are computed from them. It is complete, and then immutable, before it is published.
  */
 final class RelationDefinition<R> {
+  sealed interface Origin<R> {}
+
+  /** Produces the objects of one scan from the tables' data, in pages. The last page is empty. */
+  non-sealed interface StreamedSource<R> extends Origin<R> {
+    Supplier<Promise<List<R>>> openScan(RowAccess rows, EvaluationContext context);
+  }
+
   /** Produces the objects of one scan. */
-  interface Source<R> {
+  non-sealed interface Source<R> extends Origin<R> {
     Promise<List<R>> listObjects(SystemSources sources, EvaluationContext context);
   }
 
   private final QualifiedName name;
-  private final Source<R> source;
+  private final Origin<R> source;
   private final List<VirtualColumn> columns = new ArrayList<>();
   private final List<BiFunction<R, EvaluationContext, @Nullable Object>> accessors =
       new ArrayList<>();
 
   RelationDefinition(Namespace namespace, String name, Source<R> source) {
-    this.name = namespace.qualifyName(name);
+    this(namespace.qualifyName(name), source);
+  }
+
+  private RelationDefinition(QualifiedName name, Origin<R> source) {
+    this.name = name;
     this.source = source;
+  }
+
+  static <R> RelationDefinition<R> defineStreamed(
+      Namespace namespace, String name, StreamedSource<R> source) {
+    return new RelationDefinition<>(namespace.qualifyName(name), source);
   }
 
   /** Starts a relation whose rows are available without I/O. */
@@ -77,15 +95,26 @@ final class RelationDefinition<R> {
     return Collections.unmodifiableList(columns);
   }
 
+  boolean isStreamed() {
+    return source instanceof StreamedSource;
+  }
+
   Promise<List<@Nullable Object[]>> readRows(SystemSources sources, EvaluationContext context) {
-    return source
+    return ((Source<R>) source)
         .listObjects(sources, context)
-        .map(
-            objects -> {
-              List<@Nullable Object[]> rows = new ArrayList<>();
-              objects.forEach(object -> rows.add(computeRow(object, context)));
-              return rows;
-            });
+        .map(objects -> computeRows(objects, context));
+  }
+
+  Supplier<Promise<List<@Nullable Object[]>>> streamRows(
+      RowAccess rows, EvaluationContext context) {
+    Supplier<Promise<List<R>>> scan = ((StreamedSource<R>) source).openScan(rows, context);
+    return () -> scan.get().map(objects -> computeRows(objects, context));
+  }
+
+  private List<@Nullable Object[]> computeRows(List<R> objects, EvaluationContext context) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    objects.forEach(object -> rows.add(computeRow(object, context)));
+    return rows;
   }
 
   RelationDefinition<R> addComputedColumn(

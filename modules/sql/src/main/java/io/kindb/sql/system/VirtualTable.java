@@ -3,7 +3,9 @@ package io.kindb.sql.system;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.transaction.RowAccess;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A system relation that can be scanned on one event loop. */
@@ -22,6 +24,17 @@ public final class VirtualTable {
 
   public List<VirtualColumn> getColumns() {
     return definition.getColumns();
+  }
+
+  /** Returns whether the rows derive from the tables' data, and need {@link #streamRows}. */
+  public boolean isStreamed() {
+    return definition.isStreamed();
+  }
+
+  /** Opens a scan whose calls yield the next rows, or an empty list at the end. */
+  public Supplier<Promise<List<@Nullable Object[]>>> streamRows(
+      RowAccess rows, EvaluationContext context) {
+    return definition.streamRows(rows, context);
   }
 
   /** Yields all rows, with values in the order of {@link #getColumns}. */

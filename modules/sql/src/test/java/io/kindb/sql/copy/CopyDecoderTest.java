@@ -79,7 +79,7 @@ class CopyDecoderTest {
 
   @Test
   void refusesLineAboveLimit() {
-    var decoder = new CopyDecoder(CSV, "t", COLUMNS);
+    var decoder = new CopyDecoder(CSV, "t", COLUMNS, _ -> false);
     decoder.append(new byte[LineScanner.MAX_LINE_BYTES + 8]);
     assertThatThrownBy(decoder::readRow).hasMessageContaining("exceeds the limit");
   }
@@ -108,7 +108,7 @@ class CopyDecoderTest {
   }
 
   private static List<List<String>> decode(CopyFormat format, String data, int chunkSize) {
-    var decoder = new CopyDecoder(format, "t", COLUMNS);
+    var decoder = new CopyDecoder(format, "t", COLUMNS, _ -> false);
     var input = new java.io.ByteArrayInputStream(data.getBytes(StandardCharsets.UTF_8));
     var rows = new ArrayList<List<String>>();
     byte[] chunk;

@@ -108,6 +108,9 @@ class CatalogFunctionsTest {
             List.of());
     int valueCount = 0;
     for (RelationDefinition<?> definition : SystemRelations.getDefinitions()) {
+      if (definition.isStreamed()) {
+        continue; // It needs a cluster, which DoomedKeysTest has.
+      }
       VirtualTable table =
           requireNonNull(new SystemRelations(sources).findTable(definition.getName()));
       for (@Nullable Object[] row : table.readRows(fixture.getContext()).getValue()) {

@@ -66,6 +66,12 @@ public sealed interface RowWrite {
     return new Put(table, oldRow, row, table.getRowCodec().encodePayload(row));
   }
 
+  static Put createInsertOfAnySize(
+      TableSchema table, @Nullable Object[] values, RandomGenerator random) {
+    Row row = table.createRow(values, Row.generateStamp(random));
+    return new Put(table, null, row, table.getRowCodec().encodePayloadWithoutLimit(row));
+  }
+
   /** Returns the write that gives {@code oldRow}, or else a new row, these values. */
   static Put createPut(
       TableSchema table, @Nullable Row oldRow, @Nullable Object[] values, RandomGenerator random) {

@@ -24,6 +24,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.ColumnFill;
 import io.kindb.transaction.ConflictToLock;
+import io.kindb.transaction.DoomedKey;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.RowCursor;
 import io.kindb.transaction.RowToLock;
@@ -44,6 +45,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -160,6 +163,11 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
+  public Supplier<Promise<List<DoomedKey>>> scanDoomedKeys(int databaseId) {
+    return new DoomedKeyCursor(getSchema(), databaseId, keys, reader)::fetchKeys;
+  }
+
+  @Override
   public Promise<List<@Nullable Row>> findConflicts(
       TableSchema table,
       @Nullable IndexSchema uniqueIndex,
@@ -188,8 +196,12 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
-  public void insertRow(TableSchema table, @Nullable Object[] values) {
-    writes.addWrite(RowWrite.createPut(table, null, values, state.getGateway().loop().getRandom()));
+  public void insertRow(TableSchema table, @Nullable Object[] values, boolean limitsRowSize) {
+    RandomGenerator random = state.getGateway().loop().getRandom();
+    writes.addWrite(
+        limitsRowSize
+            ? RowWrite.createPut(table, null, values, random)
+            : RowWrite.createInsertOfAnySize(table, values, random));
   }
 
   @Override
