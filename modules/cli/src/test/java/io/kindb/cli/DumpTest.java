@@ -6,6 +6,7 @@ import io.kindb.cli.backup.Dump;
 import java.io.StringWriter;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import jdk.net.ExtendedSocketOptions;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -255,6 +258,22 @@ class DumpTest {
                 .filter(line -> line.contains("gbgbiehbaiihkegk"))
                 .count())
         .isZero();
+  }
+
+  /** Without probes, a command never learns that its node's machine has failed. */
+  @Test
+  void connectionProbesAnIdleNodeWithinSeconds() throws Exception {
+    try (Connection connection = cluster.connect(0)) {
+      assertThat(connection)
+          .extracting("queryExecutor.pgStream.socket")
+          .isInstanceOfSatisfying(
+              Socket.class,
+              (ThrowingConsumer<Socket>)
+                  socket -> {
+                    assertThat(socket.getKeepAlive()).isTrue();
+                    assertThat(socket.getOption(ExtendedSocketOptions.TCP_KEEPIDLE)).isEqualTo(10);
+                  });
+    }
   }
 
   @Test

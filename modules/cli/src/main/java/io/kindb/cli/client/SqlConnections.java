@@ -37,6 +37,8 @@ public final class SqlConnections {
     properties.setProperty("user", "kindb");
     properties.setProperty("password", password);
     properties.setProperty("loginTimeout", "10");
+    properties.setProperty("tcpKeepAlive", "true");
+    properties.setProperty("socketFactory", KeepAliveSocketFactory.class.getName());
     String host = address.host().contains(":") ? "[" + address.host() + "]" : address.host();
     return DriverManager.getConnection(
         "jdbc:postgresql://%s:%d/%s"
