@@ -12,7 +12,7 @@ end for U+1C80 to U+1C88. Steps were counted only during a match, and the patter
 [other matches than PostgreSQL's](bug-regex-greediness.md), [split surrogate pairs](bug-regex-split-surrogate-pair.md),
 [an unbounded program](bug-regex-cache-exhausted-heap.md), and a recursion for each instruction that consumes no character.
 `java.util.regex` backtracks and has Perl's rules too. The new parser adds the lower and upper case of each character in one pass.
-A stored pattern is compiled by the same code, so no record of an earlier release needs a repair.
+A [stored pattern](bug-upgrade-changed-stored-expressions.md) with these characters is compiled by the same code, so no record of an earlier release needs a repair.
 
 **Cost.** About 900 lines instead of a dependency. Forms that only RE2 has, such as `\pL`, `\z` and `^*`, now give 2201B as in PostgreSQL.
 

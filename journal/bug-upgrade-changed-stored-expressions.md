@@ -7,15 +7,19 @@ missed the row and a second `order 123` was accepted. A CHECK with `\p{L}` or `\
 
 **Cause.** The catalog stores expressions as text. The new regular expression matcher and several other fixes changed immutable results, and nothing recorded which rules had built an index.
 
-**Fix.** An index created at cluster version 4 records that version. Any other one is outdated if `ChangedExpressions` finds a changed form in it. The planner ignores it, and a unique one
-refuses writes with 55000. Once version 4 is active, `IndexRebuilder` replaces it in an ordinary schema change. The matcher accepts `\p`, `\P`, `\z` and `\x{...}` again.
+**Fix.** Each index, CHECK and default records the version of its rules, and is always bound with them (`FunctionRegistry.withSemantics`). An index of version 3 is outdated if `ChangedExpressions` finds
+a changed form in it. The planner ignores it, and once version 4 is active `IndexRebuilder` replaces it in an ordinary schema change. A dump marks an outdated CHECK as `NOT VALID`.
+The current matcher also accepts `\p`, `\P`, `\z` and `\x{...}`.
 
-**What failed.** The first rebuilder listened only for new catalog versions, and missed the one that a restarted node reads from its disk. With the data of the old release, a SET NULL
-that a transaction had to read still evaluated the invalid CHECK and index of the child. It now skips them, as a background step does.
+**What failed.** The first fix had only the current rules. It refused writes to a table with an outdated index, so a rolling upgrade failed inserts, and SET NULL still wrote entries that older nodes missed.
+Rows violated their validated CHECK, and `\Q` gave 2201B. Accepting more syntax would have fixed only the last, and validating again would have refused rows that the application had always written.
+The first rebuilder listened only for new catalog versions, and missed the one that a restarted node reads from its disk.
 
-**Cost.** One field of format 4, and one backfill for each outdated index. Until then its queries use another path. If it is unique, upgraded nodes refuse inserts into its table and updates of indexed columns,
-even if no entry really differs. A rebuild that meets duplicates or an invalid pattern is left to the operator.
+**Cost.** Three fields of format 4, a branch at each corrected rule, and one backfill for each outdated index, whose queries use another path until then. RE2/J is a dependency again, for these definitions only.
+A pattern on which it could [hang](bug-regex-case-folding-hang.md) or [exhaust the heap](bug-regex-cache-exhausted-heap.md) goes to the current matcher. Both tests overestimate, so a few patterns that 0.2.0 could run get the current results.
 
-**Still open.** A CHECK whose result changed is not validated again, and other syntax of RE2 alone, such as `\Q`, gives 2201B.
+**Still open.** A rebuild that meets duplicates or an invalid pattern is left to the operator, and a restore stops at that index, as it does at a definition that no longer binds.
+`ReleasedDataTest.dumpWithAnIndexThatCannotBeRebuiltRestores` is expected to fail.
 
-**Tests.** `ReleasedDataTest.rebuildsIndexesWhoseExpressionsHaveOtherResults` opens data that release 0.2.0 wrote, and failed before the fix. `OutdatedIndexTest` runs a rolling upgrade with restarts in the simulator.
+**Tests.** `ReleasedDataTest` opens data that release 0.2.0 wrote; `rebuildsIndexesWhoseExpressionsHaveOtherResults`, `rowsSatisfyTheirValidatedCheck` and `storedPatternWithQuotedTextEvaluates` failed before their fixes.
+`OutdatedIndexTest` runs a rolling upgrade in the simulator, and compares 23 expressions with the results of a 0.2.0 node.

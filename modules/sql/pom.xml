@@ -36,6 +36,10 @@
       <artifactId>jackson-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.kindb</groupId>
       <artifactId>kindb-simulator-runtime</artifactId>
       <version>${project.version}</version>

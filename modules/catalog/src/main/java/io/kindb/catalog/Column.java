@@ -1,5 +1,6 @@
 package io.kindb.catalog;
 
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequenceId the sequence that the column owns (serial or identity), or 0
  * @param hidden true for the generated key of a table that has no primary key
  * @param validatingNotNull true while writers enforce NOT NULL, but stored rows may violate it
+ * @param defaultSemanticsVersion as {@link IndexExpressions#semanticsVersion}, for the default
  */
 public record Column(
     int id,
@@ -25,7 +27,8 @@ public record Column(
     int sequenceId,
     boolean hidden,
     ElementState state,
-    boolean validatingNotNull) {
+    boolean validatingNotNull,
+    @Since(4) int defaultSemanticsVersion) {
 
   /** The column's {@code GENERATED ... AS IDENTITY} clause. */
   public enum Identity {
@@ -38,6 +41,7 @@ public record Column(
   }
 
   public Column {
+    defaultSemanticsVersion = defaultExpression == null ? 0 : defaultSemanticsVersion;
     missingValue = missingValue == null ? null : SharedArrays.internArray(missingValue);
   }
 
@@ -64,7 +68,8 @@ public record Column(
         sequenceId,
         hidden,
         state,
-        false);
+        false,
+        0);
   }
 
   /** Returns a public column that has only a name and a type. */
@@ -94,7 +99,8 @@ public record Column(
         sequenceId,
         hidden,
         state,
-        true);
+        true,
+        defaultSemanticsVersion);
   }
 
   public Column withType(ColumnType newType) {
@@ -109,7 +115,24 @@ public record Column(
         sequenceId,
         hidden,
         state,
-        validatingNotNull);
+        validatingNotNull,
+        defaultSemanticsVersion);
+  }
+
+  public Column withDefaultSemantics(int semanticsVersion) {
+    return new Column(
+        id,
+        name,
+        type,
+        notNull,
+        defaultExpression,
+        missingValue,
+        identity,
+        sequenceId,
+        hidden,
+        state,
+        validatingNotNull,
+        semanticsVersion);
   }
 
   public boolean mayHoldNull() {

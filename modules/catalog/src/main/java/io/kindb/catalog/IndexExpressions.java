@@ -51,13 +51,13 @@ public record IndexExpressions(
      */
     @Nullable Object @Nullable [] computeKeyValues(@Nullable Object[] rowValues);
 
-    /** Returns whether an older release may have stored entries with other results. */
+    /** Returns whether the same expressions may have other results in a query. */
     default boolean isOutdated() {
       return false;
     }
   }
 
-  /** Returns whether a release before {@link #SEMANTICS_VERSION} may have computed entries. */
+  /** Returns whether entries are computed by the rules before {@link #SEMANTICS_VERSION}. */
   public boolean hasOlderSemantics() {
     return semanticsVersion < SEMANTICS_VERSION;
   }

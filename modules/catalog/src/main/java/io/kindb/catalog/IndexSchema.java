@@ -114,27 +114,11 @@ public final class IndexSchema {
   }
 
   /**
-   * Returns whether an older release may have computed other entries than this one does. No lookup
-   * may rely on such an index.
+   * Returns whether a query may compute other values than the entries hold. No lookup may rely on
+   * such an index.
    */
   public boolean isOutdated() {
     return computedKey != null && computedKey.isOutdated();
-  }
-
-  /**
-   * Throws SQLSTATE 55000 if the index is outdated: its entries cannot show every duplicate, and
-   * older nodes would not find a new one.
-   */
-  public void checkEnforceable() {
-    if (isOutdated()) {
-      throw new SqlException(
-              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-              "index \"%s\" must be rebuilt, because its expressions may have other results in this release"
-                  .formatted(index.name()))
-          .withField(
-              SqlException.Field.HINT,
-              "The cluster rebuilds it once every node is upgraded. If that fails, drop the index and create it again.");
-    }
   }
 
   public KeyCodec getKeyCodec() {

@@ -209,7 +209,6 @@ public final class TableSchema {
     if (hasComputedKey || mayExceedKeySize(values)) {
       for (IndexSchema index : indexes) {
         if (index.getIndex().state().isWritable()) {
-          index.checkEnforceable();
           try {
             index.checkValues(values);
           } catch (SqlException error) {

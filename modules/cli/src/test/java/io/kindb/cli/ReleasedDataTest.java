@@ -87,8 +87,9 @@ class ReleasedDataTest {
                 cluster,
                 "SELECT count(*) FROM tickets WHERE substring(label from '^.*?(\\d+)') = '1'"))
         .isEqualTo("2");
-    assertThatThrownBy(() -> cluster.execute("INSERT INTO tickets VALUES (3, 'ticket 3')"))
-        .hasMessageContaining("\"tickets_number\" must be rebuilt");
+    assertThatThrownBy(() -> cluster.execute("INSERT INTO tickets VALUES (3, 'other 12')"))
+        .hasMessageContaining("duplicate key");
+    cluster.execute("INSERT INTO tickets VALUES (4, 'ticket 13')");
     cluster.execute("DELETE FROM quotes WHERE id = 4");
     cluster.execute("SET cascade_wait = '60s'; DELETE FROM owners WHERE id = 1");
     cluster.execute(
@@ -102,15 +103,45 @@ class ReleasedDataTest {
   }
 
   @Test
-  @ExpectedFailure("a CHECK whose result has changed is not validated again")
   void rowsSatisfyTheirValidatedCheck() throws Exception {
     executeOnStoredExpressions("UPDATE codes SET code = code");
   }
 
   @Test
-  @ExpectedFailure("a stored pattern with RE2's \\Q gives 2201B")
   void storedPatternWithQuotedTextEvaluates() throws Exception {
     executeOnStoredExpressions("INSERT INTO quotes VALUES (5, 'a.')");
+  }
+
+  @Test
+  void dumpWithOutdatedChecksRestores() throws Exception {
+    assertDumpRestores("DROP INDEX tickets_number, quotes_body");
+  }
+
+  @Test
+  @ExpectedFailure(
+      "a restore creates an outdated index under the current rules, like the failed rebuild")
+  void dumpWithAnIndexThatCannotBeRebuiltRestores() throws Exception {
+    assertDumpRestores("DROP INDEX quotes_body");
+  }
+
+  private void assertDumpRestores(String preparation) throws Exception {
+    var cluster = new TestCluster(directory);
+    extractFixture("format-3-expressions", cluster.getAddress(0).port());
+    Path file = directory.resolve("dump.sql");
+    try {
+      cluster.runClusterCommand("start");
+      cluster.execute(preparation);
+      cluster.execute("CREATE DATABASE restored");
+      TestCluster.Result dump =
+          TestCluster.runCommand("dump", "--host", cluster.getAddress(0), "--file", file);
+      assertThat(dump.exitStatus()).as(dump.output()).isZero();
+      TestCluster.Result restore =
+          TestCluster.runCommand(
+              "restore", "--host", cluster.getAddress(0), "--file", file, "--database", "restored");
+      assertThat(restore.exitStatus()).as(restore.output()).isZero();
+    } finally {
+      cluster.stop();
+    }
   }
 
   private void executeOnStoredExpressions(String sql) throws Exception {

@@ -135,7 +135,8 @@ public final class CatalogEditor {
                     columnName + " >= 0",
                     columnIds,
                     true,
-                    ElementState.PUBLIC)));
+                    ElementState.PUBLIC,
+                    0)));
   }
 
   /** Adds a foreign key from {@code child} to {@code parent}, which are written as table.column. */

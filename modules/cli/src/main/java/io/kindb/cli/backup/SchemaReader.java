@@ -269,7 +269,7 @@ final class SchemaReader {
         row.getLong(2),
         row.getLong(3),
         row.getString(4),
-        row.getBoolean(5),
+        row.getBoolean(5) && !row.getString(6).endsWith(" NOT VALID"),
         row.getString(6));
   }
 

@@ -34,6 +34,7 @@ final class SnapshotReader {
       // Every regclass is then printed with its schema.
       statement.execute("SET search_path = ''");
       statement.execute("SET retain_catalog = on");
+      statement.execute("SET kindb.dumping = on");
       statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
       // The first query takes and pins the snapshot.
       statement.execute("SELECT 1");

@@ -78,16 +78,17 @@ final class Elements {
 
   static Column withState(Column column, ElementState state, boolean notNull) {
     return new Column(
-        column.id(),
-        column.name(),
-        column.type(),
-        notNull,
-        column.defaultExpression(),
-        column.missingValue(),
-        column.identity(),
-        column.sequenceId(),
-        column.hidden(),
-        state);
+            column.id(),
+            column.name(),
+            column.type(),
+            notNull,
+            column.defaultExpression(),
+            column.missingValue(),
+            column.identity(),
+            column.sequenceId(),
+            column.hidden(),
+            state)
+        .withDefaultSemantics(column.defaultSemanticsVersion());
   }
 
   /** Returns what remains of {@code column} once it is dropped: its id and its type. */

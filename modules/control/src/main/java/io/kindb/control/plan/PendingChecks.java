@@ -95,6 +95,7 @@ public final class PendingChecks {
                 renamer),
             check.columnIds(),
             check.validated(),
-            check.state());
+            check.state(),
+            check.semanticsVersion());
   }
 }

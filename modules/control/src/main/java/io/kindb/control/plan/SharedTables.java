@@ -66,16 +66,17 @@ final class SharedTables {
                 other ->
                     other.state() != ElementState.DROPPED && other.name().equals(column.name()));
     return new Column(
-        column.id(),
-        nameTaken ? "kindb_staged_" + column.id() : column.name(),
-        column.type(),
-        column.notNull(),
-        column.defaultExpression(),
-        column.missingValue(),
-        column.identity(),
-        column.sequenceId(),
-        column.hidden(),
-        ElementState.WRITE_ONLY);
+            column.id(),
+            nameTaken ? "kindb_staged_" + column.id() : column.name(),
+            column.type(),
+            column.notNull(),
+            column.defaultExpression(),
+            column.missingValue(),
+            column.identity(),
+            column.sequenceId(),
+            column.hidden(),
+            ElementState.WRITE_ONLY)
+        .withDefaultSemantics(column.defaultSemanticsVersion());
   }
 
   private static CheckConstraint createStagedCheck(
@@ -89,6 +90,7 @@ final class SharedTables {
         PendingChecks.convertExpression(check, viewedColumns, sharedColumns, renamer),
         check.columnIds(),
         false,
-        ElementState.WRITE_ONLY);
+        ElementState.WRITE_ONLY,
+        check.semanticsVersion());
   }
 }

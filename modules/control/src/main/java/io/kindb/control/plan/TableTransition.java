@@ -125,7 +125,8 @@ record TableTransition(Table base, Table target) {
                 check.expression(),
                 check.columnIds(),
                 false,
-                ElementState.WRITE_ONLY));
+                ElementState.WRITE_ONLY,
+                check.semanticsVersion()));
       }
     }
     return List.copyOf(checks.values());

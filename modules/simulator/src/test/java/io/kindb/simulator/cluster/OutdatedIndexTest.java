@@ -1,14 +1,18 @@
 package io.kindb.simulator.cluster;
 
+import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
-/** Indexes that were created at cluster version 3, through a rolling upgrade. */
+/**
+ * Indexes, checks and defaults that were created at cluster version 3, through a rolling upgrade.
+ */
 class OutdatedIndexTest {
   private static final String KEY = "substring(label from '^.*?(\\d+)')";
   private static final List<String> CHANGED_KEYS =
@@ -86,9 +90,10 @@ class OutdatedIndexTest {
     String explain = "EXPLAIN SELECT id FROM items WHERE %s = '1'".formatted(KEY);
     String insert = "INSERT INTO items VALUES (3, 'item 1')";
     assertThat(runQuery(explain)).doesNotContain("items_number");
-    assertFailure(insert, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
-    assertFailure(insert + " ON CONFLICT DO NOTHING", SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
-    assertFailure("UPDATE items SET label = 'item 1'", SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+    assertFailure(insert, SqlState.UNIQUE_VIOLATION);
+    assertThat(runQuery(insert + " ON CONFLICT (%s) DO NOTHING RETURNING id".formatted(KEY)))
+        .isEqualTo("[]");
+    assertFailure("UPDATE items SET label = 'item 1'", SqlState.UNIQUE_VIOLATION);
     runQuery("UPDATE items SET ratio = 1; DELETE FROM items WHERE id = 2");
 
     upgradeNodes();
@@ -98,17 +103,118 @@ class OutdatedIndexTest {
     runQuery("INSERT INTO items VALUES (3, 'item 2')");
   }
 
+  /** The keys are 12 and 1 in cluster version 3, and both 1 afterwards, so the rebuild fails. */
   @Test
   void indexThatOlderNodesReadGetsNoEntryOfTheNewRules() {
-    runQuery("CREATE INDEX ON items (%s)".formatted(KEY));
-    String insert = "INSERT INTO items VALUES (3, 'item 34')";
-    assertFailure(insert, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+    runQuery("CREATE UNIQUE INDEX ON items (%s)".formatted(KEY));
+    runQuery("INSERT INTO items VALUES (3, 'item 12')");
+    assertFailure("INSERT INTO items VALUES (4, 'other 12')", SqlState.UNIQUE_VIOLATION);
+
     upgradeNodes();
-    runQuery(insert);
+
+    runQuery("INSERT INTO items VALUES (4, 'item 13')");
+    assertFailure("INSERT INTO items VALUES (5, 'other 12')", SqlState.UNIQUE_VIOLATION);
+    assertThat(runQuery("SELECT count(*) FROM items WHERE %s = '1'".formatted(KEY)))
+        .isEqualTo("[[3]]");
+  }
+
+  /**
+   * The results are those of release 0.2.0. A query gives another result, or an error, for each.
+   */
+  @Test
+  void checksKeepTheResultsOfVersion3() {
+    List<Map.Entry<String, String>> expectedResults =
+        List.of(
+            entry("substring(label from '^.*?(\\d+)')", "12"),
+            entry("label ~ '\\Qitem\\E'", "true"),
+            entry("label ~ '^*[[:^alpha:]]'", "true"),
+            entry("regexp_match(label, '(i|item)(.*?)(\\d+)')", "{i,\"tem \",12}"),
+            entry("regexp_replace(label, '^.*?\\d+', '<\\&>')", "<item 12>"),
+            entry("length(encode(content, 'base64'))", "76"),
+            entry("id IN ('1.5', id * 2.0)", "false"),
+            entry("id + 16777215 IN (ratio, 16777217)", "true"),
+            entry(
+                "CASE id + 9007199254740991 WHEN ratio THEN 1 WHEN 9007199254740993 THEN 2 END",
+                "2"),
+            entry("nullif(day, timestamp '2000-01-01')", "2024-02-29 00:00:00"),
+            entry("(id, (id, NULL::text)) = (1, (1, NULL::text))", "NULL"),
+            entry("ROW(ROW(mood)) IS NULL", "true"),
+            entry("document #>> '{\" 1\"}'", "NULL"),
+            entry("document[' 1']", "NULL"),
+            entry("code LIKE ANY ('{\"a \"}')", "false"),
+            entry("ratio::text", "3e+10"),
+            entry("'x' || ratio", "x3e+10"),
+            entry("concat(ratio, ROW(ratio), ARRAY[ratio])", "3e+10(3e+10){3e+10}"),
+            entry("to_json(ratio)", "3e+10"),
+            entry("(ARRAY[ratio])::text[]", "{3e+10}"),
+            entry("(id > 0)::name", "true"),
+            entry("'\\101'::\"char\"", "\\"),
+            entry("substring(label, '2', '3')", "tem"));
+    runQuery("DELETE FROM items");
+    runQuery(
+        "INSERT INTO items VALUES (1, 'item 12', 'a', decode(repeat('00', 57), 'hex'), 3e10, '2024-02-29', '[1,2]')");
+    List<String> statements =
+        expectedResults.stream()
+            .map(
+                expected ->
+                    "ALTER TABLE items ADD CHECK (coalesce((%s)::text, 'NULL') = '%s')"
+                        .formatted(expected.getKey(), expected.getValue()))
+            .toList();
+    statements.forEach(this::runQuery);
+
+    upgradeNodes();
+
+    for (String statement : statements) {
+      assertThat(cluster.connect(0).awaitResult(statement).error()).as(statement).isNotNull();
+    }
+    runQuery("UPDATE items SET label = label");
+    runQuery("ALTER TYPE mood RENAME VALUE 'low' TO '2'");
+    runQuery("ALTER TABLE items RENAME label TO title");
+    runQuery("ALTER TABLE items ALTER title TYPE varchar(20)");
+    runQuery("UPDATE items SET title = title");
+    assertFailure("UPDATE items SET title = 'item 1'", SqlState.CHECK_VIOLATION);
   }
 
   @Test
-  @ExpectedFailure("an upgraded node cannot compute the entries that older nodes expect")
+  void defaultKeepsTheResultOfVersion3UntilItIsSetAgain() {
+    String setDefault =
+        "ALTER TABLE items ALTER label SET DEFAULT " + KEY.replace("label", "'item 12'");
+    runQuery(setDefault);
+    upgradeNodes();
+    runQuery("ALTER TABLE items ALTER label SET NOT NULL");
+    assertThat(runQuery("INSERT INTO items VALUES (3) RETURNING label")).isEqualTo("[[12]]");
+    runQuery(setDefault);
+    runQuery("ALTER TABLE items ALTER label TYPE varchar(20)");
+    assertThat(runQuery("INSERT INTO items VALUES (4) RETURNING label")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void checkAcceptsPatternsThatRe2NeverFinishesCompiling() {
+    for (String condition :
+        List.of(
+            "~* '^[ -zÀ-῿]+$'",
+            "~ '(?i)[a-\\x{2000}]'",
+            "!~* '\\x{1c88}'",
+            "~* '[a-\\…]'",
+            "|| chr(7296) ~* 'в|[а-я]|m.*$'")) {
+      runQuery("ALTER TABLE items ADD CHECK (label %s)".formatted(condition));
+    }
+    assertFailure("INSERT INTO items VALUES (3, '€')", SqlState.CHECK_VIOLATION);
+  }
+
+  @Test
+  void checkRefusesAColumnsPatternThatWouldExhaustTheHeap() {
+    runQuery("ALTER TABLE items ADD CHECK ('a' !~ label)");
+    for (String pattern :
+        List.of("(a{1000}b{1000}c{1000}){300}", "a{1000}\\Q\\E{1000}\\Q\\E{1000}")) {
+      assertFailure(
+          "INSERT INTO items VALUES (3, '%s')".formatted(pattern),
+          SqlState.INVALID_REGULAR_EXPRESSION);
+    }
+  }
+
+  @Test
   void acceptsInsertsDuringTheUpgrade() {
     runQuery("CREATE INDEX ON items (%s)".formatted(KEY));
     assertThat(cluster.connect(0).awaitResult("INSERT INTO items VALUES (3, 'item 34')").error())

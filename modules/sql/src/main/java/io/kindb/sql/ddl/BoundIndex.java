@@ -28,9 +28,13 @@ public record BoundIndex(List<BoundExpression> keys, BoundExpression predicate)
 
   /** Implements {@link IndexExpressions.Compiler}. */
   public static IndexExpressions.KeyFunction compileKey(IndexExpressions expressions) {
-    return ChangedExpressions.affectsIndex(expressions)
-        ? OutdatedKey.compileKey(expressions)
-        : bind(FUNCTIONS, expressions, 0);
+    BoundIndex bound = bindStoredIndex(expressions);
+    return ChangedExpressions.affectsIndex(expressions) ? new OutdatedKey(bound) : bound;
+  }
+
+  /** Binds {@code expressions} by the rules with which their entries are computed. */
+  static BoundIndex bindStoredIndex(IndexExpressions expressions) {
+    return bind(FUNCTIONS.withSemantics(expressions.semanticsVersion()), expressions, 0);
   }
 
   /** Binds {@code expressions} over rows that hold the table's columns from {@code offset} on. */

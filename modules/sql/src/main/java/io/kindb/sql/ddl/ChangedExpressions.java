@@ -1,5 +1,6 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.catalog.Column;
 import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.Expression;
@@ -34,21 +35,21 @@ record ChangedExpressions(ExpressionBinder binder) {
 
   /** Returns whether the index may have entries that differ from those of this release. */
   static boolean affectsIndex(IndexExpressions expressions) {
-    if (!expressions.hasOlderSemantics()) {
-      return false;
-    }
-    var changes =
-        new ChangedExpressions(
-            BoundIndex.createBinder(BoundIndex.FUNCTIONS, expressions.columns(), 0));
+    return expressions.hasOlderSemantics()
+        && affectsTexts(expressions.columns(), expressions.listComputedTexts());
+  }
+
+  /** Returns whether one of {@code texts} over {@code columns} may have another result now. */
+  static boolean affectsTexts(List<Column> columns, List<String> texts) {
+    var changes = new ChangedExpressions(BoundIndex.createBinder(BoundIndex.FUNCTIONS, columns, 0));
     try {
-      List<Expression> roots =
-          expressions.listComputedTexts().stream().map(SqlParser::parseExpression).toList();
+      List<Expression> roots = texts.stream().map(SqlParser::parseExpression).toList();
       roots.forEach(changes.binder::bind);
       return roots.stream()
           .flatMap(StoredExpressions::streamNodes)
           .anyMatch(changes::isChangedNode);
     } catch (SqlException _) {
-      return true; // It was valid when it was stored. OutdatedKey reports the error.
+      return true; // It is valid only by the older rules.
     }
   }
 

@@ -11,6 +11,7 @@ final class ColumnBuilder {
   ColumnType type;
   boolean notNull;
   @Nullable String defaultExpression;
+  int defaultSemanticsVersion;
   byte @Nullable [] missingValue;
   Column.Identity identity;
   int sequenceId;
@@ -23,6 +24,7 @@ final class ColumnBuilder {
     type = column.type();
     notNull = column.notNull();
     defaultExpression = column.defaultExpression();
+    defaultSemanticsVersion = column.defaultSemanticsVersion();
     missingValue = column.missingValue();
     identity = column.identity();
     sequenceId = column.sequenceId();
@@ -40,15 +42,16 @@ final class ColumnBuilder {
 
   Column buildColumn() {
     return new Column(
-        original.id(),
-        name,
-        type,
-        notNull,
-        defaultExpression,
-        missingValue,
-        identity,
-        sequenceId,
-        original.hidden(),
-        state);
+            original.id(),
+            name,
+            type,
+            notNull,
+            defaultExpression,
+            missingValue,
+            identity,
+            sequenceId,
+            original.hidden(),
+            state)
+        .withDefaultSemantics(defaultSemanticsVersion);
   }
 }

@@ -199,7 +199,13 @@ final class ColumnCommands {
         expression == null || expression.equals(Literal.NULL)
             ? null
             : expressions.formatDefault(column, expression);
-    draft.editColumn(tableId, column.id(), builder -> builder.defaultExpression = text);
+    draft.editColumn(
+        tableId,
+        column.id(),
+        builder -> {
+          builder.defaultExpression = text;
+          builder.defaultSemanticsVersion = expressions.getSemanticsVersion();
+        });
   }
 
   private void refuseIdentityColumn(Column column) {

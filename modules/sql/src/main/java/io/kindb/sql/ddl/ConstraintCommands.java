@@ -140,7 +140,8 @@ final class ConstraintCommands {
             text,
             columnIds,
             isValidated(check.notValid()),
-            ElementState.PUBLIC);
+            ElementState.PUBLIC,
+            expressions.getSemanticsVersion());
     draft.editTable(tableId, builder -> builder.checks.add(constraint));
   }
 

@@ -79,7 +79,8 @@ final class ConversionBuilder {
       Expression condition = SqlParser.parseExpression(check.expression());
       StoredExpressions.checkEnumTypes(
           draft, condition, StoredExpressions.listColumns(table, condition));
-      StoredExpressions.bindCheck(functions, table, condition);
+      StoredExpressions.bindCheck(
+          functions.withSemantics(check.semanticsVersion()), table, condition);
     }
     Stream.concat(
             table.primaryKeyColumnIds().stream(),

@@ -173,7 +173,7 @@ public final class DdlExecutor {
 
   private SchemaChange bindCommand(
       DdlCommand command, CatalogDraft draft, EvaluationContext context) {
-    var expressions = new StoredExpressions(draft, functions, context);
+    var expressions = new StoredExpressions(draft, functions, context, clusterVersion.getActive());
     var roles = new RoleCommands(draft, context);
     var namespaces = new NamespaceCommands(draft, expressions, roles);
     if (!(command instanceof RoleCommand)) {
@@ -183,8 +183,7 @@ public final class DdlExecutor {
       case RoleCommand role -> roles.bindCommand(role);
       case CreateTable create -> new TableCommands(draft, expressions).createTable(create);
       case AlterTable alter -> new TableCommands(draft, expressions).alterTable(alter);
-      case CreateIndex create ->
-          new IndexCommands(draft, expressions).createIndex(create, clusterVersion.getActive());
+      case CreateIndex create -> new IndexCommands(draft, expressions).createIndex(create);
       case CreateSequence create -> new SequenceCommands(draft).createSequence(create);
       case SetSequenceCache setCache -> new SequenceCommands(draft).setCacheSize(setCache);
       case DdlCommand.SetSequenceType setType -> new SequenceCommands(draft).setType(setType);

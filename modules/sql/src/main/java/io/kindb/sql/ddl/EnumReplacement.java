@@ -3,6 +3,7 @@ package io.kindb.sql.ddl;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.EnumType;
+import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.TypeName;
@@ -25,18 +26,23 @@ record EnumReplacement(StoredExpressions expressions, EnumType oldType, EnumType
       builder.replaceCheck(
           check,
           check.name(),
-          convertText(check.expression(), expressions.createRowProbe(table)),
+          convertText(
+              check.expression(),
+              expressions.withSemantics(check.semanticsVersion()).createRowProbe(table)),
           check.validated());
     }
     builder.indexes.replaceAll(
         index ->
             index.expressions() == null
                 ? index
-                : index.withExpressions(
-                    index
-                        .expressions()
-                        .mapTexts(text -> convertText(text, expressions.createRowProbe(table)))));
+                : index.withExpressions(convertIndex(table, index.expressions())));
     return builder.buildTable();
+  }
+
+  private IndexExpressions convertIndex(Table table, IndexExpressions index) {
+    StringLiterals.Probe probe =
+        expressions.withSemantics(index.semanticsVersion()).createRowProbe(table);
+    return index.mapTexts(text -> convertText(text, probe));
   }
 
   private Column convertColumn(Column column) {
@@ -47,7 +53,11 @@ record EnumReplacement(StoredExpressions expressions, EnumType oldType, EnumType
     builder.type = column.type().withEnumType(newType);
     if (column.defaultExpression() != null) {
       builder.defaultExpression =
-          convertText(column.defaultExpression(), expressions.createDefaultProbe(column));
+          convertText(
+              column.defaultExpression(),
+              expressions
+                  .withSemantics(column.defaultSemanticsVersion())
+                  .createDefaultProbe(column));
     }
     return builder.buildColumn();
   }

@@ -31,13 +31,12 @@ final class IndexCommands {
     }
   }
 
-  void createIndex(CreateIndex command, int clusterVersion) {
+  void createIndex(CreateIndex command) {
     Table table = draft.resolveTable(command.table());
     checkColumnCount(command.key().parts());
     Index.Kind kind = chooseKind(command);
     IndexExpressions definition =
-        new IndexDefinitions(draft, expressions, table)
-            .defineExpressions(command.key(), clusterVersion);
+        new IndexDefinitions(draft, expressions, table).defineExpressions(command.key());
     boolean plain = definition.listComputedTexts().isEmpty();
     List<Integer> columnIds =
         plain

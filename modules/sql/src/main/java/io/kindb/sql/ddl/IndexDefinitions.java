@@ -30,14 +30,12 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
   private static final Set<String> INEXACT_FUNCTIONS =
       Set.of("exp", "ln", "log", "log10", "power", "pow", "^");
 
-  IndexExpressions defineExpressions(IndexKey key, int clusterVersion) {
+  IndexExpressions defineExpressions(IndexKey key) {
     List<String> keyTexts = key.parts().stream().map(this::formatText).toList();
     return bindTexts(
         keyTexts,
         key.predicate() == null ? null : formatText(key.predicate()),
-        clusterVersion < IndexExpressions.SEMANTICS_VERSION
-            ? 0
-            : IndexExpressions.SEMANTICS_VERSION);
+        expressions.getSemanticsVersion());
   }
 
   /** Returns the table with its indexes bound to the current names and types of its columns. */
@@ -81,7 +79,9 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
             .distinct()
             .sorted(Comparator.comparingInt(Column::id))
             .toList();
-    BoundIndex bound = BoundIndex.bind(BoundIndex.FUNCTIONS, columns, keyTexts, predicate, 0);
+    BoundIndex bound =
+        BoundIndex.bind(
+            BoundIndex.FUNCTIONS.withSemantics(semanticsVersion), columns, keyTexts, predicate, 0);
     checkImmutable(bound.predicate(), "predicate");
     var keys = new ArrayList<IndexExpressions.Key>();
     for (BoundExpression key : bound.keys()) {

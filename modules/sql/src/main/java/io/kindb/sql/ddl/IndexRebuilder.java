@@ -102,7 +102,6 @@ public final class IndexRebuilder {
         && expressions.hasOlderSemantics();
   }
 
-  /** Unique indexes come first, because they refuse writes. */
   private void rebuildNextIndex() {
     Optional<TableIndex> next =
         streamOlderIndexes()
@@ -110,9 +109,7 @@ public final class IndexRebuilder {
                 older ->
                     !failedIndexIds.contains(older.index.getIndex().id())
                         && older.index.isOutdated())
-            .min(
-                Comparator.comparing((TableIndex older) -> !older.index.isUnique())
-                    .thenComparingInt(older -> older.index.getIndex().id()));
+            .min(Comparator.comparingInt(older -> older.index.getIndex().id()));
     running = next.isPresent();
     if (next.isPresent()) {
       boolean canRebuild =
@@ -170,7 +167,11 @@ public final class IndexRebuilder {
   private static Index createReplacement(CatalogDraft draft, int tableId, Index index) {
     // Index expressions are immutable, so they never read the clock.
     var expressions =
-        new StoredExpressions(draft, BoundIndex.FUNCTIONS, new DetachedContext(() -> 0));
+        new StoredExpressions(
+            draft,
+            BoundIndex.FUNCTIONS,
+            new DetachedContext(() -> 0),
+            IndexExpressions.SEMANTICS_VERSION);
     return new Index(
         draft.allocateId(),
         index.name(),

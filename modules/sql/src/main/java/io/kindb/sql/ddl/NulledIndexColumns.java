@@ -24,7 +24,7 @@ final class NulledIndexColumns {
     if (expressions == null || Collections.disjoint(index.columnIds(), nulledColumnIds)) {
       return true;
     }
-    BoundIndex bound = BoundIndex.bind(BoundIndex.FUNCTIONS, expressions, 0);
+    BoundIndex bound = BoundIndex.bindStoredIndex(expressions);
     Predicate<BoundExpression> isNulled =
         node -> node instanceof BoundColumn column && nulledColumnIds.contains(column.index());
     boolean leavesIndex =

@@ -44,7 +44,9 @@ public final class SqlRowEvaluator implements RowEvaluator {
   public Predicate<@Nullable Object[]> compileCheck(Table table, CheckConstraint check) {
     BoundExpression condition =
         StoredExpressions.bindCheck(
-            functions, table, SqlParser.parseExpression(check.expression()));
+            functions.withSemantics(check.semanticsVersion()),
+            table,
+            SqlParser.parseExpression(check.expression()));
     var context = new DetachedContext(wallClockMicros, timeZone);
     return values -> !Boolean.FALSE.equals(condition.evaluate(values, context));
   }

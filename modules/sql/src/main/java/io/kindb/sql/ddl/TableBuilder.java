@@ -3,10 +3,11 @@ package io.kindb.sql.ddl;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.Table;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
 
 /** A mutable copy of a {@link Table}. */
 final class TableBuilder {
@@ -35,16 +36,28 @@ final class TableBuilder {
     checks.set(
         checks.indexOf(check),
         new CheckConstraint(
-            check.id(), newName, expression, check.columnIds(), validated, check.state()));
+            check.id(),
+            newName,
+            expression,
+            check.columnIds(),
+            validated,
+            check.state(),
+            check.semanticsVersion()));
   }
 
-  /** Rewrites the texts of the indexes that read the column. They must then be bound again. */
-  void mapIndexTexts(int columnId, UnaryOperator<String> mapper) {
+  /**
+   * Rewrites the texts of the indexes that read the column. They must then be bound again. {@code
+   * mapper} receives a text and its semantics version.
+   */
+  void mapIndexTexts(int columnId, BiFunction<String, Integer, String> mapper) {
     indexes.replaceAll(
-        index ->
-            index.expressions() == null || !index.columnIds().contains(columnId)
-                ? index
-                : index.withExpressions(index.expressions().mapTexts(mapper)));
+        index -> {
+          IndexExpressions expressions = index.expressions();
+          return expressions == null || !index.columnIds().contains(columnId)
+              ? index
+              : index.withExpressions(
+                  expressions.mapTexts(text -> mapper.apply(text, expressions.semanticsVersion())));
+        });
   }
 
   /** The statement must go on to add a primary key or the hidden key. */

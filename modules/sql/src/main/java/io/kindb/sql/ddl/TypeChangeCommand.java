@@ -84,14 +84,15 @@ final class TypeChangeCommand {
   }
 
   private void addImplicitCasts(CheckConstraint check) {
-    String text = formatWithCasts(check.expression());
+    String text = formatWithCasts(check.expression(), check.semanticsVersion());
     draft.editTable(
         tableId, builder -> builder.replaceCheck(check, check.name(), text, check.validated()));
   }
 
-  private String formatWithCasts(String text) {
-    return expressions.formatCheckWithCasts(
-        conversion.getSource(), SqlParser.parseExpression(text));
+  private String formatWithCasts(String text, int semanticsVersion) {
+    return expressions
+        .withSemantics(semanticsVersion)
+        .formatCheckWithCasts(conversion.getSource(), SqlParser.parseExpression(text));
   }
 
   private boolean isReadByIndexExpression(Column column) {
@@ -124,7 +125,8 @@ final class TypeChangeCommand {
       return null;
     }
     Expression expression = SqlParser.parseExpression(text);
-    SqlType type = expressions.resolveDefaultType(column, expression);
+    StoredExpressions stored = expressions.withSemantics(column.defaultSemanticsVersion());
+    SqlType type = stored.resolveDefaultType(column, expression);
     if (type == SqlType.UNKNOWN) {
       type = SqlType.of(column.type());
       text =
@@ -140,7 +142,7 @@ final class TypeChangeCommand {
     if (column.type().enumType() != null && !newType.usesEnum(column.type().enumType().id())) {
       // The column no longer has the enum, so its label becomes a plain string.
       Expression label = expression instanceof Cast cast ? cast.operand() : expression;
-      return expressions.formatDefault(column.withType(newType), label);
+      return stored.formatDefault(column.withType(newType), label);
     }
     return text;
   }

@@ -18,11 +18,30 @@ public final class Arguments {
   private final @Nullable Object[] values;
   private final List<BoundExpression> operands;
   private final EvaluationContext context;
+  private final boolean hasOlderSemantics;
 
   Arguments(@Nullable Object[] values, List<BoundExpression> operands, EvaluationContext context) {
+    this(values, operands, context, false);
+  }
+
+  private Arguments(
+      @Nullable Object[] values,
+      List<BoundExpression> operands,
+      EvaluationContext context,
+      boolean hasOlderSemantics) {
     this.values = values;
     this.operands = operands;
     this.context = context;
+    this.hasOlderSemantics = hasOlderSemantics;
+  }
+
+  Arguments withOlderSemantics() {
+    return new Arguments(values, operands, context, true);
+  }
+
+  /** As {@link FunctionRegistry#hasOlderSemantics}. */
+  boolean hasOlderSemantics() {
+    return hasOlderSemantics;
   }
 
   public int getCount() {
@@ -79,7 +98,7 @@ public final class Arguments {
 
   /** Returns an argument of any type as its cast to {@code text} does. */
   public String convertToText(int index) {
-    return Casts.convertToText(getType(index), getValue(index), context);
+    return Casts.convertToText(getType(index), getValue(index), context, hasOlderSemantics);
   }
 
   public byte[] getBytes(int index) {
@@ -107,7 +126,7 @@ public final class Arguments {
   }
 
   OutputStyle getOutputStyle() {
-    return context.getOutputStyle();
+    return context.getOutputStyle().withOlderSemantics(hasOlderSemantics);
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal calls in two positions are different call sites.

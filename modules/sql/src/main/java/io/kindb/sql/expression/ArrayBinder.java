@@ -90,7 +90,10 @@ record ArrayBinder(TypeCoercer coercer, ComparisonBinder comparisons, CallResolv
             ? array
             : coercer.coerce(
                 array,
-                calls.resolveRightOperandType(operator, subject).getArrayType(),
+                (coercer.hasOlderSemantics()
+                        ? subject.type()
+                        : calls.resolveRightOperandType(operator, subject))
+                    .getArrayType(),
                 CastContext.IMPLICIT);
     BoundExpression test =
         calls.resolveCall(

@@ -57,7 +57,9 @@ final class BinaryFunctions {
         arguments -> computeDigest("SHA-256", arguments.getBytes(0)));
     registry.addImmutable(
         Signature.of("encode", TEXT, BYTEA, TEXT),
-        arguments -> encodeBytes(arguments.getBytes(0), arguments.getText(1)));
+        arguments ->
+            encodeBytes(
+                arguments.getBytes(0), arguments.getText(1), !arguments.hasOlderSemantics()));
     registry.addImmutable(
         Signature.of("decode", BYTEA, TEXT, TEXT),
         arguments -> decodeBytes(arguments.getText(0), arguments.getText(1)));
@@ -92,13 +94,17 @@ final class BinaryFunctions {
     }
   }
 
-  private static String encodeBytes(byte[] bytes, String format) {
+  private static String encodeBytes(byte[] bytes, String format, boolean endsFullLine) {
     ValueLimits.checkLength(2L * bytes.length);
     return switch (format.toLowerCase(Locale.ROOT)) {
       case "hex" -> HexFormat.of().formatHex(bytes);
       case "base64" ->
           Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'}).encodeToString(bytes)
-              + (bytes.length > 0 && bytes.length % (BASE64_LINE_LENGTH / 4 * 3) == 0 ? "\n" : "");
+              + (endsFullLine
+                      && bytes.length > 0
+                      && bytes.length % (BASE64_LINE_LENGTH / 4 * 3) == 0
+                  ? "\n"
+                  : "");
       default -> throw createFormatError(format);
     };
   }

@@ -87,7 +87,11 @@ public final class CallResolver {
   private Signature chooseOverload(String name, List<Signature> signatures, List<SqlType> types) {
     List<Signature> best =
         OverloadResolver.findBestOverloads(
-            PostgresOverloads.addCompetitors(name, signatures), types, isOperator(name));
+            registry.hasOlderSemantics()
+                ? signatures
+                : PostgresOverloads.addCompetitors(name, signatures),
+            types,
+            isOperator(name));
     if (best.stream().noneMatch(signatures::contains)) {
       throw !best.isEmpty() || PostgresOverloads.acceptsCall(name, types)
           ? SqlException.createUnsupported(

@@ -47,12 +47,17 @@ final class Casts {
    * Returns the cast, or null if there is none. Casts to {@code reg} types are functions instead.
    */
   static @Nullable Cast findCast(SqlType source, SqlType target) {
+    return findCast(source, target, /* isOlder= */ false);
+  }
+
+  /** {@code isOlder} selects the text formats of cluster version 3. */
+  static @Nullable Cast findCast(SqlType source, SqlType target, boolean isOlder) {
     // Two definitions of one enum meet while a change of it is rolled out.
     if (source == target || (source.findEnumType() != null && source.getOid() == target.getOid())) {
       return new Cast(CastContext.IMPLICIT, IDENTITY);
     }
     if (source == SqlType.UNKNOWN) {
-      return new Cast(CastContext.IMPLICIT, createTextInput(target));
+      return new Cast(CastContext.IMPLICIT, createTextInput(target, isOlder));
     }
     if (source == SqlType.INTERNAL_CHAR && target == SqlType.INTEGER) {
       return new Cast(
@@ -67,13 +72,13 @@ final class Casts {
           });
     }
     if (target.getCategory() == TypeCategory.STRING) {
-      return createCastToString(source, target);
+      return createCastToString(source, target, isOlder);
     }
     if (source.getCategory() == TypeCategory.STRING) {
-      return new Cast(CastContext.EXPLICIT, createTextInput(target));
+      return new Cast(CastContext.EXPLICIT, createTextInput(target, isOlder));
     }
     if (source.isArray() && target.isArray()) {
-      return findArrayCast(source.getElementType(), target.getElementType());
+      return findArrayCast(source.getElementType(), target.getElementType(), isOlder);
     }
     if (source == SqlType.TIME || target == SqlType.TIME) {
       return TimeFunctions.findCast(source, target);
@@ -89,42 +94,44 @@ final class Casts {
   }
 
   /** Returns the text that a cast of {@code value} to {@code text} yields. */
-  static String convertToText(SqlType type, Object value, EvaluationContext context) {
+  static String convertToText(
+      SqlType type, Object value, EvaluationContext context, boolean isOlder) {
     return switch (type.getKind()) {
       case BOOLEAN -> value.toString();
       case CHAR -> ValueCodec.stripPadding((String) value);
       default ->
           isStyled(type)
-              ? context.getOutputStyle().formatValue(type, value)
-              : TypeCodec.of(type).formatText(value, ZoneOffset.UTC);
+              ? context.getOutputStyle().withOlderSemantics(isOlder).formatValue(type, value)
+              : TypeCodec.of(type).withOlderSemantics(isOlder).formatText(value, ZoneOffset.UTC);
     };
   }
 
-  private static Conversion createTextInput(SqlType target) {
-    TypeCodec codec = TypeCodec.of(target);
+  private static Conversion createTextInput(SqlType target, boolean isOlder) {
+    TypeCodec codec = TypeCodec.of(target).withOlderSemantics(isOlder);
     return (value, context) -> codec.parseText((String) value, getZone(target, context));
   }
 
-  private static Cast createCastToString(SqlType source, SqlType target) {
+  private static Cast createCastToString(SqlType source, SqlType target, boolean isOlder) {
     boolean isImplicit =
         source.getCategory() == TypeCategory.STRING
             && (target == SqlType.TEXT
                 || (source != SqlType.NAME
                     && source != SqlType.INTERNAL_CHAR
                     && target != SqlType.INTERNAL_CHAR));
-    if (source == SqlType.BOOLEAN && target == SqlType.NAME) {
+    if (source == SqlType.BOOLEAN && target == SqlType.NAME && !isOlder) {
       return new Cast(
           CastContext.ASSIGNMENT,
           (value, _) -> TypeCodec.of(source).formatText(value, ZoneOffset.UTC));
     }
-    Conversion input = createTextInput(target);
+    Conversion input = createTextInput(target, isOlder);
     return new Cast(
         isImplicit ? CastContext.IMPLICIT : CastContext.ASSIGNMENT,
-        (value, context) -> input.convert(convertToText(source, value, context), context));
+        (value, context) -> input.convert(convertToText(source, value, context, isOlder), context));
   }
 
-  private static @Nullable Cast findArrayCast(SqlType sourceElement, SqlType targetElement) {
-    Cast elementCast = findCast(sourceElement, targetElement);
+  private static @Nullable Cast findArrayCast(
+      SqlType sourceElement, SqlType targetElement, boolean isOlder) {
+    Cast elementCast = findCast(sourceElement, targetElement, isOlder);
     if (elementCast == null) {
       return null;
     }
@@ -164,7 +171,7 @@ final class Casts {
 
   private static @Nullable Cast findJsonCast(SqlType source, SqlType target) {
     if (target == SqlType.JSON || target == SqlType.JSONB) {
-      return new Cast(CastContext.ASSIGNMENT, createTextInput(target));
+      return new Cast(CastContext.ASSIGNMENT, createTextInput(target, /* isOlder= */ false));
     }
     Cast scalarCast = findCast(target == SqlType.BOOLEAN ? target : SqlType.NUMERIC, target);
     if (source != SqlType.JSONB || scalarCast == null) {

@@ -38,6 +38,7 @@ public final class ExpressionBinder {
   private final CallResolver calls;
   private final FunctionCallBinder functionCalls;
   private final ArrayBinder arrays;
+  private final PredicateRewriter predicates;
 
   /** The columns of an expanded {@code table.*} that their names do not identify. */
   private final IdentityHashMap<Expression, BoundExpression> ambiguousColumns =
@@ -54,6 +55,7 @@ public final class ExpressionBinder {
     comparisons = new ComparisonBinder(coercer);
     calls = new CallResolver(registry, coercer);
     functionCalls = new FunctionCallBinder(registry, coercer, comparisons, calls);
+    predicates = registry.hasOlderSemantics() ? PredicateRewriter.OLDER : PredicateRewriter.CURRENT;
     arrays = new ArrayBinder(coercer, comparisons, calls);
   }
 
@@ -84,7 +86,7 @@ public final class ExpressionBinder {
       if (intercepted != null) {
         return intercepted;
       }
-      Expression rewritten = PredicateRewriter.rewrite(node, this::expandStars);
+      Expression rewritten = predicates.rewrite(node, this::expandStars);
       return rewritten == null ? bindNode(node) : bind(rewritten);
     } finally {
       depth--;
@@ -297,14 +299,11 @@ public final class ExpressionBinder {
         choice.branches().stream().map(Expression.Case.When::condition).toList();
     List<BoundExpression> tests =
         subject == null ? bindConditions(conditionNodes, "CASE/WHEN") : bindAll(conditionNodes);
-    var conditions = new ArrayDeque<List<BoundExpression>>();
-    for (BoundExpression test : tests) {
-      conditions.add(
-          subject == null
-              ? List.of(test)
-              : comparisons.convertPair(
-                  ComparisonOperator.EQUAL, new BoundSimpleCase.Subject(subject.type()), test));
-    }
+    var conditions =
+        new ArrayDeque<>(
+            subject == null
+                ? tests.stream().map(List::of).toList()
+                : comparisons.convertPairs(new BoundSimpleCase.Subject(subject.type()), tests));
     // The ELSE result comes first, because it has the most weight in the choice of the type.
     List<BoundExpression> results =
         bindAll(choice.branches().stream().map(Expression.Case.When::result).toList());

@@ -27,13 +27,17 @@ record JsonAccessors(FunctionRegistry registry, SqlType type) {
     addSelector(
         Signature.of("#>", type, type, SqlType.TEXT_ARRAY),
         ">",
-        arguments -> findAtPath(arguments.getText(0), arguments.getArray(1)));
+        arguments ->
+            findAtPath(
+                arguments.getText(0), arguments.getArray(1), !arguments.hasOlderSemantics()));
     addSelector(
         Signature.ofVariadic(getName("extract_path"), type, type, SqlType.TEXT),
         "_text",
         arguments ->
             findAtPath(
-                arguments.getText(0), arguments.getValues().subList(1, arguments.getCount())));
+                arguments.getText(0),
+                arguments.getValues().subList(1, arguments.getCount()),
+                !arguments.hasOlderSemantics()));
     registry.addImmutable(
         Signature.of(getName("typeof"), SqlType.TEXT, type),
         arguments -> JsonSource.getKindName(arguments.getText(0)));
@@ -104,13 +108,14 @@ record JsonAccessors(FunctionRegistry registry, SqlType type) {
     return JsonSource.findElement(isWrapped ? "[" + text + "]" : text, arguments.getLong(1));
   }
 
-  private @Nullable String findAtPath(String text, List<?> path) {
+  private @Nullable String findAtPath(String text, List<?> path, boolean skipsSpace) {
     String current = text.strip();
     for (Object element : path) {
       if (current == null || !(element instanceof String step)) {
         return null;
       }
-      Integer index = JsonSource.isArray(current) ? JsonDocuments.tryParseIndex(step) : null;
+      Integer index =
+          JsonSource.isArray(current) ? JsonDocuments.tryParseIndex(step, skipsSpace) : null;
       current = index == null ? findMember(current, step) : JsonSource.findElement(current, index);
     }
     return current;

@@ -99,9 +99,14 @@ final class JsonDocuments {
    * Replaces the value at {@code path}, or removes it if {@code replacement} is null.
    *
    * @param createsMissing whether to add the value if only the last step of the path is missing
+   * @param skipsSpace whether whitespace may precede an array index
    */
   static JsonValue replaceAtPath(
-      JsonValue document, List<?> path, @Nullable JsonValue replacement, boolean createsMissing) {
+      JsonValue document,
+      List<?> path,
+      @Nullable JsonValue replacement,
+      boolean createsMissing,
+      boolean skipsSpace) {
     if (path.isEmpty() || isScalar(document)) {
       return document;
     }
@@ -111,7 +116,7 @@ final class JsonDocuments {
     boolean isLastStep = path.size() == 1;
     JsonValue child =
         document instanceof JsonArray
-            ? findElement(document, parseIndex(step))
+            ? findElement(document, parseIndex(step, skipsSpace))
             : findMember(document, step);
     if (child == null && !(isLastStep && createsMissing)) {
       return document;
@@ -119,14 +124,15 @@ final class JsonDocuments {
     JsonValue newChild =
         (child == null || isLastStep)
             ? replacement
-            : replaceAtPath(child, path.subList(1, path.size()), replacement, createsMissing);
+            : replaceAtPath(
+                child, path.subList(1, path.size()), replacement, createsMissing, skipsSpace);
     if (document instanceof JsonObject object) {
       JsonObject copy = object.createCopy();
       copy.members().compute(step, (_, _) -> newChild);
       return copy;
     }
     var elements = new ArrayList<>(wrapInArray(document));
-    int index = parseIndex(step);
+    int index = parseIndex(step, skipsSpace);
     int position = Math.clamp(index < 0 ? index + elements.size() : index, 0, elements.size());
     if (child != null) {
       elements.remove(position);
@@ -174,8 +180,8 @@ final class JsonDocuments {
     return value instanceof JsonArray array ? array.elements() : List.of(value);
   }
 
-  private static int parseIndex(String step) {
-    Integer index = tryParseIndex(step);
+  private static int parseIndex(String step, boolean skipsSpace) {
+    Integer index = tryParseIndex(step, skipsSpace);
     if (index == null) {
       throw new SqlException(
           SqlState.INVALID_TEXT_REPRESENTATION, "path element is not an integer: \"" + step + "\"");
@@ -183,9 +189,9 @@ final class JsonDocuments {
     return index;
   }
 
-  static @Nullable Integer tryParseIndex(String step) {
+  static @Nullable Integer tryParseIndex(String step, boolean skipsSpace) {
     try {
-      return Integer.valueOf(step.stripLeading());
+      return Integer.valueOf(skipsSpace ? step.stripLeading() : step);
     } catch (NumberFormatException _) {
       return null;
     }

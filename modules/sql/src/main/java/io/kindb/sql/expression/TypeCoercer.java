@@ -26,6 +26,11 @@ public final class TypeCoercer {
     this.parameterTypes = parameterTypes;
   }
 
+  /** As {@link FunctionRegistry#hasOlderSemantics}. */
+  boolean hasOlderSemantics() {
+    return registry.hasOlderSemantics();
+  }
+
   /**
    * Converts {@code expression} to {@code target}, or throws if {@code context} has no such cast.
    */
@@ -186,7 +191,7 @@ public final class TypeCoercer {
     if (parsed != null) {
       return parsed;
     }
-    Cast cast = Casts.findCast(source, target);
+    Cast cast = Casts.findCast(source, target, hasOlderSemantics());
     if (cast == null || !context.permits(cast.context())) {
       return null;
     }
@@ -195,11 +200,11 @@ public final class TypeCoercer {
   }
 
   /** Parses a literal, which reports a malformed one now. Returns null if the time zone matters. */
-  private static @Nullable BoundConstant tryParseLiteral(BoundConstant literal, SqlType target) {
+  private @Nullable BoundConstant tryParseLiteral(BoundConstant literal, SqlType target) {
     if (!(literal.value() instanceof String text)) {
       return new BoundConstant(null, target);
     }
-    TypeCodec codec = TypeCodec.of(target);
+    TypeCodec codec = TypeCodec.of(target).withOlderSemantics(hasOlderSemantics());
     Object value = codec.parseText(text, ZoneOffset.UTC);
     boolean dependsOnZone =
         Casts.readsSettings(SqlType.UNKNOWN, target)

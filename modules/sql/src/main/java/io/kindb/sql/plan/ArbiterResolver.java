@@ -1,8 +1,11 @@
 package io.kindb.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -13,6 +16,7 @@ import io.kindb.sql.ddl.BoundIndex;
 import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundParameter;
+import io.kindb.sql.expression.FunctionRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * {@code table}.
  */
 record ArbiterResolver(TableSchema table, Scope scope) {
+  private static final String CLAUSE = "index expressions";
+
   /** An empty element is the primary key. */
   List<Optional<IndexSchema>> resolveArbiters(DmlStatement.OnConflict clause) {
     Predicate<Index> isArbiter = createMatcher(clause);
@@ -38,7 +44,9 @@ record ArbiterResolver(TableSchema table, Scope scope) {
     for (IndexSchema index : table.getIndexes()) {
       if (index.isUnique()
           && index.getIndex().state() == ElementState.PUBLIC
-          && isArbiter.test(index.getIndex())) {
+          && ((clause.key() != null && index.isOutdated())
+              ? matchesOutdatedIndex(clause.key(), requireNonNull(index.getIndex().expressions()))
+              : isArbiter.test(index.getIndex()))) {
         arbiters.add(Optional.of(index));
       }
     }
@@ -66,6 +74,21 @@ record ArbiterResolver(TableSchema table, Scope scope) {
                 .formatted(constraintName, table.getTable().name()));
   }
 
+  /** Binds both sides by the rules of {@code index}, which may be invalid by the current ones. */
+  private boolean matchesOutdatedIndex(IndexKey key, IndexExpressions index) {
+    PlanContext context = scope.environment().context();
+    FunctionRegistry functions = context.getFunctions().withSemantics(index.semanticsVersion());
+    var binder = new ClauseBinder(scope, CLAUSE, table.getTable().columns(), functions);
+    return matchesIndex(
+        bindParts(binder, key),
+        new Premises(binder.bindConjuncts(key.predicate())),
+        BoundIndex.bind(functions, index, 0));
+  }
+
+  private static Set<BoundExpression> bindParts(ClauseBinder binder, IndexKey key) {
+    return key.parts().stream().map(binder::bindExpression).collect(Collectors.toSet());
+  }
+
   private Predicate<Index> createMatcher(DmlStatement.OnConflict clause) {
     IndexKey key = clause.key();
     if (key == null) {
@@ -73,9 +96,8 @@ record ArbiterResolver(TableSchema table, Scope scope) {
           clause.constraintName() == null
               || (index.isPlain() && index.name().equals(clause.constraintName()));
     }
-    var binder = new ClauseBinder(scope, "index expressions");
-    Set<BoundExpression> parts =
-        key.parts().stream().map(binder::bindExpression).collect(Collectors.toSet());
+    var binder = new ClauseBinder(scope, CLAUSE);
+    Set<BoundExpression> parts = bindParts(binder, key);
     var premises = new Premises(binder.bindConjuncts(key.predicate()));
     return index -> {
       if (index.isPlain()) {
@@ -84,13 +106,16 @@ record ArbiterResolver(TableSchema table, Scope scope) {
                 .map(id -> OutputColumn.bindColumn(table.getTable().columns().get(id), 0))
                 .collect(Collectors.toSet()));
       }
-      BoundIndex bound = binder.getContext().bindIndex(index, 0);
-      // Literals in place of the parameters could select this index too.
-      if (Stream.concat(parts.stream(), premises.conjuncts().stream())
-          .anyMatch(expression -> expression.containsMatch(BoundParameter.class::isInstance))) {
-        binder.getContext().recordLiteralPreference();
-      }
-      return parts.equals(Set.copyOf(bound.keys())) && premises.implies(bound.predicate());
+      return matchesIndex(parts, premises, binder.getContext().bindIndex(index, 0));
     };
+  }
+
+  private boolean matchesIndex(Set<BoundExpression> parts, Premises premises, BoundIndex bound) {
+    // Literals in place of the parameters could select this index too.
+    if (Stream.concat(parts.stream(), premises.conjuncts().stream())
+        .anyMatch(expression -> expression.containsMatch(BoundParameter.class::isInstance))) {
+      scope.environment().context().recordLiteralPreference();
+    }
+    return parts.equals(Set.copyOf(bound.keys())) && premises.implies(bound.predicate());
   }
 }

@@ -12,6 +12,7 @@ import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -47,20 +48,28 @@ final class ClauseBinder {
       CallCollector calls,
       Set<CallBinder.Kind> allowedKinds,
       KeyExpressions keys) {
-    this(scope, clause, calls, allowedKinds, keys, scope.environment().context()::getEnumTypes);
+    this(
+        scope,
+        clause,
+        calls,
+        allowedKinds,
+        keys,
+        scope.environment().context()::getEnumTypes,
+        scope.environment().context().getFunctions());
   }
 
   /**
-   * Creates the binder of a default or CHECK, which names the enum types of its {@code columns}.
+   * Creates the binder of a stored expression, which names the enum types of its {@code columns}.
    */
-  ClauseBinder(Scope scope, String clause, List<Column> columns) {
+  ClauseBinder(Scope scope, String clause, List<Column> columns, FunctionRegistry functions) {
     this(
         scope,
         clause,
         new CallCollector(0),
         EnumSet.noneOf(CallBinder.Kind.class),
         new KeyExpressions(List.of(), /* grouped= */ false),
-        () -> Column.listEnumTypes(columns));
+        () -> Column.listEnumTypes(columns),
+        functions);
   }
 
   private ClauseBinder(
@@ -69,11 +78,12 @@ final class ClauseBinder {
       CallCollector calls,
       Set<CallBinder.Kind> allowedKinds,
       KeyExpressions keys,
-      Supplier<List<EnumType>> enumTypes) {
+      Supplier<List<EnumType>> enumTypes,
+      FunctionRegistry functions) {
     this.keys = keys;
     this.scope = scope;
     BindingScope nodes = this::interceptNode;
-    binder = getContext().createBinder(nodes.withEnumTypes(enumTypes));
+    binder = getContext().createBinder(functions, nodes.withEnumTypes(enumTypes));
     callBinder = new CallBinder(scope, clause, calls, allowedKinds);
   }
 

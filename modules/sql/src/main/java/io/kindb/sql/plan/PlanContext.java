@@ -85,11 +85,11 @@ final class PlanContext {
     this.systemRelations = systemRelations;
     this.parameterTypes = parameterTypes;
     this.schemaSupplier = schemaSupplier;
-    binder = createBinder(BindingScope.EMPTY);
+    binder = createBinder(functions, BindingScope.EMPTY);
   }
 
-  ExpressionBinder createBinder(BindingScope scope) {
-    return new ExpressionBinder(functions, parameterTypes, scope);
+  ExpressionBinder createBinder(FunctionRegistry registry, BindingScope scope) {
+    return new ExpressionBinder(registry, parameterTypes, scope);
   }
 
   List<EnumType> getEnumTypes() {

@@ -90,7 +90,11 @@ final class TargetTable {
           return context
               .getCoercer()
               .coerceToColumn(
-                  new ClauseBinder(createScope(List.of()), "DEFAULT expressions", List.of(column))
+                  new ClauseBinder(
+                          createScope(List.of()),
+                          "DEFAULT expressions",
+                          List.of(column),
+                          context.getFunctions().withSemantics(column.defaultSemanticsVersion()))
                       .bindExpression(expression),
                   column);
         });
@@ -192,7 +196,11 @@ final class TargetTable {
   private BoundExpression bindCheck(CheckConstraint check) {
     List<Column> columns = check.columnIds().stream().distinct().map(table.columns()::get).toList();
     return BoundAnd.combine(
-        new ClauseBinder(createScope(columns), "CHECK", columns)
+        new ClauseBinder(
+                createScope(columns),
+                "CHECK",
+                columns,
+                context.getFunctions().withSemantics(check.semanticsVersion()))
             .bindConjuncts(SqlParser.parseExpression(check.expression())));
   }
 

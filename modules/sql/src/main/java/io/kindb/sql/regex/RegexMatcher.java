@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * the shortest there, by the preference of the whole pattern. Its groups then divide that text, and
  * earlier ones choose first. Positions are indexes of the string, and never split a surrogate pair.
  */
-public final class RegexMatcher {
+public final class RegexMatcher implements TextMatcher {
   private final Fragment root;
   private final String text;
   private final AutomatonScan scan;
@@ -29,11 +29,12 @@ public final class RegexMatcher {
     groupStarts[0] = -1;
   }
 
+  @Override
   public boolean containsMatch() {
     return scanToFirstMatchEnd(0);
   }
 
-  /** Finds the first match, or the one after the previous. Returns false if there is none. */
+  @Override
   public boolean findNextMatch() {
     int position = groupEnds[0];
     if (groupStarts[0] == position) {
@@ -57,19 +58,22 @@ public final class RegexMatcher {
     return true;
   }
 
+  @Override
   public int getStart() {
     return groupStarts[0];
   }
 
+  @Override
   public int getEnd() {
     return groupEnds[0];
   }
 
+  @Override
   public int getGroupCount() {
     return groupStarts.length - 1;
   }
 
-  /** Returns a group's text, or null if it took no part in the match. Group 0 is the match. */
+  @Override
   public @Nullable String findGroup(int number) {
     if (number > 0 && !groupsAssigned) {
       Arrays.fill(groupStarts, 1, groupStarts.length, -1);

@@ -150,8 +150,19 @@ public final class CatalogFunctions {
     return CatalogConstraint.streamConstraints(arguments.getContext().getCatalog())
         .filter(constraint -> Oids.getConstraintOid(constraint) == arguments.getLong(0))
         .findFirst()
-        .map(constraint -> DefinitionFormatter.formatConstraint(constraint, pretty))
+        .map(
+            constraint ->
+                DefinitionFormatter.formatConstraint(constraint, pretty)
+                    + (isDumpedAsNotValid(arguments, constraint) ? " NOT VALID" : ""))
         .orElse(null);
+  }
+
+  /** A restore creates an outdated CHECK under the current rules, which its rows may violate. */
+  private static boolean isDumpedAsNotValid(Arguments arguments, CatalogConstraint constraint) {
+    return constraint instanceof CatalogConstraint.OfCheck check
+        && check.check().validated()
+        && check.isOutdated()
+        && "on".equals(arguments.getContext().findSetting("kindb.dumping"));
   }
 
   /** Returns the index's definition or, if {@code columnNumber} is not 0, that part of its key. */

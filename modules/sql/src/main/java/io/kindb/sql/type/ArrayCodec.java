@@ -82,6 +82,11 @@ record ArrayCodec(SqlType type, TypeCodec elementCodec) implements TypeCodec {
   }
 
   @Override
+  public TypeCodec withOlderSemantics(boolean isOlder) {
+    return isOlder ? new ArrayCodec(type, elementCodec.withOlderSemantics(true)) : this;
+  }
+
+  @Override
   public Object readBinary(ByteReader reader) {
     int elementCount = readHeader(reader);
     var elements = new InputElements();

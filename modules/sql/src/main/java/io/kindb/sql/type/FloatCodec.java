@@ -11,7 +11,7 @@ import java.time.ZoneId;
 import java.util.Locale;
 
 /** The formats of the floating-point types. Output is the shortest text that reads back exactly. */
-record FloatCodec(SqlType type) implements TypeCodec {
+record FloatCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec {
   private static final int MIN_PLAIN_EXPONENT = -4;
   private static final int MAX_PLAIN_REAL_EXPONENT = 5;
   private static final int MAX_PLAIN_DOUBLE_EXPONENT = 14;
@@ -50,17 +50,8 @@ record FloatCodec(SqlType type) implements TypeCodec {
                     ? Float.toString((float) magnitude)
                     : Double.toString(magnitude))
             .stripTrailingZeros();
-    // The JDK prints two digits even where one identifies the value, as for the least subnormals.
-    BigDecimal oneDigit = decimal.round(new MathContext(1));
-    if (decimal.precision() == 2
-        && (type == SqlType.REAL ? oneDigit.floatValue() : oneDigit.doubleValue()) == magnitude) {
-      decimal = oneDigit.stripTrailingZeros();
-    }
-    // The JDK also prints a midpoint that rounds to the value, such as 2e23. PostgreSQL does not.
-    for (int precision = decimal.precision() + 1; isMidpoint(decimal, magnitude); precision++) {
-      decimal =
-          new BigDecimal(magnitude, new MathContext(precision, RoundingMode.HALF_EVEN))
-              .stripTrailingZeros();
+    if (!hasOlderSemantics) {
+      decimal = adjustDigits(decimal, magnitude);
     }
     int exponent = decimal.precision() - decimal.scale() - 1;
     int maxPlainExponent =
@@ -71,6 +62,11 @@ record FloatCodec(SqlType type) implements TypeCodec {
     return sign
         + decimal.scaleByPowerOfTen(-exponent).toPlainString()
         + String.format(Locale.ROOT, "e%+03d", exponent);
+  }
+
+  @Override
+  public TypeCodec withOlderSemantics(boolean isOlder) {
+    return isOlder ? new FloatCodec(type, true) : this;
   }
 
   @Override
@@ -87,6 +83,23 @@ record FloatCodec(SqlType type) implements TypeCodec {
     } else {
       writer.writeLong(Double.doubleToLongBits((Double) value));
     }
+  }
+
+  /** Converts the JDK's digits of {@code magnitude} to PostgreSQL's. */
+  private BigDecimal adjustDigits(BigDecimal decimal, double magnitude) {
+    // The JDK prints two digits even where one identifies the value, as for the least subnormals.
+    BigDecimal oneDigit = decimal.round(new MathContext(1));
+    if (decimal.precision() == 2
+        && (type == SqlType.REAL ? oneDigit.floatValue() : oneDigit.doubleValue()) == magnitude) {
+      decimal = oneDigit.stripTrailingZeros();
+    }
+    // The JDK also prints a midpoint that rounds to the value, such as 2e23. PostgreSQL does not.
+    for (int precision = decimal.precision() + 1; isMidpoint(decimal, magnitude); precision++) {
+      decimal =
+          new BigDecimal(magnitude, new MathContext(precision, RoundingMode.HALF_EVEN))
+              .stripTrailingZeros();
+    }
+    return decimal;
   }
 
   /**

@@ -7,7 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 
 /** The formats of the types whose values are strings. Their binary form is their text in UTF-8. */
-record StringCodec(SqlType type) implements TypeCodec {
+record StringCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec {
   private static final int JSONB_FORMAT_VERSION = 1;
   private static final int MAX_NAME_BYTES = 63;
 
@@ -19,6 +19,11 @@ record StringCodec(SqlType type) implements TypeCodec {
   @Override
   public String formatText(Object value, ZoneId zone) {
     return (String) value;
+  }
+
+  @Override
+  public TypeCodec withOlderSemantics(boolean isOlder) {
+    return isOlder ? new StringCodec(type, true) : this;
   }
 
   @Override
@@ -49,7 +54,7 @@ record StringCodec(SqlType type) implements TypeCodec {
       }
       case NAME -> Utf8.truncateText(text, MAX_NAME_BYTES);
       case INTERNAL_CHAR ->
-          text.matches("\\\\(?!000)[01][0-7]{2}")
+          !hasOlderSemantics && text.matches("\\\\(?!000)[01][0-7]{2}")
               ? text.translateEscapes()
               : Utf8.truncateText(text, 1);
       case VOID -> "";

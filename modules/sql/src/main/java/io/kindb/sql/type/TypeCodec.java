@@ -37,6 +37,11 @@ public interface TypeCodec {
     return this;
   }
 
+  /** Returns a codec with the text format of cluster version 3 if {@code isOlder}. */
+  default TypeCodec withOlderSemantics(boolean isOlder) {
+    return this;
+  }
+
   /**
    * Reads a value from a reader that ends with it. Callers use {@link #parseBinary}, which checks
    * the length.

@@ -21,6 +21,20 @@ class ChangedExpressionsTest {
     assertThat(ChangedExpressions.affectsIndex(expressions)).isTrue();
   }
 
+  /** Every writer of entries, including a SET NULL step, uses this function. */
+  @Test
+  void keyHasTheResultOfItsSemanticsVersion() {
+    Column label = createColumn(0, "label", DataType.TEXT);
+    var key =
+        new IndexExpressions.Key(
+            "substring(label, '^.*?(\\d+)')", IndexExpressions.NO_COLUMN, label.type());
+    for (int version : List.of(0, IndexExpressions.SEMANTICS_VERSION)) {
+      var expressions = new IndexExpressions(List.of(label), List.of(key), null, version);
+      assertThat(BoundIndex.compileKey(expressions).computeKeyValues(new Object[] {"item 12"}))
+          .containsExactly(version == 0 ? "12" : "1");
+    }
+  }
+
   private static Column createColumn(int id, String name, DataType type) {
     return new Column(
         id,

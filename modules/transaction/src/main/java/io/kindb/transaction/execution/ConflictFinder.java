@@ -104,9 +104,6 @@ final class ConflictFinder {
 
   Promise<List<@Nullable Row>> findConflicts(
       TableSchema table, @Nullable IndexSchema index, List<@Nullable Object[]> rowValues) {
-    if (index != null) {
-      index.checkEnforceable();
-    }
     KeyCodec codec = index == null ? table.getPrimaryKeyCodec() : index.getKeyCodec();
     var keys = new ArrayList<byte @Nullable []>(rowValues.size());
     var unreadKeys = new ArrayList<byte[]>();
