@@ -20,7 +20,8 @@ allocates what it is meant to refuse.
 
 **A cluster that is already in the loop.** A start failed while it encoded an image of 80 MB, beside several decoded copies. Equal large defaults are now one array, and an image or checkpoint
 is encoded with one copy. Three 1 GB nodes that the previous release had left in the loop then served with the same memory, and dropped the large tables. One node still exited three times
-before that, since the storage batch copies a checkpoint twice more. Copies of those data directories, whose nodes must join again, also had exits. One start with more `--memory` avoids that.
+before that, since the storage batch copied a checkpoint up to three times more. A value of 1 MiB or more now goes to RocksDB without a batch, after the earlier writes of its group. Three such nodes then started, wrote,
+were killed, started again and dropped the tables without an exit.
 
 **Tests.** All cases of `CatalogSizeTest` failed before the fix. `ImageStoreTest.historyOfLargeChangesIsShort` covers the deltas, and `SealedCodecTest` the encoding.
-`PendingBatchTest` is expected to fail.
+`GroupBatchesTest` allocated 25 MB for a value of 8 MiB before its fix.

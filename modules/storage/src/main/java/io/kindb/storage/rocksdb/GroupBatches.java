@@ -22,6 +22,9 @@ final class GroupBatches implements AutoCloseable {
 
   private static final int MIN_HINTED_BATCH_BYTES = 4 << 10;
 
+  /** A batch copies a value up to three times on the heap. */
+  private static final int MIN_UNBATCHED_VALUE_BYTES = 1 << 20;
+
   private final RocksDB database;
   private final long maxMemoryBytes;
 
@@ -44,6 +47,10 @@ final class GroupBatches implements AutoCloseable {
   }
 
   void addPut(byte[] key, byte[] value) {
+    if (value.length >= MIN_UNBATCHED_VALUE_BYTES) {
+      writeUnbatchedValue(key, value);
+      return;
+    }
     PendingBatch batch = getBatch(key);
     finishWrite(key, batch, batch.addPut(key, value));
   }
@@ -117,6 +124,15 @@ final class GroupBatches implements AutoCloseable {
   public void close() {
     writeOptions.close();
     hintedWriteOptions.close();
+  }
+
+  private void writeUnbatchedValue(byte[] key, byte[] value) {
+    submitGroup(Storage.getGroupId(key));
+    try {
+      database.put(writeOptions, key, value);
+    } catch (RocksDBException exception) {
+      throw RocksStorage.createError(exception);
+    }
   }
 
   private PendingBatch getBatch(byte[] key) {
