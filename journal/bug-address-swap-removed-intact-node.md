@@ -7,7 +7,8 @@
 **Cause.** Since the [fix for replacement nodes](bug-replacement-node-got-no-replicas.md), the plan left out a dead member whose address a higher id had, even if that was no new member.
 
 **Fix.** Such a member is the last choice of the plan, and stays in it if the groups would otherwise shrink.
+With a spare node that was not enough: the replicas moved and the member was removed, as in 0.2.0. A member now records its change of address, and only a node that was admitted at an address replaces the member there.
 
-**Cost.** None measured. With a spare node, the replicas still move and the member is removed, as in 0.2.0.
+**Cost.** A field of format 4; before that version only the first rule applies. A member that does not return keeps its replicas until the dead-node timeout.
 
-**Test.** `RepairTest.nodeKeepsItsReplicasWhenAnExistingMemberTakesItsAddress`.
+**Tests.** `RepairTest.nodeKeepsItsReplicasWhenAnExistingMemberTakesItsAddress` and `nodeStaysAMemberAfterAnAddressSwapInAClusterWithASpareNode`.

@@ -1,10 +1,17 @@
 package io.kindb.control.image;
 
 import io.kindb.control.placement.Location;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 
-/** A node that has been admitted to the cluster. */
-public record Member(int nodeId, NodeDescriptor descriptor, State state) {
+/**
+ * A node that has been admitted to the cluster.
+ *
+ * @param nextNodeIdAtMove the next unused node id when the member last changed its address, or 0 if
+ *     it has not done so since cluster version 4
+ */
+public record Member(
+    int nodeId, NodeDescriptor descriptor, State state, @Since(4) int nextNodeIdAtMove) {
   /** Only active nodes are given replicas. */
   public enum State {
     @Tag(0)
@@ -17,13 +24,29 @@ public record Member(int nodeId, NodeDescriptor descriptor, State state) {
     LEAVING
   }
 
-  public Member withState(State newState) {
-    return new Member(nodeId, descriptor, newState);
+  public Member(int nodeId, NodeDescriptor descriptor, State state) {
+    this(nodeId, descriptor, state, 0);
   }
 
-  /** Returns whether {@code other} joined later and has this member's address. */
+  public Member withState(State newState) {
+    return new Member(nodeId, descriptor, newState, nextNodeIdAtMove);
+  }
+
+  public Member withDescriptor(NodeDescriptor newDescriptor, Topology topology) {
+    boolean recordsMove =
+        topology.getActiveVersion() >= 4 && !newDescriptor.address().equals(descriptor.address());
+    return new Member(
+        nodeId, newDescriptor, state, recordsMove ? topology.nextNodeId() : nextNodeIdAtMove);
+  }
+
+  /**
+   * Returns whether {@code other} was admitted at an address that this member had, as after the
+   * loss of its store. A member that restarts at another's address replaces nobody.
+   */
   public boolean isPredecessorOf(Member other) {
-    return nodeId < other.nodeId && descriptor.address().equals(other.descriptor.address());
+    return descriptor.address().equals(other.descriptor.address())
+        && other.nextNodeIdAtMove == 0
+        && other.nodeId >= Math.max(nodeId + 1, nextNodeIdAtMove);
   }
 
   public Location toLocation() {

@@ -66,7 +66,7 @@ final class NodeMonitor {
     for (Member member : topology.members().values()) {
       List<Member> successors =
           membersByAddress.getOrDefault(member.descriptor().address(), List.of()).stream()
-              .filter(other -> other.nodeId() > member.nodeId())
+              .filter(member::isPredecessorOf)
               .toList();
       Member updated = computeMember(member, successors, topology);
       if (!updated.equals(member)) {
@@ -97,8 +97,8 @@ final class NodeMonitor {
               isLive(member.nodeId()) && !isAddressTaken ? Member.State.ACTIVE : Member.State.DEAD;
           case LEAVING -> Member.State.LEAVING;
         };
-    return new Member(
-        member.nodeId(), heartbeat == null ? member.descriptor() : heartbeat.descriptor(), state);
+    return (heartbeat == null ? member : member.withDescriptor(heartbeat.descriptor(), topology))
+        .withState(state);
   }
 
   /** A dead node stays a member, so that it can return, unless a newer one has its address. */

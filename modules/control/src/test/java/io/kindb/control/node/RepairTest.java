@@ -6,7 +6,6 @@ import io.kindb.control.AdminRequest;
 import io.kindb.control.PartitionStatus;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.NodeAddress;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -74,8 +73,6 @@ class RepairTest {
   }
 
   @Test
-  @ExpectedFailure(
-      "with a spare node, a stopped member whose address another member takes is removed")
   void nodeStaysAMemberAfterAnAddressSwapInAClusterWithASpareNode() {
     TestCluster cluster = TestCluster.createInitialized(1, 4, 4);
 
