@@ -46,6 +46,7 @@ public final class Membership {
   private final PeerLocator peerLocator;
   private final RecordFile<StoreIdentity> identityFile;
   private final Set<NodeAddress> joinAddresses;
+  private final boolean hasBeenMember;
   private final Set<NodeAddress> applicantAddresses = new LinkedHashSet<>();
   private final Set<NodeAddress> calledAddresses = new HashSet<>();
   private final Promise<Unit> joined = new Promise<>();
@@ -78,7 +79,9 @@ public final class Membership {
       throw new InvalidStoreException("file %s is missing".formatted(identityFile.name()));
     }
     joinAddresses = new LinkedHashSet<>(options.joinAddresses());
-    joinAddresses.addAll(imageStore.readPeerAddresses());
+    List<NodeAddress> peerAddresses = imageStore.readPeerAddresses();
+    joinAddresses.addAll(peerAddresses);
+    hasBeenMember = !peerAddresses.isEmpty();
   }
 
   /** Completes when the node has an image. That of a node that was removed does not name it. */
@@ -148,6 +151,7 @@ public final class Membership {
     if (founder != null) {
       addresses.add(founder);
     }
+    addresses.addAll(listReturnedPeers());
     addresses.removeAll(calledAddresses);
     if (addresses.isEmpty()) {
       return;
@@ -157,6 +161,16 @@ public final class Membership {
     NodeAddress address = addresses.get(Math.floorMod(position, addresses.size()));
     calledAddresses.add(address);
     sendJoin(address);
+  }
+
+  /**
+   * Returns the callers at unknown addresses, if this node has discarded a store: they may be the
+   * discarded stores of its cluster. A new node joins only the cluster that its operator names.
+   */
+  private List<NodeAddress> listReturnedPeers() {
+    return hasBeenMember
+        ? applicantAddresses.stream().filter(address -> !joinAddresses.contains(address)).toList()
+        : List.of();
   }
 
   private void sendJoin(NodeAddress address) {
@@ -197,7 +211,7 @@ public final class Membership {
     List<NodeAddress> knownAddresses =
         request instanceof MembershipRequest.Probe
             ? Stream.concat(joinAddresses.stream(), applicantAddresses.stream()).distinct().toList()
-            : List.of();
+            : listReturnedPeers();
     var response =
         new MembershipResponse.Waiting(
             getDescriptor(), knownAddresses, requireNonNull(identity).founder());

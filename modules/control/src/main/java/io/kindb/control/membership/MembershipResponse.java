@@ -20,7 +20,8 @@ public sealed interface MembershipResponse {
   /**
    * The receiver is not a member.
    *
-   * @param knownAddresses its join list, and the nodes that have asked it for admission
+   * @param knownAddresses its join list, and the nodes that have asked it for admission. Unless the
+   *     request is {@code Probe}, only those that may be returned stores of its former cluster
    * @param founder the node that has reserved it
    */
   @Tag(3)

@@ -9,6 +9,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.NodeRuntime;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A member that does not reach the metadata leader repeats its {@code Join}. The receiver and
  * the metadata voters learn the sender's address from it, and the sender gets the receiver's image.
+ * A receiver that has discarded its store names the other nodes that have called it.
  */
 final class PeerLocator {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLocator.class);
@@ -32,7 +34,15 @@ final class PeerLocator {
   private static final long PAUSE_MILLIS_PER_MEMBER = 50;
 
   private record Search(
-      NodeDescriptor descriptor, List<NodeAddress> addresses, BooleanSupplier isConnected) {}
+      NodeDescriptor descriptor, List<NodeAddress> addresses, BooleanSupplier isConnected) {
+    void addAddresses(Collection<NodeAddress> candidates) {
+      for (NodeAddress address : candidates) {
+        if (!address.equals(descriptor.address()) && !addresses.contains(address)) {
+          addresses.add(address);
+        }
+      }
+    }
+  }
 
   private final EventLoop loop;
   private final Network network;
@@ -49,11 +59,15 @@ final class PeerLocator {
   /** Calls {@code addresses} in turn whenever {@code isConnected} is false. */
   void start(
       NodeDescriptor descriptor, Collection<NodeAddress> addresses, BooleanSupplier isConnected) {
-    List<NodeAddress> otherAddresses =
-        addresses.stream().filter(address -> !address.equals(descriptor.address())).toList();
-    if (!otherAddresses.isEmpty()) {
+    var search = new Search(descriptor, new ArrayList<>(), isConnected);
+    search.addAddresses(addresses);
+    if (!search.addresses.isEmpty()) {
       pauseCalls();
-      continueSearch(new Search(descriptor, otherAddresses, isConnected));
+      continueSearch(search);
+    }
+    Member member = imageStore.getTopology().findMemberByStoreId(descriptor.storeId());
+    if (member != null && !member.descriptor().address().equals(descriptor.address())) {
+      notifyReplacement(member.descriptor().address(), search);
     }
   }
 
@@ -70,6 +84,20 @@ final class PeerLocator {
     }
   }
 
+  /**
+   * A sole voter needs no search, but an emptied node may wait for it at {@code formerAddress}. A
+   * member there gets no {@code Join}, because this node may be a copy of it.
+   */
+  private void notifyReplacement(NodeAddress formerAddress, Search search) {
+    ApplicantProbe.sendProbe(loop.getMessenger(), formerAddress)
+        .onComplete(
+            (response, _) -> {
+              if (response instanceof MembershipResponse.Waiting) {
+                sendJoin(formerAddress, search);
+              }
+            });
+  }
+
   private void continueSearch(Search search) {
     loop.schedule(CALL_INTERVAL_MILLIS, () -> continueSearch(search));
     if (search.isConnected.getAsBoolean()) {
@@ -79,12 +107,12 @@ final class PeerLocator {
         LOGGER.warn("No metadata leader answers; looking for the cluster at {}", search.addresses);
       }
       int addressIndex = (network.getLocalNodeId() + callCount) % search.addresses.size();
-      sendJoin(search.addresses.get(addressIndex), search.descriptor);
+      sendJoin(search.addresses.get(addressIndex), search);
     }
   }
 
-  private void sendJoin(NodeAddress address, NodeDescriptor descriptor) {
-    var request = new MembershipRequest.Join(descriptor);
+  private void sendJoin(NodeAddress address, Search search) {
+    var request = new MembershipRequest.Join(search.descriptor);
     loop.getMessenger()
         .callAddress(MembershipRequest.SERVICE, address, request, CALL_TIMEOUT_MILLIS)
         .onComplete(
@@ -93,6 +121,8 @@ final class PeerLocator {
                   && image.clusterId() == imageStore.getImage().clusterId()) {
                 imageStore.applyUpdate(new ImageUpdate.Snapshot(image));
                 pauseCalls();
+              } else if (response instanceof MembershipResponse.Waiting waiting) {
+                search.addAddresses(waiting.knownAddresses());
               }
             });
   }

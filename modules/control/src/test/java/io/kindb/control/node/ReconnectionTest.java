@@ -40,6 +40,36 @@ class ReconnectionTest {
     }
   }
 
+  /** An emptied node keeps only the addresses of its former peers. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void discardedStoresOfAllNodesReturnAsAdditionalNodes(int nodeCount) {
+    TestCluster cluster = TestCluster.createInitialized(1, nodeCount, 4);
+    cluster.createParentsAndChildren(2, 20);
+    List<TestNode> originals = List.copyOf(cluster.nodes);
+    List<NodeAddress> joinAddresses =
+        originals.stream().map(node -> node.machine.getAddress()).toList();
+    originals.forEach(node -> node.machine.kill());
+    for (TestNode node : originals) {
+      NodeAddress address = node.machine.getAddress();
+      node.machine.setAddress(new NodeAddress(address.host(), 6000));
+      SimulatedNode emptied = cluster.simulation.addNode(2);
+      emptied.setAddress(address);
+      emptied
+          .getDisk()
+          .replaceFile("control/peers", node.machine.getDisk().readFile("control/peers"));
+      cluster.nodes.add(new TestNode(emptied, joinAddresses));
+    }
+
+    originals.forEach(node -> cluster.restartNode(node, joinAddresses));
+    cluster.simulation.runFor(60_000);
+
+    for (TestNode node : cluster.nodes) {
+      assertThat(node.isServing()).isTrue();
+      assertThat(cluster.await(node.readRows("t"))).hasSize(20);
+    }
+  }
+
   @Test
   void nodeWhosePeersWereReplacedHasAProblemUntilItGetsAJoinAddress() {
     TestCluster cluster = TestCluster.createInitialized(1, 4, 4);
