@@ -145,6 +145,29 @@ class DumpTest {
     assertSameAfterRestore("SELECT md5(a) || md5(b::text) || (c IS NULL) || md5(d::text) FROM t");
   }
 
+  /** Each stored text has the 100 levels of parentheses that an expression may have. */
+  @Test
+  void restoresExpressionsAtTheNestingLimit() throws Exception {
+    runSql(
+        "CREATE TABLE t (a integer DEFAULT 1%s CHECK (a%s > 0))"
+            .formatted(" + 1".repeat(100), " + a".repeat(99)));
+    runSql("CREATE INDEX ON t ((a%s))".formatted(" + a".repeat(100)));
+    assertSameAfterRestore("INSERT INTO t DEFAULT VALUES RETURNING a");
+  }
+
+  /** The program that reads a dump's output may pause for any time. */
+  @Test
+  void disablesTheStallTimeout() throws Exception {
+    createInterceptedDump(
+        (statement, beginSql, _) -> {
+          try (ResultSet rows = statement.executeQuery("SHOW client_stall_timeout")) {
+            assertThat(rows.next()).isTrue();
+            assertThat(rows.getString(1)).isEqualTo("0");
+          }
+          statement.execute(beginSql);
+        });
+  }
+
   @Test
   void dumpsMoreColumnsThanTheServerCanSort() throws Exception {
     String columns =

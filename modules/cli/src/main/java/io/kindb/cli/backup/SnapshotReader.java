@@ -30,6 +30,7 @@ final class SnapshotReader {
     this.connection = connection;
     try (Statement statement = connection.createStatement()) {
       statement.execute("ROLLBACK");
+      statement.execute("SET client_stall_timeout = 0");
       statement.execute("SET TimeZone = 'UTC'");
       // Every regclass is then printed with its schema.
       statement.execute("SET search_path = ''");

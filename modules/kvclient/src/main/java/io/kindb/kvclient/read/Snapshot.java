@@ -41,10 +41,6 @@ public final class Snapshot {
     this.repeatable = repeatable;
   }
 
-  boolean isRepeatable() {
-    return repeatable;
-  }
-
   public boolean isCertain() {
     return pin != null;
   }

@@ -19,6 +19,7 @@ import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.ExpressionBinder;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
@@ -73,7 +74,7 @@ public final class ImplicitCasts {
         .removeIf(operand -> !casts.bind(casts.scope, operand).type().isArray());
     return casts.targetsByOperand.isEmpty()
         ? text
-        : StoredExpressions.formatText(expression, casts::addCast);
+        : SqlFormatter.formatExpression(expression, casts::addCast);
   }
 
   private void collectCasts(Expression node) {

@@ -25,6 +25,11 @@ final class StatementScanner {
   /** Bounds the parsing time, because the grammar looks ahead across each parenthesized part. */
   static final int MAX_BRACKET_DEPTH = 100;
 
+  /**
+   * The levels that DDL puts around a stored expression, as in {@code CREATE TABLE t (CHECK (x))}.
+   */
+  private static final int DEFINITION_DEPTH = 2;
+
   private final SourceCursor cursor;
   private final Tokenizer tokenizer;
   private final int maxQueryTokenCount;
@@ -73,7 +78,9 @@ final class StatementScanner {
             ConstantRows.foldLeadingRows(
                 cursor, tokenizer, tokens, maxQueryTokenCount - queryTokenCount);
       }
-      checkLimits(token, depth, tokens.size());
+      int firstType = tokens.getFirst().getType();
+      boolean isDefinition = firstType == SQLParser.CREATE || firstType == SQLParser.ALTER;
+      checkLimits(token, isDefinition ? depth - DEFINITION_DEPTH : depth, tokens.size());
     }
   }
 
