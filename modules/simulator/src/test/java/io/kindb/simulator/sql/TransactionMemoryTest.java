@@ -32,8 +32,8 @@ class TransactionMemoryTest extends MemoryTestBase {
 
     assertThat(
             List.of(
-                "INSERT INTO documents SELECT g, g, g FROM generate_series(1, 1000) g ON CONFLICT (id) DO NOTHING",
-                "INSERT INTO documents SELECT g, g, g FROM generate_series(1, 1000) g ON CONFLICT (code) DO NOTHING",
+                "INSERT INTO documents SELECT g, g, g FROM generate_series(1, 1000) g ON CONFLICT (id) DO UPDATE SET code = 0 WHERE false",
+                "INSERT INTO documents SELECT g, g, g FROM generate_series(1, 1000) g ON CONFLICT (code) DO UPDATE SET code = 0 WHERE false",
                 "INSERT INTO links SELECT g, g FROM generate_series(1, 1000) g"))
         .allSatisfy(this::assertExceedsLimit);
 

@@ -76,13 +76,11 @@ public record Aggregate(
     }
     return frame
         .evaluateRows(runRows, row -> evaluateRow(frame, row))
-        .map(
-            rows -> {
-              for (int index = 0; index < rows.size(); index++) {
-                addRow(frame, groups, rows.get(index), runLengths[index]);
-              }
-              return Unit.VALUE;
-            });
+        .then(
+            rows ->
+                frame.forEachIndex(
+                    rows.size(),
+                    index -> addRow(frame, groups, rows.get(index), runLengths[index])));
   }
 
   private void addRow(

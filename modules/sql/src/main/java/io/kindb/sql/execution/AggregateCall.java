@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.sql.expression.Accumulator;
 import io.kindb.sql.expression.BoundAggregate;
 import io.kindb.sql.expression.BoundExpression;
@@ -52,7 +53,9 @@ public record AggregateCall(
 
   private Accumulator createUnordered(Frame frame) {
     Accumulator accumulator = aggregate.createAccumulator(frame.getOutputStyle());
-    return aggregate.collectsInputs() ? new ReservingAccumulator(frame, accumulator) : accumulator;
+    return aggregate.collectsInputs()
+        ? new ReservingAccumulator(frame, accumulator)
+        : new ReducingAccumulator(frame, accumulator);
   }
 
   /**
@@ -62,6 +65,36 @@ public record AggregateCall(
     @Override
     public void add(@Nullable Object[] arguments) {
       delegate.add(frame.reserveRow(arguments));
+    }
+
+    @Override
+    public @Nullable Object getResult() {
+      return delegate.getResult();
+    }
+  }
+
+  /** Reserves memory for the largest state of an aggregate such as {@code max}. */
+  private static final class ReducingAccumulator implements Accumulator {
+    private final Frame frame;
+    private final Accumulator delegate;
+    private long reservedBytes = ACCUMULATOR_BYTES / 2;
+
+    ReducingAccumulator(Frame frame, Accumulator delegate) {
+      this.frame = frame;
+      this.delegate = delegate;
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // An unchanged state is the same object.
+    public void add(@Nullable Object[] arguments) {
+      Object previousState = delegate.getState();
+      delegate.add(arguments);
+      Object state = delegate.getState();
+      long stateBytes = state == previousState ? 0 : HeapSizes.estimateValueBytes(state);
+      if (stateBytes > reservedBytes) {
+        frame.reserveMemory(stateBytes - reservedBytes);
+        reservedBytes = stateBytes;
+      }
     }
 
     @Override

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +109,12 @@ public final class Frame extends SessionEvaluation {
   @Override
   SessionInputs getInputs() {
     return execution.getInputs();
+  }
+
+  @Override
+  public void changeSetting(String name, @Nullable String value, boolean isLocal) {
+    super.changeSetting(name, value, isLocal);
+    execution.setInputs(getInputs().refreshSettings());
   }
 
   RowAccess getRowAccess() {
@@ -224,15 +231,19 @@ public final class Frame extends SessionEvaluation {
     var promises = new ArrayList<Promise<Optional<T>>>(rows.size());
     // Rows that wait for nothing but sequences reach their calls in order by themselves.
     boolean ordersEffects = !execution.callsOnlyNextValue();
+    var evaluations = new ArrayList<RowEvaluation>(rows.size());
     RowEvaluation previous = null;
     for (@Nullable Object[] row : rows) {
       var current = new RowEvaluation(this, row, new VolatileResults());
       promises.add(
           ordersEffects ? current.applyAfter(previous, function) : current.applyFunction(function));
+      evaluations.add(current);
       previous = current;
     }
     return Promise.all(promises)
-        .recover(_ -> repeatRefusedRows(rows, function, promises).then(_ -> Promise.all(promises)))
+        .recover(
+            _ ->
+                repeatRefusedRows(evaluations, function, promises).then(_ -> Promise.all(promises)))
         .map(
             values -> {
               values.forEach(value -> value.ifPresent(results::add));
@@ -241,27 +252,22 @@ public final class Frame extends SessionEvaluation {
   }
 
   /**
-   * The subqueries of concurrent rows share the statement's memory. So a row that exceeded a limit
-   * runs again alone, and its result replaces the one in {@code results}.
+   * The subqueries of concurrent rows share the statement's memory. So a row whose subquery
+   * exceeded a limit runs again alone, and its result replaces the one in {@code results}. Its
+   * function has had no effect yet.
    */
   private <T> Promise<Unit> repeatRefusedRows(
-      List<@Nullable Object[]> rows, RowFunction<T> function, List<Promise<Optional<T>>> results) {
+      List<RowEvaluation> evaluations,
+      RowFunction<T> function,
+      List<Promise<Optional<T>>> results) {
     boolean repeatable =
-        rows.size() > 1 && execution.getSlots().stream().noneMatch(Slot::hasSideEffects);
+        evaluations.size() > 1 && execution.getSlots().stream().noneMatch(Slot::hasSideEffects);
     return Batches.forEachInTurn(
-        IntStream.range(0, repeatable ? rows.size() : 0).boxed().toList(),
+        IntStream.range(0, repeatable ? evaluations.size() : 0).boxed().toList(),
         index -> {
-          results.set(
-              index,
-              results
-                  .get(index)
-                  .recover(
-                      failure ->
-                          failure instanceof SqlException error
-                                  && error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
-                              ? new RowEvaluation(this, rows.get(index), new VolatileResults())
-                                  .applyFunction(function)
-                              : Promise.failed(failure)));
+          if (evaluations.get(index).hasRefusedSubquery()) {
+            results.set(index, evaluations.get(index).applyFunction(function));
+          }
           return results.get(index).map(_ -> Unit.VALUE);
         });
   }
@@ -362,6 +368,23 @@ public final class Frame extends SessionEvaluation {
     RowEvaluation previous = evaluation;
     evaluation = newEvaluation;
     return previous;
+  }
+
+  /**
+   * Passes the indexes below {@code count} to {@code action}, and yields whenever a turn is used
+   * up.
+   */
+  Promise<Unit> forEachIndex(int count, IntConsumer action) {
+    int[] index = {0};
+    return Promise.repeatWhile(
+        () -> {
+          while (index[0] < count && !execution.isTurnExhausted()) {
+            action.accept(index[0]++);
+          }
+          return index[0] < count
+              ? execution.awaitNextTurn().map(_ -> checkRunning(true))
+              : Promise.of(false);
+        });
   }
 
   RowSource createSource(Iterator<@Nullable Object[]> rows) {

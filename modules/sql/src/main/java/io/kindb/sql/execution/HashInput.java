@@ -2,6 +2,7 @@ package io.kindb.sql.execution;
 
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,10 +44,14 @@ public record HashInput(
 
   private Promise<Unit> buildTable(
       Frame frame, Map<List<@Nullable Object>, List<@Nullable Object[]>> rowsByKey) {
+    boolean hasComputedKey = !rightKeys.stream().allMatch(BoundColumn.class::isInstance);
     Function<List<KeyedRow>, Unit> addRows =
         rows -> {
           for (KeyedRow keyed : rows) {
             if (!keyed.key.contains(null)) {
+              if (hasComputedKey && !rowsByKey.containsKey(keyed.key)) {
+                frame.reserveRow(keyed.key.toArray());
+              }
               rowsByKey
                   .computeIfAbsent(keyed.key, _ -> new ArrayList<>(1))
                   .add(frame.reserveRow(keyed.row));

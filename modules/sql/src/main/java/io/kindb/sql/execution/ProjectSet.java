@@ -26,18 +26,19 @@ public record ProjectSet(
     implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
+    // The arguments of a call can be large, so only one row's are evaluated at a time.
     return input
         .openMeasured(frame, NO_LIMIT)
-        .flatMapBatches(
-            batch ->
-                RowSource.defer(
-                    frame
-                        .evaluateRows(batch, row -> openExpansion(frame, row))
-                        .map(expansions -> ConcatenatedSource.of(expansions, source -> source))));
+        .flatMapBatches(batch -> ConcatenatedSource.of(batch, row -> openExpansion(frame, row)));
   }
 
   private RowSource openExpansion(Frame frame, @Nullable Object[] row) {
-    RowSource repetitions = frame.createSource(expandRow(frame, row));
+    RowSource repetitions =
+        RowSource.defer(
+            frame
+                .evaluateRows(
+                    Collections.singletonList(row), _ -> frame.createSource(expandRow(frame, row)))
+                .map(List::getFirst));
     if (discardedValues.isEmpty()) {
       return repetitions;
     }

@@ -2,6 +2,9 @@ package io.kindb.sql.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.HeapSizes;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.expression.LongCall;
@@ -31,6 +34,11 @@ final class RowEvaluation {
   private @Nullable List<StartedCall> startedCalls;
   private int longCallIndex;
 
+  /** The size of the results of this row's correlated subqueries, whose frames have closed. */
+  private long subqueryBytes;
+
+  private boolean hasRefusedSubquery;
+
   /** Completes when each earlier row of the batch has begun its first side effect, or has ended. */
   private Promise<Unit> effectsAllowed = Promise.done();
 
@@ -54,6 +62,62 @@ final class RowEvaluation {
   }
 
   <T> Promise<Optional<T>> applyFunction(Frame.RowFunction<T> function) {
+    Promise<Optional<T>> result;
+    try {
+      result = applyUntilComplete(function);
+    } catch (SqlException failure) {
+      releaseSubqueryResults();
+      throw failure;
+    }
+    return result.andFinally(this::releaseSubqueryResults);
+  }
+
+  /** Returns whether a correlated subquery of this row has exceeded a limit. */
+  boolean hasRefusedSubquery() {
+    return hasRefusedSubquery;
+  }
+
+  private void releaseSubqueryResults() {
+    if (valuesBySlotIndex != null) {
+      StatementExecution execution = frame.getExecution();
+      valuesBySlotIndex
+          .keySet()
+          .removeIf(index -> isCorrelatedSubquery(execution.getSlots().get(index)));
+      execution.releaseMemory(subqueryBytes);
+      subqueryBytes = 0;
+      awaitedValue = null;
+    }
+  }
+
+  private static boolean isCorrelatedSubquery(Slot slot) {
+    return slot instanceof Subquery && !slot.operands().isEmpty();
+  }
+
+  /** A refusal takes effect in a later turn, when the other rows of the batch have started. */
+  private Promise<Optional<Object>> runCorrelatedSubquery(
+      Slot.Deferred slot, @Nullable Object[] operandValues) {
+    StatementExecution execution = frame.getExecution();
+    return Promise.start(() -> computeValue(slot, operandValues))
+        .map(
+            result -> {
+              long byteCount = HeapSizes.estimateValueBytes(result.orElse(null));
+              if (byteCount >= HeldBatches.MIN_COUNTED_BYTES) {
+                execution.reserveMemory(byteCount);
+                subqueryBytes += byteCount;
+              }
+              return result;
+            })
+        .recover(
+            failure -> {
+              hasRefusedSubquery =
+                  failure instanceof SqlException error
+                      && error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED;
+              return (hasRefusedSubquery ? execution.awaitNextTurn() : Promise.done())
+                  .then(_ -> Promise.failed(failure));
+            });
+  }
+
+  private <T> Promise<Optional<T>> applyUntilComplete(Frame.RowFunction<T> function) {
     StatementExecution execution = frame.getExecution();
     if (execution.isTurnExhausted()) {
       return execution
@@ -61,7 +125,7 @@ final class RowEvaluation {
           .then(
               _ -> {
                 execution.checkRunning();
-                return applyFunction(function);
+                return applyUntilComplete(function);
               });
     }
     longCallIndex = 0;
@@ -70,7 +134,7 @@ final class RowEvaluation {
       return Promise.of(
           Optional.ofNullable(frame.applyRestartable(function, row, volatileResults)));
     } catch (Suspension _) {
-      return requireNonNull(awaitedValue).then(_ -> applyFunction(function));
+      return requireNonNull(awaitedValue).then(_ -> applyUntilComplete(function));
     } finally {
       frame.replaceEvaluation(enclosing);
     }
@@ -83,8 +147,14 @@ final class RowEvaluation {
     Promise<Optional<Object>> value = valuesBySlotIndex.get(slotIndex);
     if (value == null) {
       int callPosition = volatileResults.getPosition();
-      value = computeValue(slot, frame.evaluateAll(slot.operands(), row));
-      volatileResults.truncate(callPosition);
+      @Nullable Object[] operandValues = frame.evaluateAll(slot.operands(), row);
+      value =
+          isCorrelatedSubquery(slot)
+              ? runCorrelatedSubquery(slot, operandValues)
+              : computeValue(slot, operandValues);
+      if (volatileResults.getPosition() > callPosition) {
+        volatileResults.truncate(callPosition);
+      }
       valuesBySlotIndex.put(slotIndex, value);
     }
     return getValueOrSuspend(value);

@@ -32,4 +32,15 @@ public record RowOrder(List<Key> keys) implements Comparator<@Nullable Object[]>
     }
     return 0;
   }
+
+  /** Returns the most work, in characters, of comparing {@code row} with a row of its size. */
+  long estimateComparisonWork(@Nullable Object[] row) {
+    long work = 0;
+    for (int index = 0; index < keys.size(); index++) {
+      Key key = keys.get(index);
+      work +=
+          ValueOrder.estimateComparisonWork(key.type, row[key.columnIndex], row[key.columnIndex]);
+    }
+    return work;
+  }
 }

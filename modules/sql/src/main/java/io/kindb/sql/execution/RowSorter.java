@@ -1,20 +1,27 @@
 package io.kindb.sql.execution;
 
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.PriorityQueue;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts rows in short steps, so that no step occupies the event loop for long: it sorts runs as the
- * rows arrive and merges the runs as they are read. The sort is stable. With a small row limit it
- * holds only the first rows of one run.
+ * rows arrive and merges the runs as they are read. The sort is stable. With a small row limit, or
+ * with keys that are slow to compare, it inserts each row into a tree, which holds only the first
+ * rows.
  */
 final class RowSorter {
   private static final int RUN_LENGTH = 2048;
+  private static final int COMPARISONS_PER_ROW = Integer.numberOfTrailingZeros(RUN_LENGTH);
   private static final int MAX_KEPT_ROW_COUNT = 4096;
 
   private final Frame frame;
@@ -22,37 +29,62 @@ final class RowSorter {
   private final long rowLimit;
   private final List<List<@Nullable Object[]>> runs = new ArrayList<>();
   private List<@Nullable Object[]> currentRun = new ArrayList<>();
-  private @Nullable Object @Nullable [] lastKeptRow;
+  private final @Nullable TreeSet<NumberedRow> tree;
+  private long rowCount;
+
+  private record NumberedRow(@Nullable Object[] values, long number) {}
 
   RowSorter(Frame frame, RowOrder order, long rowLimit) {
     this.frame = frame;
     this.order = order;
     this.rowLimit = rowLimit;
+    boolean hasSlowKey =
+        order.keys().stream()
+            .map(key -> key.type().getScalarType())
+            .anyMatch(type -> type == SqlType.JSONB || type.isRow());
+    tree =
+        rowLimit <= MAX_KEPT_ROW_COUNT || hasSlowKey
+            ? new TreeSet<>(
+                Comparator.comparing(NumberedRow::values, order)
+                    .thenComparingLong(NumberedRow::number))
+            : null;
+  }
+
+  /** Adds all rows of {@code source}. */
+  Promise<Unit> addRows(RowSource source) {
+    return source.forEachBatch(
+        batch -> frame.forEachIndex(batch.size(), index -> addRow(batch.get(index))));
   }
 
   void addRow(@Nullable Object[] row) {
-    if (lastKeptRow != null && order.compare(row, lastKeptRow) >= 0) {
+    frame.getExecution().recordWork(COMPARISONS_PER_ROW * order.estimateComparisonWork(row));
+    if (tree != null) {
+      insertRow(tree, row);
       return;
     }
     currentRun.add(frame.reserveRow(row));
-    boolean discardsRows = rowLimit <= MAX_KEPT_ROW_COUNT;
-    if (currentRun.size() < (discardsRows ? Math.max(RUN_LENGTH, 2 * rowLimit) : RUN_LENGTH)) {
-      return;
-    }
-    currentRun.sort(order);
-    if (discardsRows) {
-      while (currentRun.size() > rowLimit) {
-        frame.releaseRow(currentRun.removeLast());
-      }
-      lastKeptRow = currentRun.getLast();
-    } else {
+    if (currentRun.size() == RUN_LENGTH) {
+      currentRun.sort(order);
       runs.add(currentRun);
       currentRun = new ArrayList<>();
     }
   }
 
+  private void insertRow(NavigableSet<NumberedRow> rows, @Nullable Object[] row) {
+    if (rows.size() >= rowLimit) {
+      if (rows.isEmpty() || order.compare(row, rows.last().values) >= 0) {
+        return;
+      }
+      frame.releaseRow(rows.removeLast().values);
+    }
+    rows.add(new NumberedRow(frame.reserveRow(row), rowCount++));
+  }
+
   /** Ends the input and returns the rows in order. */
   Iterator<@Nullable Object[]> finish() {
+    if (tree != null) {
+      return tree.stream().map(NumberedRow::values).iterator();
+    }
     currentRun.sort(order);
     if (runs.isEmpty()) {
       return currentRun.iterator();

@@ -21,4 +21,9 @@ public interface SessionInputs {
 
   /** Returns the value that SHOW would print, or null if the setting does not exist. */
   @Nullable String findSetting(String name);
+
+  /** Returns these times with the session's current settings. */
+  default SessionInputs refreshSettings() {
+    return this;
+  }
 }

@@ -10,9 +10,8 @@ public record Sort(Operator input, RowOrder order) implements Operator {
   public RowSource open(Frame frame, long rowLimit) {
     var sorter = new RowSorter(frame, order, rowLimit);
     return RowSource.defer(
-        input
-            .openMeasured(frame, NO_LIMIT)
-            .forEachRow(sorter::addRow)
+        sorter
+            .addRows(input.openMeasured(frame, NO_LIMIT))
             .map(_ -> frame.createSource(sorter.finish())));
   }
 

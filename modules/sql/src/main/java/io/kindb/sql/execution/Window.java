@@ -34,10 +34,11 @@ public record Window(
     frame.requireStableOrder();
     var sorter = new RowSorter(frame, order, NO_LIMIT);
     return RowSource.defer(
-        input
-            .openMeasured(frame, NO_LIMIT)
-            .mapBatches(batch -> frame.evaluateRows(batch, row -> createEntry(frame, row)))
-            .forEachRow(sorter::addRow)
+        sorter
+            .addRows(
+                input
+                    .openMeasured(frame, NO_LIMIT)
+                    .mapBatches(batch -> frame.evaluateRows(batch, row -> createEntry(frame, row))))
             .map(_ -> new ResultSource(frame, this, sorter.finish())));
   }
 

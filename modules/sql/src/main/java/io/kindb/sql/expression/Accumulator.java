@@ -9,4 +9,9 @@ public interface Accumulator {
 
   /** Returns the aggregate of the rows added so far. More rows may be added afterwards. */
   @Nullable Object getResult();
+
+  /** Returns the value to which the rows so far have been reduced, if the state is one value. */
+  default @Nullable Object getState() {
+    return null;
+  }
 }

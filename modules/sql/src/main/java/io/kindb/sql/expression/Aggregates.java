@@ -172,6 +172,11 @@ final class Aggregates {
     public @Nullable Object getResult() {
       return state == null ? null : finisher.apply(state, count);
     }
+
+    @Override
+    public @Nullable Object getState() {
+      return state;
+    }
   }
 
   private static final class Concatenation implements Accumulator {

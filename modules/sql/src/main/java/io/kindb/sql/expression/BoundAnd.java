@@ -26,6 +26,7 @@ public record BoundAnd(List<BoundExpression> operands) implements BoundExpressio
 
   @Override
   public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+    ValueLimits.recordOperands(operands.size(), context);
     return ThreeValuedLogic.combine(false, operands, operand -> operand.evaluate(row, context));
   }
 

@@ -33,8 +33,9 @@ public record BoundArrayComparison(
       Boolean isMember = cache.testMembership(this, left.type(), value, elements, () -> elements);
       return isMember == null ? null : (Boolean) (isMember != requiresAll);
     }
+    ValueLimits.recordOperands(elements.size(), context);
     return ThreeValuedLogic.combine(
-        !requiresAll, elements, element -> operator.apply(left.type(), value, element));
+        !requiresAll, elements, element -> operator.apply(left.type(), value, element, context));
   }
 
   @Override

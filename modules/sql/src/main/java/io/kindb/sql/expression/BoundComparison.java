@@ -19,7 +19,8 @@ public record BoundComparison(
 
   @Override
   public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
-    return operator.apply(left.type(), left.evaluate(row, context), right.evaluate(row, context));
+    return operator.apply(
+        left.type(), left.evaluate(row, context), right.evaluate(row, context), context);
   }
 
   @Override

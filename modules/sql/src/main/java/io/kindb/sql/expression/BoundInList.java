@@ -38,12 +38,13 @@ public record BoundInList(
           candidates,
           () -> candidates.stream().map(candidate -> candidate.evaluate(row, context)).toList());
     }
+    ValueLimits.recordOperands(candidates.size(), context);
     return ThreeValuedLogic.combine(
         true,
         candidates,
         candidate ->
             ComparisonOperator.EQUAL.apply(
-                operand.type(), value, candidate.evaluate(row, context)));
+                operand.type(), value, candidate.evaluate(row, context), context));
   }
 
   @Override

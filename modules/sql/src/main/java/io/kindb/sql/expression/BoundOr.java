@@ -13,6 +13,7 @@ public record BoundOr(List<BoundExpression> operands) implements BoundExpression
 
   @Override
   public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+    ValueLimits.recordOperands(operands.size(), context);
     return ThreeValuedLogic.combine(true, operands, operand -> operand.evaluate(row, context));
   }
 

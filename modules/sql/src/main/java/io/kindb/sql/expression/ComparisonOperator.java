@@ -44,10 +44,13 @@ public enum ComparisonOperator {
   }
 
   /** Compares two values of {@code type}. Yields null if either is null. */
-  @Nullable Boolean apply(SqlType type, @Nullable Object left, @Nullable Object right) {
-    return (left == null || right == null)
-        ? null
-        : acceptsOrder(ValueOrder.compare(type, left, right));
+  @Nullable Boolean apply(
+      SqlType type, @Nullable Object left, @Nullable Object right, EvaluationContext context) {
+    if (left == null || right == null) {
+      return null;
+    }
+    ValueLimits.recordComparison(type, left, right, context);
+    return acceptsOrder(ValueOrder.compare(type, left, right));
   }
 
   /** Applies the operator to {@code order}, the result of a three-way comparison. */

@@ -112,7 +112,7 @@ final class MathFunctions {
   }
 
   private static BigDecimal computePower(BigDecimal base, BigDecimal exponent) {
-    boolean isWholeExponent = exponent.stripTrailingZeros().scale() <= 0;
+    boolean isWholeExponent = Numerics.stripTrailingZeros(exponent).scale() <= 0;
     checkPowerArguments(base.signum(), exponent.signum(), isWholeExponent);
     if (!isWholeExponent
         || exponent.abs().doubleValue() * base.precision() > Numerics.MAX_INTEGER_DIGITS) {

@@ -2,6 +2,8 @@ package io.kindb.sql.expression;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.ValueOrder;
 import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,8 @@ final class ValueLimits {
 
   /** Arithmetic is quadratic: with n digits it takes as long as n * n / this many characters. */
   private static final int DIGIT_PRODUCTS_PER_CHARACTER = 1024;
+
+  private static final int WORK_PER_OPERAND = 16;
 
   private ValueLimits() {}
 
@@ -52,6 +56,19 @@ final class ValueLimits {
           case List<?> elements -> elements.size();
           default -> 0;
         };
+    recordWork(characterCount, context);
+  }
+
+  static void recordComparison(SqlType type, Object left, Object right, EvaluationContext context) {
+    recordWork(ValueOrder.estimateComparisonWork(type, left, right), context);
+  }
+
+  /** Reports the work of visiting {@code operandCount} small operands. */
+  static void recordOperands(int operandCount, EvaluationContext context) {
+    recordWork((long) operandCount * WORK_PER_OPERAND, context);
+  }
+
+  private static void recordWork(long characterCount, EvaluationContext context) {
     if (characterCount >= MIN_RECORDED_WORK) {
       context.recordWork(characterCount);
     }

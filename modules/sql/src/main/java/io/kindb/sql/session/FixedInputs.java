@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A session's times and settings at one moment. */
 record FixedInputs(
+    SessionState session,
     OutputStyle outputStyle,
     long transactionStartMicros,
     long statementStartMicros,
@@ -37,5 +38,10 @@ record FixedInputs(
   @Override
   public @Nullable String findSetting(String name) {
     return settingLookup.apply(name);
+  }
+
+  @Override
+  public SessionInputs refreshSettings() {
+    return session.copyInputs(this);
   }
 }

@@ -18,7 +18,11 @@ final class HoldableRows implements RowSource {
   private final ArrayDeque<List<@Nullable Object[]>> heldBatches = new ArrayDeque<>(0);
   private @Nullable MemoryReservation heldMemory;
   private long heldBytes;
+  private long lastBatchBytes;
   private boolean sourceEnded;
+
+  /** A failed read may have lost rows, so every later one fails too. */
+  private @Nullable RuntimeException sourceFailure;
 
   HoldableRows(RowSource source) {
     this.source = source;
@@ -26,31 +30,45 @@ final class HoldableRows implements RowSource {
 
   @Override
   public Promise<List<@Nullable Object[]>> readBatch() {
-    return heldBatches.isEmpty() ? readSource() : Promise.of(heldBatches.remove());
+    if (heldMemory == null || heldBatches.isEmpty()) {
+      return readSource();
+    }
+    List<@Nullable Object[]> batch = heldBatches.remove();
+    // The reader retains a batch until it asks for the next one.
+    heldBytes -= lastBatchBytes;
+    lastBatchBytes = HeapSizes.estimateBatchBytes(batch);
+    if (heldBytes < heldMemory.getSizeBytes()) {
+      MemoryRefusals.resizeOrRefuse(heldMemory, heldBytes);
+    }
+    return Promise.of(batch);
   }
 
-  /** Reads the remaining rows, so that they no longer need their transaction or catalog. */
+  /**
+   * Reads the remaining rows, so that they no longer need their transaction or catalog. If their
+   * memory is refused, all rows stay readable.
+   */
   Promise<Unit> holdRows(MemoryBudget budget) {
     if (heldMemory == null) {
       heldMemory = budget.createReservation(MemoryClass.SORTS);
     }
     MemoryReservation memory = heldMemory;
     return Promise.repeatWhile(
-        () ->
-            readSource()
-                .map(
-                    batch -> {
-                      sourceEnded = batch.isEmpty();
-                      heldBytes += HeapSizes.estimateBatchBytes(batch);
-                      MemoryRefusals.resizeOrRefuse(memory, heldBytes);
-                      return !sourceEnded && heldBatches.add(batch);
-                    }));
+        () -> {
+          MemoryRefusals.resizeOrRefuse(memory, heldBytes);
+          return readSource()
+              .map(
+                  batch -> {
+                    sourceEnded = batch.isEmpty();
+                    heldBytes += HeapSizes.estimateBatchBytes(batch);
+                    return !sourceEnded && heldBatches.add(batch);
+                  });
+        });
   }
 
   /** Returns the size of the rows that neither a running statement nor this object has reserved. */
   long measureUnreservedBytes() {
     return (source instanceof PlanRun run ? run.getFinishedBytes() : 0)
-        + (heldMemory != null && heldMemory.getSizeBytes() == 0 ? heldBytes : 0);
+        + (heldMemory == null ? 0 : Math.max(0, heldBytes - heldMemory.getSizeBytes()));
   }
 
   void close() {
@@ -61,6 +79,16 @@ final class HoldableRows implements RowSource {
   }
 
   private Promise<List<@Nullable Object[]>> readSource() {
-    return sourceEnded ? Promise.of(List.of()) : source.readBatch();
+    if (sourceFailure != null) {
+      return Promise.failed(sourceFailure);
+    }
+    return sourceEnded
+        ? Promise.of(List.of())
+        : Promise.start(source::readBatch)
+            .recover(
+                failure -> {
+                  sourceFailure = failure;
+                  return Promise.failed(failure);
+                });
   }
 }

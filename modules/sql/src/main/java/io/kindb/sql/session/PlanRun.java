@@ -260,7 +260,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   private Promise<Unit> awaitDrainedBuffer(StatementExecution execution) {
     // Outside a block, only a cursor WITH HOLD lets the session continue while it is paused.
     if (!result.isDone() && state.getBlock().isAutocommit()) {
-      execution.setInputs(state.copyInputs());
+      execution.setInputs(state.copyInputs(state));
     }
     Promise<Unit> drained = interruption.createWait();
     state.countPausedStatement(execution.getReservedBytes(), drained);

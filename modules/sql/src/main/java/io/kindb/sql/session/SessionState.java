@@ -146,12 +146,14 @@ final class SessionState implements SessionContext {
     activity.startQuery(sql, statementStartMicros);
   }
 
-  SessionInputs copyInputs() {
+  /** Returns the current settings, with the start times of {@code times}. */
+  SessionInputs copyInputs(SessionInputs times) {
     Settings current = settings.getCurrent();
     return new FixedInputs(
+        this,
         getOutputStyle(),
-        transactionStartMicros,
-        statementStartMicros,
+        times.getTransactionStartMicros(),
+        times.getStatementStartMicros(),
         getNameScope(),
         name -> findSetting(name, current));
   }

@@ -28,7 +28,7 @@ public final class JsonOrder {
 
   private static JsonValue normalizeNumbers(JsonValue value) {
     return switch (value) {
-      case JsonNumber number -> new JsonNumber(number.value().stripTrailingZeros());
+      case JsonNumber number -> new JsonNumber(Numerics.stripTrailingZeros(number.value()));
       case JsonArray array ->
           new JsonArray(array.elements().stream().map(JsonOrder::normalizeNumbers).toList());
       case JsonObject object -> {

@@ -69,7 +69,7 @@ final class NumericCodec implements TypeCodec {
     if (number.signum() == 0) {
       return "";
     }
-    BigDecimal stripped = number.abs().stripTrailingZeros();
+    BigDecimal stripped = Numerics.stripTrailingZeros(number.abs());
     int groupScale =
         Math.ceilDiv(stripped.scale(), Numerics.DIGITS_PER_GROUP) * Numerics.DIGITS_PER_GROUP;
     String digits =

@@ -3,6 +3,7 @@ package io.kindb.sql.type;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.regex.Pattern;
 
@@ -91,5 +92,25 @@ public final class Numerics {
 
   private static int getLeadingGroup(BigDecimal value) {
     return value.abs().movePointLeft(getWeight(value) * DIGITS_PER_GROUP).intValue();
+  }
+
+  /** As {@link BigDecimal#stripTrailingZeros}, which divides once for each zero. */
+  public static BigDecimal stripTrailingZeros(BigDecimal number) {
+    BigInteger digits = number.unscaledValue();
+    if (digits.bitLength() < Long.SIZE) {
+      return number.stripTrailingZeros();
+    }
+    int scale = number.scale();
+    for (int zeroCount =
+            Integer.highestOneBit(Math.min(digits.getLowestSetBit(), number.precision()));
+        zeroCount > 0;
+        zeroCount /= 2) {
+      BigInteger[] division = digits.divideAndRemainder(BigInteger.TEN.pow(zeroCount));
+      if (division[1].signum() == 0) {
+        digits = division[0];
+        scale -= zeroCount;
+      }
+    }
+    return new BigDecimal(digits, scale);
   }
 }

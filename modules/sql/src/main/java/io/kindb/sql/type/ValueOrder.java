@@ -10,11 +10,48 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The order and the equality of non-null values. */
 public final class ValueOrder {
+  /** A comparison parses both documents, whatever their first difference. */
+  private static final int WORK_PER_JSON_CHARACTER = 8;
+
   private ValueOrder() {}
+
+  /** Returns the most work, in characters, that {@link #compare} takes for these values. */
+  public static long estimateComparisonWork(
+      SqlType type, @Nullable Object left, @Nullable Object right) {
+    if (left == null || right == null || left instanceof Long) {
+      return 0;
+    }
+    return switch (left) {
+      case String text when type == SqlType.JSONB ->
+          WORK_PER_JSON_CHARACTER * ((long) text.length() + ((String) right).length());
+      case String text -> Math.min(text.length(), ((String) right).length());
+      case byte[] bytes -> Math.min(bytes.length, ((byte[]) right).length);
+      case BigDecimal number -> Math.min(number.precision(), ((BigDecimal) right).precision());
+      case List<?> elements ->
+          sumComparisonWork(_ -> type.getElementType(), elements, (List<?>) right);
+      case Object[] fields ->
+          sumComparisonWork(
+              index -> type.getFields().get(index).type(),
+              Arrays.asList(fields),
+              Arrays.asList((Object[]) right));
+      default -> 0;
+    };
+  }
+
+  private static long sumComparisonWork(
+      IntFunction<SqlType> typeByIndex, List<?> left, List<?> right) {
+    long work = 0;
+    for (int index = 0; index < Math.min(left.size(), right.size()); index++) {
+      work +=
+          1 + estimateComparisonWork(typeByIndex.apply(index), left.get(index), right.get(index));
+    }
+    return work;
+  }
 
   /** Compares two values of {@code type}. */
   public static int compare(SqlType type, Object left, Object right) {
@@ -53,7 +90,7 @@ public final class ValueOrder {
       case String text when type == SqlType.CHAR -> ValueCodec.stripPadding(text);
       case String text when type == SqlType.JSONB -> JsonOrder.createHashKey(text);
       case String _ when type == SqlType.JSON -> throw createIncomparableError();
-      case BigDecimal number -> number.stripTrailingZeros();
+      case BigDecimal number -> Numerics.stripTrailingZeros(number);
       case Double number -> number + 0.0;
       case byte[] bytes -> ByteBuffer.wrap(bytes);
       case Interval interval -> interval.computeSpanMicros();
@@ -78,7 +115,8 @@ public final class ValueOrder {
   private static int compareStrings(SqlType type, String left, String right) {
     return switch (type.getKind()) {
       case CHAR -> compareCodePoints(ValueCodec.stripPadding(left), ValueCodec.stripPadding(right));
-      case JSONB -> JsonOrder.compare(JsonText.parse(left), JsonText.parse(right));
+      case JSONB ->
+          left.equals(right) ? 0 : JsonOrder.compare(JsonText.parse(left), JsonText.parse(right));
       case JSON -> throw createIncomparableError();
       default -> compareCodePoints(left, right);
     };

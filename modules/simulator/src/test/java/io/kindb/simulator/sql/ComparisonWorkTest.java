@@ -1,0 +1,47 @@
+package io.kindb.simulator.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Comparisons count as work, so that a statement with few rows still yields its event loop. */
+class ComparisonWorkTest extends TwoSessionTestBase {
+  private static final String DOCUMENTS =
+      """
+      WITH documents AS MATERIALIZED (
+        SELECT g, ('[' || g * 37 % 100 || repeat(', 1', 3000) || ']')::jsonb body FROM generate_series(1, 600) g)
+      """;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT g FROM documents ORDER BY body",
+        "SELECT g FROM documents ORDER BY body LIMIT 50",
+        "SELECT rank() OVER (ORDER BY body) FROM documents",
+        "SELECT array_agg(g ORDER BY body) FROM documents",
+        "SELECT body < body, body > body, body IN (body, body) FROM documents",
+        "SELECT g FROM documents WHERE -g < ALL (SELECT generate_series(1, 20000))",
+      })
+  void yieldsBetweenComparisons(String query) {
+    simulation.runFor(10_000);
+    String sql = DOCUMENTS + query;
+    String sqlWithSmallValues = sql.replaceAll("3000|20000", "1");
+
+    assertThat(countTasks(sql)).isGreaterThan(countTasks(sqlWithSmallValues) + 30);
+  }
+
+  /** The smallest count of several runs excludes the cluster's periodic tasks. */
+  private int countTasks(String query) {
+    return IntStream.range(0, 3).map(_ -> countTasksOfOneRun(query)).min().orElseThrow();
+  }
+
+  private int countTasksOfOneRun(String query) {
+    var result = client.session.executeQuery(query);
+    int[] taskCount = {0};
+    simulation.runUntil(() -> ++taskCount[0] > 0 && result.isDone());
+    simulation.await(result);
+    return taskCount[0];
+  }
+}
