@@ -29,6 +29,8 @@ and covers only schema changes.
 
 **Cost.** A contended statement with a join, subquery or sequence runs once more, observes every partition's clock, and pins its
 snapshot if it waits for over a second. So it needs every partition, and may draw from its sequences again. Each locked target takes two set entries.
-The time was not measured. A statement whose snapshot is lost can get 40001 where it succeeded before.
+In one 20 s run of each version, with 16 clients and frequent DDL on three shared cores, three contended statements of that kind
+completed 2,195 times instead of 2,919, and plain inserts beside them 4,842 times instead of 6,080. No statement failed.
+A statement whose snapshot is lost can get 40001 where it succeeded before.
 
 **Test.** `WaiterSnapshotTest` and `RowLockRecheckTest.repeatedWaiterWithASubquerySkipsAnInsertedRow` failed before the fix.

@@ -147,8 +147,10 @@ public interface RowAccess {
    * Must complete before rows are sent to the client from inside the body, which is needed only for
    * a large result. It may restart the attempt, to obtain a snapshot that needs no later restart.
    * Afterwards the body is never run again, and a failure that needs a retry is SQLSTATE 40001.
+   *
+   * @param tables the tables that the body may read after it has been suspended
    */
-  Promise<Unit> beginStreaming();
+  Promise<Unit> beginStreaming(List<TableSchema> tables);
 
   /**
    * As {@link #disableRetry}, for a locking query that sends rows and lets its transaction run
@@ -174,9 +176,9 @@ public interface RowAccess {
 
   /**
    * Takes the snapshot now, and keeps it readable while the body is suspended. Later attempts read
-   * the same rows.
+   * the same rows of {@code tables}.
    */
-  Promise<Unit> pinSnapshot();
+  Promise<Unit> pinSnapshot(List<TableSchema> tables);
 
   /** Follows {@code wait}, but fails soon after the statement is cancelled. */
   <T> Promise<T> interruptOnCancel(Promise<T> wait);

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.session.Session;
 import io.kindb.testing.ExpectedFailure;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -202,7 +204,6 @@ class PortalTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("a new label counts as another column type")
   void lockingPortalOutlastsAnAddedEnumLabel() {
     client.executeQuery("CREATE TYPE mood AS ENUM ('low'); ALTER TABLE t ADD mood mood");
     suspendPortal("SELECT id FROM t ORDER BY id FOR UPDATE");
@@ -210,6 +211,69 @@ class PortalTest extends TwoSessionTestBase {
     other.executeQuery("UPDATE t SET mood = 'low' WHERE id = 3");
 
     assertThatCode(() -> fetchIds("cursor", 0)).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedFailure("the plan of a suspended portal lacks a label that was added since")
+  void lockingPortalReturnsAnAddedEnumLabel() {
+    suspendPortalAndStoreAddedLabel("mood", "high");
+
+    assertThatCode(() -> fetchIds("cursor", 0)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"mood, high", "mood[], {high}"})
+  void lockingPortalRefusesOnlyARowVersionWithAnAddedEnumLabel(String type, String value) {
+    suspendPortalAndStoreAddedLabel(type, value);
+
+    assertThat(fetchIds("cursor", 1)).hasSize(1);
+    assertFails(SqlState.SERIALIZATION_FAILURE, () -> fetchIds("cursor", 1));
+  }
+
+  private void suspendPortalAndStoreAddedLabel(String type, String value) {
+    client.executeQuery("CREATE TYPE mood AS ENUM ('low'); ALTER TABLE t ADD mood " + type);
+    suspendPortal("SELECT mood FROM t ORDER BY id FOR UPDATE");
+    other.executeQuery("ALTER TYPE mood ADD VALUE 'high'");
+    other.executeQuery("UPDATE t SET mood = '%s' WHERE id = 3".formatted(value));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CASCADE, false", "SET NULL, false", "CASCADE, true", "SET NULL, true"})
+  void portalKeepsAnEarlierCascadeAcrossARollbackToASavepoint(String action, boolean locks) {
+    createChildren(action);
+    client.executeQuery("BEGIN; DELETE FROM t WHERE id = 1");
+    client.prepare(
+        "late",
+        locks
+            ? "SELECT parent_id FROM c ORDER BY id LIMIT 30000 FOR UPDATE"
+            : "SELECT 0, repeat('x', 500) FROM generate_series(1, 2000) UNION ALL SELECT parent_id, repeat('x', 500) FROM c");
+    bindPortal("cursor", "late");
+    client.executeQuery("SAVEPOINT s");
+    fetchIds("cursor", locks ? 100 : 2100);
+    client.executeQuery("ROLLBACK TO s");
+
+    List<String> parentIds = fetchIds("cursor", 0);
+    assertThat(Collections.frequency(parentIds, "1")).isZero();
+    assertThat(parentIds).hasSize(action.equals("CASCADE") ? 9_900 : 19_900);
+  }
+
+  @Test
+  void portalOutlastsUnrelatedDdlAndALaterCascadeOfItsBlock() {
+    createChildren("CASCADE");
+    suspendPortal(
+        "SELECT repeat('x', 500), parent_id FROM generate_series(1, 5000) n LEFT JOIN c ON id = n");
+    other.executeQuery("CREATE ROLE unrelated");
+    client.executeQuery("DELETE FROM t WHERE id = 1");
+
+    assertThat(fetchIds("cursor", 0)).hasSize(4999);
+    assertThat(client.rows).allMatch(row -> row.getLast() != null);
+  }
+
+  private void createChildren(String action) {
+    client.executeQuery(
+        "CREATE TABLE c (id int PRIMARY KEY, parent_id bigint REFERENCES t ON DELETE %s)"
+            .formatted(action));
+    client.executeQuery("INSERT INTO c SELECT n, 1 + n % 2 FROM generate_series(1, 20000) n");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.kindb.sql.plan;
 
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
 import io.kindb.sql.copy.CopyFormat;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Slot;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param prefersLiterals whether a parameter may keep the plan from using a partial or expression
  *     index
  * @param usesTables whether the statement names a stored table
+ * @param tables those of them that are no system relations
  */
 public record Plan(
     Command command,
@@ -29,7 +31,8 @@ public record Plan(
     Operator root,
     List<Slot> slots,
     boolean prefersLiterals,
-    boolean usesTables) {
+    boolean usesTables,
+    List<TableSchema> tables) {
   /** Returns whether a run calls a sequence, advisory lock or signal function. */
   public boolean hasSideEffects() {
     return !slots.isEmpty() && slots.stream().anyMatch(Slot::hasSideEffects);

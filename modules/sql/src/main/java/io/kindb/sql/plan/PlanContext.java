@@ -38,6 +38,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,6 +69,7 @@ final class PlanContext {
       replannersBySource = new IdentityHashMap<>();
   private int effectCount;
   private final Map<List<Integer>, BoundIndex> boundIndexes = new HashMap<>();
+  private final Set<TableSchema> resolvedTables = new LinkedHashSet<>();
   private boolean locksRows;
   private boolean prefersLiterals;
   private boolean usesTables;
@@ -174,6 +176,7 @@ final class PlanContext {
     if (table == null) {
       throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
     }
+    resolvedTables.add(table);
     return table;
   }
 
@@ -287,6 +290,10 @@ final class PlanContext {
 
   boolean usesTables() {
     return usesTables;
+  }
+
+  List<TableSchema> listTables() {
+    return List.copyOf(resolvedTables);
   }
 
   boolean locksRows() {

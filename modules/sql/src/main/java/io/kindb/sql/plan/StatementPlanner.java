@@ -218,6 +218,7 @@ final class StatementPlanner {
         operator,
         context.getSlots(),
         context.prefersLiterals(),
-        context.usesTables());
+        context.usesTables(),
+        context.listTables());
   }
 }

@@ -50,7 +50,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     default void recordLockingOnDemand() {}
 
     /** Completes when an attempt may run its plan. */
-    default Promise<Unit> awaitExecute(RowAccess rows) {
+    default Promise<Unit> awaitExecute(RowAccess rows, NameScope scope) {
       return Promise.done();
     }
   }
@@ -139,7 +139,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   @Override
   public Promise<Unit> run(RowAccess rows) {
     return getResolver()
-        .awaitExecute(rows)
+        .awaitExecute(rows, state.getNameScope())
         .then(
             _ -> {
               checkpoint.beginAttempt();
@@ -195,7 +195,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
       getResolver().recordLockingOnDemand();
       locking.recordPartialRead(execution.getRootFrame(), plan.root(), Operator.NO_LIMIT);
       execution.setDemand(
-          locking, readsMore -> awaitDemand(execution, invocation.rows(), readsMore));
+          locking, readsMore -> awaitDemand(plan, execution, invocation.rows(), readsMore));
     }
     return Promise.start(
             () ->
@@ -206,15 +206,15 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   }
 
   private Promise<Long> awaitDemand(
-      StatementExecution execution, RowAccess rows, boolean readsMore) {
+      Plan plan, StatementExecution execution, RowAccess rows, boolean readsMore) {
     long demandedCount = getResolver().getRequestedRowCount() - rowCount;
     if (demandedCount > 0) {
       return Promise.of(demandedCount);
     }
-    return (readsMore ? rows.beginStreaming() : Promise.done())
+    return (readsMore ? rows.beginStreaming(plan.tables()) : Promise.done())
         .then(_ -> rows.suspendLocking())
         .then(_ -> awaitDrainedBuffer(execution))
-        .then(_ -> awaitDemand(execution, rows, readsMore));
+        .then(_ -> awaitDemand(plan, execution, rows, readsMore));
   }
 
   private Promise<Unit> acceptBatch(
@@ -240,7 +240,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     }
     return result.isDone()
         ? awaitDrainedBuffer(execution)
-        : rows.beginStreaming().then(_ -> awaitDrainedBuffer(execution));
+        : rows.beginStreaming(plan.tables()).then(_ -> awaitDrainedBuffer(execution));
   }
 
   /** Only the text of a row value can fail, and it must not do so after the write has committed. */

@@ -143,12 +143,12 @@ final class Portal implements PlanRun.PlanResolver {
   }
 
   @Override
-  public Promise<Unit> awaitExecute(RowAccess rows) {
+  public Promise<Unit> awaitExecute(RowAccess rows, NameScope scope) {
     Promise<Unit> taken = snapshotTaken;
     if (taken == null) {
       return Promise.done();
     }
-    return rows.pinSnapshot()
+    return rows.pinSnapshot(resolvePlan(scope, rows::getSchema).cached().plan().tables())
         .then(
             unit -> {
               Promise<Unit> received = interruption.createWait();

@@ -43,11 +43,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a statement's body: its reads at one snapshot, and the writes that it asks for. */
@@ -56,7 +57,7 @@ final class BodyAttempt implements RowAccess {
   /**
    * The catalog and the number of the transaction's writing statements when a snapshot was pinned.
    */
-  record PinnedView(Schema schema, int statementCount) {}
+  record PinnedView(Schema schema, int statementCount, Set<Integer> expandedTableIds) {}
 
   private final TransactionState state;
   private final Schema schema;
@@ -83,6 +84,9 @@ final class BodyAttempt implements RowAccess {
   private boolean retryDisabled;
   private boolean wasSuspended;
 
+  /** The tables of {@link #expandEarlierCascades}. */
+  private Set<Integer> expandedTableIds;
+
   /** Whether the first read was {@link #getRowToLock}, so that no other row selects the target. */
   private boolean locksFirstRead;
 
@@ -101,6 +105,7 @@ final class BodyAttempt implements RowAccess {
       @Nullable TargetSnapshot targetSnapshot) {
     this.targetSnapshot = targetSnapshot;
     this.pinnedView = pinnedView;
+    expandedTableIds = pinnedView == null ? Set.of() : pinnedView.expandedTableIds;
     this.state = state;
     this.schema = schema;
     this.snapshot = snapshot;
@@ -410,8 +415,8 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
-  public Promise<Unit> beginStreaming() {
-    return keys.pinSnapshot().then(_ -> disableRetry());
+  public Promise<Unit> beginStreaming(List<TableSchema> tables) {
+    return keys.pinSnapshot().then(_ -> expandEarlierCascades(tables)).then(_ -> disableRetry());
   }
 
   @Override
@@ -444,12 +449,13 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
-  public Promise<Unit> pinSnapshot() {
+  public Promise<Unit> pinSnapshot(List<TableSchema> tables) {
     return keys.pinSnapshot()
+        .then(_ -> expandEarlierCascades(tables))
         .then(_ -> confirmCatalog())
         .map(
             unit -> {
-              pinnedView = new PinnedView(schema, earlierStatementCount);
+              pinnedView = new PinnedView(schema, earlierStatementCount, expandedTableIds);
               return unit;
             });
   }
@@ -605,15 +611,30 @@ final class BodyAttempt implements RowAccess {
     if (isCopySource(table)) {
       getSources().recordRead(table);
     }
-    if (!outlastsCatalog()) {
+    if (!expandedTableIds.contains(table.getId())) {
       return state.prepareRead(schema, table, cancellation);
     }
     state.getTransactionSchema().checkReadable(schema, table);
-    return getLatestSchemaRequests()
-        .sendRequest(
-            latest ->
-                expandCascades(
-                    Stream.ofNullable(latest.findTable(table.getId())).toList(), latest));
+    return state.getExpander().awaitStableBuffer();
+  }
+
+  /**
+   * Expands the transaction's cascades into {@code tables} before the body is first suspended. A
+   * later expansion could be rolled back during a scan, or need a newer catalog than the body has.
+   */
+  private Promise<Unit> expandEarlierCascades(List<TableSchema> tables) {
+    if (tables.isEmpty() || !expandedTableIds.isEmpty()) {
+      return Promise.done();
+    }
+    return state
+        .getExpander()
+        .expandIf(schema, cancellation, cascades -> tables.stream().anyMatch(cascades::affectsRead))
+        .map(
+            unit -> {
+              expandedTableIds =
+                  tables.stream().map(TableSchema::getId).collect(Collectors.toSet());
+              return unit;
+            });
   }
 
   private boolean isCopySource(TableSchema table) {
@@ -697,7 +718,7 @@ final class BodyAttempt implements RowAccess {
       Row version = versions.get(index);
       if (version != null && version.version() != rows.get(index).row().version()) {
         SchemaAdoption.checkColumnsKept(
-            rows.get(index).table(), getLatestSchemaRequests().selectSchema());
+            rows.get(index).table(), version, getLatestSchemaRequests().selectSchema());
       }
     }
     return versions;

@@ -45,6 +45,12 @@ final class CascadeExpander {
         : Promise.repeatWhile(() -> tryExpand(schema, statement, isNeeded));
   }
 
+  /** Completes when the buffer is not being changed. */
+  Promise<Unit> awaitStableBuffer() {
+    return Promise.repeatWhile(
+        () -> writing || running != null ? awaitChange() : Promise.of(false));
+  }
+
   /** Excludes expansions until {@link #endWrites}. Must directly follow {@link #expandIf}. */
   void beginWrites() {
     checkLocalInvariant(running == null, "a write begins during expansion=%s", running);
@@ -78,20 +84,26 @@ final class CascadeExpander {
   /** Yields whether to try again. The failure of another statement's expansion is not shared. */
   private Promise<Boolean> tryExpand(
       Schema schema, Cancellation statement, Predicate<PendingCascades> isNeeded) {
-    if (writing) {
-      if (writesEnded == null) {
-        writesEnded = new Promise<>();
-      }
-      return writesEnded;
+    if (running != null && running.statement.equals(statement)) {
+      return running.completion.map(_ -> true);
     }
-    if (running != null) {
-      return running.statement.equals(statement)
-          ? running.completion.map(_ -> true)
-          : running.completion.handle(_ -> Promise.of(true), _ -> Promise.of(true));
+    if (writing || running != null) {
+      return awaitChange();
     }
     return isNeeded.test(new PendingCascades(schema, buffer))
         ? startExpansion(schema, statement)
         : Promise.of(false);
+  }
+
+  /** Yields true when the current expansion or writes have ended, also by a failure. */
+  private Promise<Boolean> awaitChange() {
+    if (running != null) {
+      return running.completion.handle(_ -> Promise.of(true), _ -> Promise.of(true));
+    }
+    if (writesEnded == null) {
+      writesEnded = new Promise<>();
+    }
+    return writesEnded;
   }
 
   private Promise<Boolean> startExpansion(Schema schema, Cancellation statement) {

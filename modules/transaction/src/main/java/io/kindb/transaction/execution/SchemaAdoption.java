@@ -3,13 +3,16 @@ package io.kindb.transaction.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Column;
+import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
+import io.kindb.catalog.EnumType;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.ReferentialAction;
+import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -171,18 +174,35 @@ final class SchemaAdoption {
   }
 
   /**
-   * Throws SQLSTATE 40001 unless a row that is written under {@code schema} has each column of
-   * {@code table}.
+   * Throws SQLSTATE 40001 unless {@code row}, which may have been written under {@code schema}, has
+   * a value that {@code table} can read for each of its columns.
    */
-  static void checkColumnsKept(TableSchema table, Schema schema) {
+  static void checkColumnsKept(TableSchema table, Row row, Schema schema) {
     Table current = requireSameStorage(table, schema).getTable();
     for (Column column : table.getTable().columns()) {
       if (column.isVisible()
           && (current.discardsColumn(column)
-              || !current.columns().get(column.id()).type().equals(column.type()))) {
+              || !isReadableAs(
+                  column.type(),
+                  current.columns().get(column.id()).type(),
+                  row.values()[column.id()]))) {
         throw createAlteredError(table);
       }
     }
+  }
+
+  private static boolean isReadableAs(ColumnType earlier, ColumnType type, @Nullable Object value) {
+    EnumType earlierEnum = earlier.enumType();
+    return earlierEnum == null
+        ? type.equals(earlier)
+        : type.usesEnum(earlierEnum.id()) && hasLabels(earlierEnum, value);
+  }
+
+  private static boolean hasLabels(EnumType type, @Nullable Object value) {
+    return value instanceof List<?> elements
+        ? elements.stream().allMatch(element -> hasLabels(type, element))
+        : value == null
+            || type.labels().stream().anyMatch(label -> label.position() == (Long) value);
   }
 
   /**

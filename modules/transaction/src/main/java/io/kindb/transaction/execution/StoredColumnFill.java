@@ -102,7 +102,7 @@ final class StoredColumnFill implements ColumnFill {
     for (int start = 0; start < stored.size(); start += BATCH_ROW_COUNT) {
       batches.add(stored.subList(start, Math.min(stored.size(), start + BATCH_ROW_COUNT)));
     }
-    return (readsMore ? statement.beginStreaming() : statement.disableRetry())
+    return (readsMore ? statement.beginStreaming(List.of()) : statement.disableRetry())
         .then(_ -> Parallel.map(batches, batch -> commitBatch(batch, false)))
         .map(
             remainders -> {
