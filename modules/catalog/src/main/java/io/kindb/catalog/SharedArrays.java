@@ -3,24 +3,38 @@ package io.kindb.catalog;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
 
 /**
- * Makes equal large arrays one object. A starting node decodes its catalog from several files, each
- * with several versions. Thread-safe.
+ * Makes equal defaults, and equal lists of columns, one object. A job has several versions of each
+ * table. A starting node decodes its catalog from several files, each with several versions.
+ * Thread-safe.
  */
 final class SharedArrays {
-  private static final int MIN_SHARED_BYTES = 64 << 10;
+  private static final Map<List<Column>, WeakReference<List<Column>>> COLUMN_LISTS =
+      new WeakHashMap<>();
   private static final Map<Long, WeakReference<byte[]>> ARRAYS_BY_HASH = new TreeMap<>();
 
   private SharedArrays() {}
 
+  /** Returns an immutable list equal to {@code columns}. */
+  static List<Column> internColumns(List<Column> columns) {
+    synchronized (COLUMN_LISTS) {
+      WeakReference<List<Column>> reference = COLUMN_LISTS.get(columns);
+      List<Column> shared = reference == null ? null : reference.get();
+      if (shared == null) {
+        shared = List.copyOf(columns);
+        COLUMN_LISTS.put(shared, new WeakReference<>(shared));
+      }
+      return shared;
+    }
+  }
+
   /** Returns an array equal to {@code bytes}. Neither may be modified afterwards. */
   static byte[] internArray(byte[] bytes) {
-    if (bytes.length < MIN_SHARED_BYTES) {
-      return bytes;
-    }
     long hash = Hashing.xxh3_64().hashBytesToLong(bytes);
     synchronized (ARRAYS_BY_HASH) {
       WeakReference<byte[]> reference = ARRAYS_BY_HASH.get(hash);

@@ -23,6 +23,7 @@ public record Table(
     ElementState state,
     @Since(3) @Nullable NamespaceKey customNamespace) {
   public Table {
+    columns = SharedArrays.internColumns(columns);
     customNamespace = NamespaceKey.DEFAULT.equals(customNamespace) ? null : customNamespace;
   }
 

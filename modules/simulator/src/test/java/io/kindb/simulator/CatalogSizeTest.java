@@ -59,6 +59,24 @@ class CatalogSizeTest {
     assertRefused("ALTER TYPE code ADD VALUE 'last'", "the schema change");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE notes CASCADE", "BEGIN; TRUNCATE notes CASCADE; COMMIT"})
+  void fullCatalogCanBeTruncated(String truncate) {
+    String create =
+        IntStream.range(0, 200)
+            .mapToObj(index -> "c%1$03d_" + (1000 + index) + " int")
+            .collect(
+                Collectors.joining(
+                    ",", "CREATE TABLE t%1$d (note_id int REFERENCES notes, ", ");"));
+    IntStream.range(0, 240).mapToObj(create::formatted).forEach(client::query);
+    assertRefused(
+        IntStream.range(240, 250).mapToObj(create::formatted).collect(Collectors.joining()),
+        "the catalog");
+    client.query(truncate);
+
+    assertThat(client.query("TABLE notes")).isEmpty();
+  }
+
   /** A catalog that an earlier release let grow too large fits a node only once. */
   @Test
   void restartedNodeSharesALargeDefaultBetweenCatalogVersions() {

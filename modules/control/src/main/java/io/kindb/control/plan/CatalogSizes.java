@@ -10,6 +10,8 @@ import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.Table;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -42,13 +44,22 @@ public final class CatalogSizes {
         + sumSizes(delta.objects(), CatalogSizes::estimateObjectBytes);
   }
 
+  /** A repeated list of columns is decoded to one object, so only its content counts again. */
   public static long estimateJobBytes(List<Step> steps, List<CatalogDelta> rollback) {
-    return sumSizes(rollback, CatalogSizes::estimateDeltaBytes)
-        + sumSizes(
-            steps,
-            step ->
-                estimateDeltaBytes(step.delta())
-                    + sumSizes(step.rollback(), CatalogSizes::estimateDeltaBytes));
+    var deltas = new ArrayList<>(rollback);
+    for (Step step : steps) {
+      deltas.add(step.delta());
+      deltas.addAll(step.rollback());
+    }
+    var columnLists = new HashSet<List<Column>>();
+    long repeatedColumnCount =
+        deltas.stream()
+            .flatMap(delta -> delta.tables().stream())
+            .map(Table::columns)
+            .filter(columns -> !columnLists.add(columns))
+            .mapToLong(List::size)
+            .sum();
+    return sumSizes(deltas, CatalogSizes::estimateDeltaBytes) - ELEMENT_BYTES * repeatedColumnCount;
   }
 
   private static long estimateTableBytes(Table table) {
