@@ -391,6 +391,25 @@ class PortalTest extends TwoSessionTestBase {
         .containsExactly(List.of("1"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM t FOR UPDATE",
+        "DELETE FROM t RETURNING id",
+        "SELECT nextval('t_id_seq') - 1"
+      })
+  void portalResolvesNamesByTheSearchPathOfItsBind(String sql) {
+    client.executeQuery(
+        "CREATE SCHEMA tenant; SET search_path = tenant; CREATE TABLE t (id bigserial)");
+    client.executeQuery("INSERT INTO t DEFAULT VALUES");
+    client.executeQuery("BEGIN");
+    client.prepare("bound", sql);
+    bindPortal("cursor", "bound");
+    client.executeQuery("SET search_path = public");
+
+    assertThat(fetchIds("cursor", 0)).containsExactly("1");
+  }
+
   @Test
   void portalWithSideEffectsRunsOnlyAtExecute() {
     client.executeQuery("CREATE SEQUENCE numbers");

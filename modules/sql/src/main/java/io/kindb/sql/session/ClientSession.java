@@ -165,7 +165,7 @@ final class ClientSession implements Session {
         () -> {
           PreparedStatement statement = getStatement(statementName);
           dispatcher.checkAllowed(statement.getProperties());
-          var portal = new Portal(statement, parameters, resultFormats);
+          var portal = new Portal(statement, parameters, resultFormats, state.getNameScope());
           portal.setSavepointNumber(block.getLastSavepointNumber());
           objects.addPortal(portalName, portal);
           if (portalName.isEmpty()) {

@@ -50,7 +50,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     default void recordLockingOnDemand() {}
 
     /** Completes when an attempt may run its plan. */
-    default Promise<Unit> awaitExecute(RowAccess rows, NameScope scope) {
+    default Promise<Unit> awaitExecute(RowAccess rows) {
       return Promise.done();
     }
   }
@@ -139,7 +139,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   @Override
   public Promise<Unit> run(RowAccess rows) {
     return getResolver()
-        .awaitExecute(rows, state.getNameScope())
+        .awaitExecute(rows)
         .then(
             _ -> {
               checkpoint.beginAttempt();

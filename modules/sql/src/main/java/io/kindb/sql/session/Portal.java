@@ -18,6 +18,12 @@ final class Portal implements PlanRun.PlanResolver {
   private final PreparedStatement statement;
 
   private final short[] resultFormats;
+
+  /**
+   * Replaces the current scope of the session, so that a later SET redirects no bound statement.
+   */
+  private final NameScope bindScope;
+
   private final Interruption interruption = new Interruption();
   private @Nullable Promise<ResultSender> sender;
 
@@ -49,7 +55,12 @@ final class Portal implements PlanRun.PlanResolver {
   /** The number of the session's last savepoint when the portal was bound or, later, started. */
   private long savepointNumber;
 
-  Portal(PreparedStatement statement, @Nullable Object[] parameters, short[] resultFormats) {
+  Portal(
+      PreparedStatement statement,
+      @Nullable Object[] parameters,
+      short[] resultFormats,
+      NameScope bindScope) {
+    this.bindScope = bindScope;
     this.statement = statement;
     this.parameters = parameters;
     parameterBytes = HeapSizes.estimateRowBytes(parameters);
@@ -143,12 +154,12 @@ final class Portal implements PlanRun.PlanResolver {
   }
 
   @Override
-  public Promise<Unit> awaitExecute(RowAccess rows, NameScope scope) {
+  public Promise<Unit> awaitExecute(RowAccess rows) {
     Promise<Unit> taken = snapshotTaken;
     if (taken == null) {
       return Promise.done();
     }
-    return rows.pinSnapshot(resolvePlan(scope, rows::getSchema).cached().plan().tables())
+    return rows.pinSnapshot(resolvePlan(bindScope, rows::getSchema).cached().plan().tables())
         .then(
             unit -> {
               Promise<Unit> received = interruption.createWait();
@@ -251,6 +262,6 @@ final class Portal implements PlanRun.PlanResolver {
     if (source == null) {
       throw Interruption.createError("closing its portal");
     }
-    return statement.resolvePlan(source, scope, schemaSupplier, parameters);
+    return statement.resolvePlan(source, bindScope, schemaSupplier, parameters);
   }
 }
