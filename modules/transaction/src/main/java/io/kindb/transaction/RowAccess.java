@@ -113,6 +113,9 @@ public interface RowAccess {
    */
   void beginModification();
 
+  /** Ends the attempt, which then waits, if another session's block has locked {@code table}. */
+  void checkWritable(TableSchema table);
+
   /** Returns the filter for one scan of the rows to update or delete, if {@link #locksWrites}. */
   TargetFilter createTargetFilter(TableSchema table);
 

@@ -158,6 +158,30 @@ class StatementRetryTest extends TwoSessionTestBase {
   }
 
   @Test
+  void runningCopyFailsIfABlockLocksAndConvertsItsTable() {
+    client.clearResults("2\t7\n");
+    client.copyEnd = new Promise<>();
+    Promise<Unit> copy = client.session.executeQuery("COPY users FROM STDIN");
+    simulation.runFor(100);
+    other.executeQuery("LOCK TABLE users; UPDATE users SET visit_count = visit_count * 100");
+    client.copyEnd.complete(new byte[0]);
+
+    assertFails(SqlState.SERIALIZATION_FAILURE, () -> simulation.await(copy));
+  }
+
+  @Test
+  void copyThatStartsDuringAConversionFollowsIt() {
+    other.executeQuery("BEGIN; LOCK TABLE users; UPDATE users SET visit_count = visit_count * 100");
+    client.clearResults("2\t700\n");
+    Promise<Unit> copy = client.session.executeQuery("COPY users FROM STDIN");
+    simulation.runFor(1_000);
+    other.executeQuery("COMMIT");
+    simulation.await(copy);
+
+    assertThat(client.commandTags).containsExactly("COPY 1");
+  }
+
+  @Test
   void copyWaitsForATableLock() {
     other.executeQuery("BEGIN; LOCK TABLE users");
     client.clearResults("2\t0\n");

@@ -31,6 +31,8 @@ public record CopyFrom(
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
+    // Rows that are read during a table lock could not commit after its block.
+    frame.getRowAccess().checkWritable(constraints.table());
     return RowSource.defer(frame.disableRetry().map(_ -> beginCopy(frame)));
   }
 

@@ -288,6 +288,11 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
+  public void checkWritable(TableSchema table) {
+    state.checkLockable(table);
+  }
+
+  @Override
   public void beginModification() {
     if (targetSnapshot == null && state.getRepeatableSnapshot() == null) {
       targetSnapshot = new TargetSnapshot(state);

@@ -88,9 +88,8 @@ final class SchemaAdoption {
   static List<RowWrite> moveStatementWrites(
       Schema previous, List<RowWrite> writes, WriteScope scope) {
     for (TableSchema table : writes.stream().map(RowWrite::table).distinct().toList()) {
-      // The statement has not returned yet, so it can follow a block that only locked its table.
-      TableSchema current = scope.schema().findTable(table.getId());
-      if (current != null && isUnchanged(table, current)) {
+
+      if (!isAltered(table, previous, scope.schema(), scope.keys().getLockHistory())) {
         continue;
       }
       if (!writes.stream()
