@@ -10,8 +10,13 @@ import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** The transaction services of one event loop. */
+/**
+ * The transaction services of one event loop.
+ *
+ * @param pinCount the pinned snapshots that its sessions read
+ */
 public record Gateway(
     EventLoop loop,
     HybridClock clock,
@@ -21,6 +26,7 @@ public record Gateway(
     PartitionRouter router,
     Committer committer,
     LockRegistry lockRegistry,
+    AtomicInteger pinCount,
     Map<RetryException.Reason, Long> retryCounts) {
   public static Gateway create(
       EventLoop loop, NodeRuntime runtime, ClusterView cluster, FollowedTerms followedTerms) {
@@ -34,6 +40,7 @@ public record Gateway(
         router,
         new Committer(loop, runtime, router),
         new LockRegistry(loop, router, followedTerms),
+        new AtomicInteger(),
         new EnumMap<>(RetryException.Reason.class));
   }
 

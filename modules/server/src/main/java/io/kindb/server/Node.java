@@ -80,7 +80,10 @@ public final class Node implements AutoCloseable {
       partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));
       engines.add(sql.createEngine(gateway));
     }
-    control.setPinCheck(() -> partitionHosts.stream().anyMatch(PartitionHost::hasPins));
+    control.setPinCheck(
+        () ->
+            partitionHosts.stream().anyMatch(PartitionHost::hasPins)
+                || gateways.stream().anyMatch(gateway -> gateway.pinCount().get() > 0));
   }
 
   /**

@@ -57,10 +57,40 @@ class DumpSnapshotTest {
   }
 
   @Test
-  void doesNotDelayTheDecommissionOfAStoppedNode() {
+  void survivesPauseOfALeavingNode() {
+    startDecommission();
+    cluster.getMachine(3).pause();
+    cluster.getSimulation().runFor(15_000);
+    cluster.getMachine(3).resume();
+    cluster.getSimulation().runFor(5_000);
+    assertSnapshotIsReadable();
+  }
+
+  @Test
+  void delaysTheDecommissionOfItsReadersNode() {
+    reader.query("COMMIT");
+    int nodeIndex = cluster.addNode();
+    while (!cluster.isReady(nodeIndex)) {
+      cluster.getSimulation().runFor(1);
+    }
+    cluster
+        .connect(nodeIndex)
+        .query(
+            "SET retain_catalog = on; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1");
+
+    cluster
+        .getSimulation()
+        .await(cluster.callAdmin(new AdminRequest.Decommission(cluster.getNodeId(nodeIndex))));
+    cluster.getSimulation().runFor(90_000);
+
+    assertThat(cluster.isRemoved(nodeIndex)).isFalse();
+  }
+
+  @Test
+  void delaysTheDecommissionOfAStoppedNodeByAMinute() {
     startDecommission();
     cluster.killNode(3);
-    cluster.getSimulation().runFor(10_000);
+    cluster.getSimulation().runFor(62_000);
     assertThat(writer.query("SELECT node_id FROM kindb.nodes")).hasSize(3);
   }
 

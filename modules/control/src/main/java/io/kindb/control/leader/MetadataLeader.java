@@ -149,7 +149,7 @@ public final class MetadataLeader {
    * responses, and the pings that long polls cause, do not reach this node's network in bursts.
    */
   private Promise<MetadataResponse> watchImage(int nodeId, MetadataRequest.Watch watch) {
-    topologyManager.recordHeartbeat(nodeId, watch.sender(), watch.servesReads());
+    topologyManager.recordHeartbeat(nodeId, watch.sender(), watch.servesReads(), watch.hasPins());
     long timeoutMillis = random.nextLong(MIN_WATCH_TIMEOUT_MILLIS, MetadataRequest.MAX_WAIT_MILLIS);
     long intervalMillis =
         Math.min(timeoutMillis, imageStore.getTopology().computeRequestIntervalMillis());

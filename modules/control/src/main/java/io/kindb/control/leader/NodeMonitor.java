@@ -18,7 +18,11 @@ final class NodeMonitor {
   /** The silence after which no move to a node is started. */
   private static final long LIVENESS_TIMEOUT_MILLIS = 2 * MetadataRequest.MAX_WAIT_MILLIS + 1_000;
 
-  private record Heartbeat(NodeDescriptor descriptor, boolean servesReads, long timeMillis) {}
+  /** The time for which a dump waits for an unreachable node. */
+  private static final long PIN_TIMEOUT_MILLIS = 60_000;
+
+  private record Heartbeat(
+      NodeDescriptor descriptor, boolean servesReads, boolean hasPins, long timeMillis) {}
 
   private final LongSupplier clock;
   private final long startMillis;
@@ -30,8 +34,9 @@ final class NodeMonitor {
     startMillis = clock.getAsLong();
   }
 
-  void recordHeartbeat(int nodeId, NodeDescriptor descriptor, boolean servesReads) {
-    heartbeats.put(nodeId, new Heartbeat(descriptor, servesReads, clock.getAsLong()));
+  void recordHeartbeat(
+      int nodeId, NodeDescriptor descriptor, boolean servesReads, boolean hasPins) {
+    heartbeats.put(nodeId, new Heartbeat(descriptor, servesReads, hasPins, clock.getAsLong()));
   }
 
   /** Disregards a node's past heartbeats, because another node has taken its address. */
@@ -110,9 +115,12 @@ final class NodeMonitor {
     };
   }
 
-  /** Pinned snapshots do not move with their replicas. A silent node's pins count as lost. */
+  /** Pinned snapshots do not move with their replicas. */
   private boolean mayServeReads(int nodeId) {
     Heartbeat heartbeat = heartbeats.get(nodeId);
+    if (heartbeat != null && heartbeat.hasPins()) {
+      return clock.getAsLong() - heartbeat.timeMillis() < PIN_TIMEOUT_MILLIS;
+    }
     return heartbeat == null
         ? clock.getAsLong() - startMillis < LIVENESS_TIMEOUT_MILLIS
         : heartbeat.servesReads() && isLive(nodeId);

@@ -51,9 +51,10 @@ final class TopologyManager {
                 topology.getActiveVersion(), /* hasVersion1Cascades= */ false));
   }
 
-  void recordHeartbeat(int nodeId, NodeDescriptor descriptor, boolean servesReads) {
+  void recordHeartbeat(
+      int nodeId, NodeDescriptor descriptor, boolean servesReads, boolean hasPins) {
     if (getTopology().members().containsKey(nodeId)) {
-      monitor.recordHeartbeat(nodeId, descriptor, servesReads);
+      monitor.recordHeartbeat(nodeId, descriptor, servesReads, hasPins);
     }
   }
 
@@ -73,7 +74,7 @@ final class TopologyManager {
           if (topology.findMemberByStoreId(node.storeId()) == null
               && node.maxClusterVersion() >= topology.getActiveVersion()) {
             change.members().add(new Member(topology.nextNodeId(), node, Member.State.ACTIVE));
-            monitor.recordHeartbeat(topology.nextNodeId(), node, false);
+            monitor.recordHeartbeat(topology.nextNodeId(), node, false, false);
             for (Member member : topology.members().values()) {
               if (member.state() == Member.State.ACTIVE
                   && member.descriptor().address().equals(node.address())) {

@@ -27,10 +27,15 @@ public sealed interface MetadataRequest {
    * applied.
    *
    * @param servesReads whether the sender has pinned snapshots, or replicas that can still pin one
+   * @param hasPins whether it has pinned snapshots
    */
   @Tag(1)
   record Watch(
-      NodeDescriptor sender, long revision, boolean awaitChange, @Since(4) boolean servesReads)
+      NodeDescriptor sender,
+      long revision,
+      boolean awaitChange,
+      @Since(4) boolean servesReads,
+      @Since(4) boolean hasPins)
       implements MetadataRequest {}
 
   /** Adds a member for a store that has none. Yields {@code Update} with the whole image. */

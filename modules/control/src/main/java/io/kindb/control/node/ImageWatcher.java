@@ -57,7 +57,11 @@ final class ImageWatcher {
     return client
         .sendOnce(
             new MetadataRequest.Watch(
-                descriptor, store.getImage().revision(), connected, servesReads(identity)))
+                descriptor,
+                store.getImage().revision(),
+                connected,
+                servesReads(identity),
+                store.getTopology().clusterVersion() >= 4 && pinCheck.getAsBoolean()))
         .map(
             response -> {
               connected = response.isPresent();

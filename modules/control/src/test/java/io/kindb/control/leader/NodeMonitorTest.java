@@ -28,18 +28,18 @@ class NodeMonitorTest {
 
   @Test
   void replacedNodeThatLateHeartbeatActivatedDiesBeforeTheTimeout() {
-    monitor.recordHeartbeat(REPLACED.nodeId(), REPLACED.descriptor(), false);
+    monitor.recordHeartbeat(REPLACED.nodeId(), REPLACED.descriptor(), false, false);
     nowMillis += 10_000;
     assertThat(collectChangedMembers()).isEmpty();
 
-    monitor.recordHeartbeat(SUCCESSOR.nodeId(), SUCCESSOR.descriptor(), false);
+    monitor.recordHeartbeat(SUCCESSOR.nodeId(), SUCCESSOR.descriptor(), false, false);
     assertThat(collectChangedMembers()).containsExactly(REPLACED.withState(Member.State.DEAD));
   }
 
   @Test
   void lateHeartbeatOfReplacedNodeDoesNotAffectItsSuccessor() {
     nowMillis += 10_000;
-    monitor.recordHeartbeat(REPLACED.nodeId(), REPLACED.descriptor(), false);
+    monitor.recordHeartbeat(REPLACED.nodeId(), REPLACED.descriptor(), false, false);
     assertThat(collectChangedMembers()).isEmpty();
   }
 
@@ -48,7 +48,7 @@ class NodeMonitorTest {
     List<Member> members = List.of(REPLACED, SUCCESSOR);
     assertThat(monitor.listPredecessors(members, SUCCESSOR)).isEmpty();
 
-    monitor.recordHeartbeat(SUCCESSOR.nodeId(), SUCCESSOR.descriptor(), false);
+    monitor.recordHeartbeat(SUCCESSOR.nodeId(), SUCCESSOR.descriptor(), false, false);
     assertThat(monitor.listPredecessors(members, SUCCESSOR)).containsExactly(REPLACED);
     assertThat(monitor.listPredecessors(members, REPLACED)).isEmpty();
   }

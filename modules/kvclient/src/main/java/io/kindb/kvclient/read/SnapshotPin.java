@@ -92,6 +92,7 @@ final class SnapshotPin {
       return Promise.done();
     }
     if (acquisition == null) {
+      gateway.pinCount().incrementAndGet();
       timer.cancel();
       timer = gateway.loop().schedule(RENEWAL_INTERVAL_MILLIS, this::renew);
       acquisition = Parallel.forEachPartition(nodeIds.length - 1, this::pinPartition);
@@ -108,6 +109,9 @@ final class SnapshotPin {
     owners.remove(owner);
     if (!released && owners.isEmpty()) {
       released = true;
+      if (acquisition != null) {
+        gateway.pinCount().decrementAndGet();
+      }
       timer.cancel();
       sendToHolders(new PartitionRequest.Unpin(pinId));
     }
