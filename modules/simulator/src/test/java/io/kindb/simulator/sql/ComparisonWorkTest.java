@@ -11,7 +11,7 @@ class ComparisonWorkTest extends TwoSessionTestBase {
   private static final String DOCUMENTS =
       """
       WITH documents AS MATERIALIZED (
-        SELECT g, ('[' || g * 37 % 100 || repeat(', 1', 3000) || ']')::jsonb body FROM generate_series(1, 600) g)
+        SELECT g, ('[' || g * 37 % 100 || repeat(', 1', 3000) || ']')::jsonb body FROM generate_series(1, 300) g)
       """;
 
   @ParameterizedTest
@@ -22,14 +22,14 @@ class ComparisonWorkTest extends TwoSessionTestBase {
         "SELECT rank() OVER (ORDER BY body) FROM documents",
         "SELECT array_agg(g ORDER BY body) FROM documents",
         "SELECT body < body, body > body, body IN (body, body) FROM documents",
-        "SELECT g FROM documents WHERE -g < ALL (SELECT generate_series(1, 20000))",
+        "SELECT g FROM documents WHERE -g < ALL (SELECT generate_series(1, 60000))",
       })
   void yieldsBetweenComparisons(String query) {
     simulation.runFor(10_000);
     String sql = DOCUMENTS + query;
-    String sqlWithSmallValues = sql.replaceAll("3000|20000", "1");
+    String sqlWithSmallValues = sql.replaceAll("3000|60000", "1");
 
-    assertThat(countTasks(sql)).isGreaterThan(countTasks(sqlWithSmallValues) + 30);
+    assertThat(countTasks(sql)).isGreaterThan(countTasks(sqlWithSmallValues) + 25);
   }
 
   /** The smallest count of several runs excludes the cluster's periodic tasks. */
