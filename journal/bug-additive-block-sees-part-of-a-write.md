@@ -30,6 +30,7 @@ A concurrent transaction of several rows can be seen in part. No write is lost.
 
 - Each table has its own first snapshot. One snapshot for the block would hide writes that were acknowledged before the second table's DDL, and fail `SET NOT NULL` after a fill.
 - A deleted row loses its filled values, so later statements omit it, although they miss the deleter's other writes.
+- A later fill of a foreign key reads the newest value of a reference whose old parent is deleted. With the old value, such a fill got 40001 under the mix.
 - A locking `UPDATE` that is itself the first read follows the rows that change during its run, but misses inserted ones.
 
 Checking these blocks would fail every migration of two tables under traffic.

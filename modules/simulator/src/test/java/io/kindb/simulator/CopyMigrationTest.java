@@ -217,13 +217,14 @@ class CopyMigrationTest {
         .containsExactly(List.of(TASK_COUNT + 1));
   }
 
-  @Test
-  void laterFillOfAForeignKeyFollowsSetNull() {
+  @ParameterizedTest
+  @ValueSource(strings = {"points = 2", "points = 2, assignee_id = 1"})
+  void laterFillOfAForeignKeyCopiesNoDeletedParent(String assignments) {
     migration.query(
         "CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1), (2); ALTER TABLE tasks ADD assignee_id int REFERENCES users ON DELETE SET NULL; UPDATE tasks SET assignee_id = 1 + id % 2");
     migration.query(
         "BEGIN; ALTER TABLE tasks ADD score int, ADD reviewer_id int REFERENCES users ON DELETE SET NULL; UPDATE tasks SET score = points");
-    other.query("UPDATE tasks SET points = 2; DELETE FROM users WHERE id = 2");
+    other.query("UPDATE tasks SET %s; DELETE FROM users WHERE id = 2".formatted(assignments));
     migration.query("UPDATE tasks SET reviewer_id = assignee_id; COMMIT");
 
     assertThat(

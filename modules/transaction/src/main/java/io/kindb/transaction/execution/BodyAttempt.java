@@ -313,7 +313,7 @@ final class BodyAttempt implements RowAccess {
     Promise<List<@Nullable Row>> locked = lockNewestVersions(rows, policy);
     return sources == null
         ? locked
-        : locked.map(versions -> getSources().selectVersions(rows, versions));
+        : locked.then(versions -> getSources().selectVersions(rows, versions));
   }
 
   private Promise<List<@Nullable Row>> lockNewestVersions(List<RowToLock> rows, WaitPolicy policy) {
@@ -656,8 +656,8 @@ final class BodyAttempt implements RowAccess {
     return sources;
   }
 
-  private RowReader selectReader(Snapshot readSnapshot) {
-    return readSnapshot.equals(snapshot)
+  private RowReader selectReader(@Nullable Snapshot readSnapshot) {
+    return snapshot.equals(readSnapshot)
         ? reader
         : new RowReader(
             new KeyReader(state.getGateway(), schema, readSnapshot, keys::throwIfCancelled),

@@ -2,6 +2,9 @@ package io.kindb.transaction.execution;
 
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.Parallel;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.execution.SourceHistory.Destination;
@@ -55,19 +58,32 @@ final class SourceAccess {
   }
 
   /** Applies {@link SourceReader#selectVersion} to the result of locking {@code rows}. */
-  List<@Nullable Row> selectVersions(List<RowToLock> rows, List<@Nullable Row> lockedRows) {
-    var versions = new ArrayList<@Nullable Row>(lockedRows);
-    for (int index = 0; index < rows.size(); index++) {
-      RowToLock target = rows.get(index);
-      SourceReader reader = readersByTableId.get(target.table().getId());
-      if (reader != null) {
-        versions.set(
-            index,
-            reader.selectVersion(
-                target.row(), lockedRows.get(index), listAssignedIds(target.table())));
-      }
+  Promise<List<@Nullable Row>> selectVersions(
+      List<RowToLock> rows, List<@Nullable Row> lockedRows) {
+    List<@Nullable Row> versions = new ArrayList<>(lockedRows);
+    return Parallel.forEach(
+            IntStream.range(0, rows.size()).boxed().toList(),
+            index -> selectVersion(rows.get(index), versions, index))
+        .map(_ -> versions);
+  }
+
+  private Promise<Unit> selectVersion(RowToLock target, List<@Nullable Row> versions, int index) {
+    SourceReader reader = readersByTableId.get(target.table().getId());
+    if (reader == null) {
+      return Promise.done();
     }
-    return versions;
+    List<Integer> columnIds = listAssignedIds(target.table());
+    Row version = reader.selectVersion(target.row(), versions.get(index), columnIds);
+    versions.set(index, version);
+    return version == null
+        ? Promise.done()
+        : reader
+            .replaceDanglingReferences(version, columnIds)
+            .map(
+                row -> {
+                  versions.set(index, row);
+                  return Unit.VALUE;
+                });
   }
 
   RowWrite.Put createUpdate(TableSchema table, Row row, @Nullable Object[] values) {

@@ -1,15 +1,16 @@
 package io.kindb.transaction.execution;
 
-import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.transaction.RowCursor;
 import io.kindb.transaction.ScanRange;
 import io.kindb.transaction.buffer.RowChange;
@@ -18,6 +19,7 @@ import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.constraint.Edges;
 import io.kindb.transaction.execution.SourceHistory.Destination;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +42,7 @@ final class SourceReader {
   private final Snapshot snapshot;
   private final RowReader currentReader;
   private final RowReader firstReader;
+  private final RowReader newestReader;
   private final boolean repeatsRead;
 
   /** The locked rows that the statement sees in an earlier version. */
@@ -52,13 +55,14 @@ final class SourceReader {
       TransactionState state,
       TableSchema table,
       Snapshot snapshot,
-      Function<Snapshot, RowReader> readerFactory) {
+      Function<@Nullable Snapshot, RowReader> readerFactory) {
     this.state = state;
     this.table = table;
     this.snapshot = snapshot;
     history = state.getTransactionSchema().recordSourceRead(table, snapshot);
     currentReader = readerFactory.apply(snapshot);
     firstReader = readerFactory.apply(history.getFirstSnapshot());
+    newestReader = readerFactory.apply(null);
     boolean isLater = !history.isFirstSnapshot(snapshot);
     // LOCK TABLE asks for the newest rows, and a rewrite has copied them.
     repeatsRead =
@@ -135,7 +139,33 @@ final class SourceReader {
     compareKeys(row, newest);
     newestRowsByKey.put(row.key(), newest);
     history.recordBufferedRow(row, newest);
-    return assignsReference(assignedIds) ? clearReferences(row, newest) : row;
+    return row;
+  }
+
+  /**
+   * Yields {@code row}, a result of {@link #selectVersion}, with the newest value of each changed
+   * reference whose parent is gone. The old value could not be stored under another foreign key.
+   */
+  Promise<Row> replaceDanglingReferences(Row row, List<Integer> assignedIds) {
+    Row newest = newestRowsByKey.get(row.key());
+    if (newest == null || !assignsReference(assignedIds)) {
+      return Promise.of(row);
+    }
+    @Nullable Object[] values = row.values().clone();
+    return Parallel.forEach(
+            table.getParentEdges(),
+            edge ->
+                hasLostParent(edge, row, newest)
+                    .map(
+                        isLost -> {
+                          if (isLost) {
+                            edge.getForeignKey()
+                                .childColumnIds()
+                                .forEach(id -> values[id] = newest.values()[id]);
+                          }
+                          return Unit.VALUE;
+                        }))
+        .map(_ -> Arrays.equals(values, row.values()) ? row : row.withValues(values));
   }
 
   /** Returns the write that gives the newest version of {@code row} the assigned {@code values}. */
@@ -270,16 +300,19 @@ final class SourceReader {
             edge -> edge.getForeignKey().childColumnIds().stream().anyMatch(assignedIds::contains));
   }
 
-  /** A reference that SET NULL has cleared has no parent, so it cannot be copied to a new key. */
-  private Row clearReferences(Row row, Row newest) {
-    Row cleared = row;
-    for (Edge edge : table.getParentEdges()) {
-      if (edge.getDeleteBehavior() == DeleteBehavior.SET_NULL
-          && Edges.computeParentKey(edge, newest) == null) {
-        cleared = cleared.withValues(edge.clearReference(cleared.values()));
-      }
+  private Promise<Boolean> hasLostParent(Edge edge, Row row, Row newest) {
+    byte[] key = Edges.computeParentKey(edge, row);
+    if (key == null || Arrays.equals(key, Edges.computeParentKey(edge, newest))) {
+      return Promise.of(false);
     }
-    return cleared;
+    IndexSchema index = Edges.findParentIndex(edge);
+    return index == null
+        ? newestReader
+            .getRows(edge.getParent(), List.of(key))
+            .map(parents -> parents.getFirst() == null)
+        : newestReader
+            .matchPrefix(edge.getParent(), index, key)
+            .map(matches -> matches.getRows().isEmpty());
   }
 
   private void recordRow(Row row) {
