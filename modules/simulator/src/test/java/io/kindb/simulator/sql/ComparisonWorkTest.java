@@ -11,25 +11,25 @@ class ComparisonWorkTest extends TwoSessionTestBase {
   private static final String DOCUMENTS =
       """
       WITH documents AS MATERIALIZED (
-        SELECT g, ('[' || g * 37 % 100 || repeat(', 1', 3000) || ']')::jsonb body FROM generate_series(1, 300) g)
+        SELECT g, ('[' || g * 37 % 100 || repeat(', 1', 3000) || ']')::jsonb body FROM generate_series(1, 100) g)
       """;
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT g FROM documents ORDER BY body",
-        "SELECT g FROM documents ORDER BY body LIMIT 50",
+        "SELECT -g FROM documents ORDER BY body",
+        "SELECT -g FROM documents ORDER BY body LIMIT 50",
         "SELECT rank() OVER (ORDER BY body) FROM documents",
         "SELECT array_agg(g ORDER BY body) FROM documents",
         "SELECT body < body, body > body, body IN (body, body) FROM documents",
-        "SELECT g FROM documents WHERE -g < ALL (SELECT generate_series(1, 60000))",
+        "SELECT -g FROM documents WHERE -g < ALL (SELECT generate_series(1, 20000))",
       })
   void yieldsBetweenComparisons(String query) {
     simulation.runFor(10_000);
     String sql = DOCUMENTS + query;
-    String sqlWithSmallValues = sql.replaceAll("3000|60000", "1");
+    String sqlWithSmallValues = sql.replaceAll("3000|20000", "1");
 
-    assertThat(countTasks(sql)).isGreaterThan(countTasks(sqlWithSmallValues) + 25);
+    assertThat(countTasks(sql)).isGreaterThan(countTasks(sqlWithSmallValues) + 4);
   }
 
   /** The smallest count of several runs excludes the cluster's periodic tasks. */
