@@ -51,6 +51,28 @@ class ReleasedDataTest {
     }
   }
 
+  /** scripts/create-migration-fixture has the rows and the migration. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void completesAMigrationThatSigkillInterrupted(int formatVersion) throws Exception {
+    var cluster = new TestCluster(directory);
+    extractFixture("format-%d-migration".formatted(formatVersion), cluster.getAddress(0).port());
+    try {
+      cluster.runClusterCommand("start");
+      cluster.execute("CREATE TABLE later (id int)"); // Waits for the interrupted migration.
+
+      assertThat(runQuery(cluster, "SELECT count(*), sum(id + number), sum(priority) FROM tasks"))
+          .isEqualTo("5000|0|15000");
+      assertThatThrownBy(() -> cluster.execute("INSERT INTO tasks VALUES (0, 0, -4321)"))
+          .hasMessageContaining("tasks_number_key");
+      cluster.assertClean();
+      cluster.execute("SET cascade_wait = '60s'; DELETE FROM projects WHERE id = 1");
+      assertThat(runQuery(cluster, "SELECT count(*) FROM tasks")).isEqualTo("4500");
+    } finally {
+      cluster.stop();
+    }
+  }
+
   /** format-3-expressions.sql has the definitions and rows. */
   @Test
   void rebuildsIndexesWhoseExpressionsHaveOtherResults() throws Exception {
