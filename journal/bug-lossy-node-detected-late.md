@@ -6,10 +6,10 @@
 
 **Cause.** Most links had to be slow. In the failing seed two of four were slow after 1.5 s, while the other two showed few late echoes, probably because they carried few packets.
 
-**Fix.** Half of the links suffice, if they are at least two and another link was late once. That leaves 3 seeds of 100, so detection is still a matter of chance.
+**Fix.** Most links must have had a late echo, but only about half must be slow: one of four. All of the 100 seeds then pass. Detection still depends on which packets are lost, so it has no fixed bound.
 
-**What failed.** A window of 64 intervals instead of 32 left 8 seeds.
+**What failed.** A window of 64 intervals instead of 32 left 8 seeds. Requiring two slow links of four left 3.
 
-**Cost.** A healthy node with two lossy peers among four can pass on its leaderships after one more late echo.
+**Cost.** A healthy node with one lossy peer among four can pass on its leaderships after late echoes on two more links. How often that happens under real load was not measured.
 
-**Test.** `GrayFailureTest.leadershipLeavesLossyNode` failed before the fix, and is unchanged.
+**Tests.** `GrayFailureTest.leadershipLeavesLossyNode` failed before the fix, and is unchanged. `HealthMonitorTest` has the rule's cases.

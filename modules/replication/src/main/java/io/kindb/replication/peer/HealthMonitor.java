@@ -84,10 +84,7 @@ final class HealthMonitor {
       }
     }
     linkCount = linkedNodeIds.size();
-    // A link with few packets loses few, so any late echo on another one decides a tie.
-    if (2 * slowLinkCount >= linkCount
-        && 2 * suspectLinkCount > linkCount
-        && slowLinkCount >= Math.min(2, linkCount)) {
+    if (isCauseOfDelays(linkCount, slowLinkCount, suspectLinkCount)) {
       linkRecoveryTick = tick + RECOVERY_TICKS;
     }
     if (sampleDisk()) {
@@ -102,6 +99,16 @@ final class HealthMonitor {
             new NodeHealth(hasSlowDisk, hasSlowLinks, linkedNodeIds),
             healthByNodeId,
             listMissingNodeIds(peers)));
+  }
+
+  /**
+   * A link with few packets loses few, so most links must be suspect, but only some slow. One lossy
+   * peer and one stray late echo are not enough. {@code suspectCount} includes the slow links.
+   */
+  static boolean isCauseOfDelays(int linkCount, int slowCount, int suspectCount) {
+    return 2 * suspectCount > linkCount
+        && slowCount >= (linkCount - 1) / 2
+        && (slowCount >= Math.min(2, linkCount) || suspectCount >= 3);
   }
 
   private boolean hasRecentStall() {
