@@ -17,17 +17,17 @@ class ComparisonWorkTest extends TwoSessionTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT -g FROM documents ORDER BY body",
-        "SELECT -g FROM documents ORDER BY body LIMIT 50",
+        "SELECT count(*) FROM (SELECT g FROM documents ORDER BY body) s",
+        "SELECT count(*) FROM (SELECT g FROM documents ORDER BY body LIMIT 50) s",
         "SELECT rank() OVER (ORDER BY body) FROM documents",
         "SELECT array_agg(g ORDER BY body) FROM documents",
         "SELECT body < body, body > body, body IN (body, body) FROM documents",
-        "SELECT -g FROM documents WHERE -g < ALL (SELECT generate_series(1, 20000))",
+        "SELECT count(*) FROM generate_series(1, 2000) g WHERE -g < ALL (SELECT generate_series(1, 3000))",
       })
   void yieldsBetweenComparisons(String query) {
     simulation.runFor(10_000);
     String sql = DOCUMENTS + query;
-    String sqlWithSmallValues = sql.replaceAll("3000|20000", "1");
+    String sqlWithSmallValues = sql.replace("3000", "1");
 
     assertThat(countTasks(sql)).isGreaterThan(countTasks(sqlWithSmallValues) + 4);
   }
