@@ -14,4 +14,4 @@ itself, and sends the commit a second time. A repetition gets the reason of that
 
 **Cost.** A delete holds its commit locks during the estimate, for at most 4 s, and cannot be cancelled meanwhile. The estimate has a request of its own that waits for no lock. Version 4 has one more field in a prepare.
 
-**Test.** `CascadePermitTest.slowCommitIsSentOnce`, `slowCommitWaitsForAPermit` and `waitingDeleteIsNotSentAgainAndOutlastsSchemaChanges`. They replace the unit tests of the leader's idle timeout, which no longer exists.
+**Test.** `CascadePermitTest.slowCommitIsSentOnce`, `slowCommitWaitsForAPermit`, `waitForAPermitDoesNotCountTowardsTheTimeoutOfCatalogRetries` and `waitingDeleteIsNotSentAgainAndOutlastsSchemaChanges`. They replace the unit tests of the leader's idle timeout, which no longer exists.

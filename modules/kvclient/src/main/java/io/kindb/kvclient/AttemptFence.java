@@ -4,6 +4,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.kvclient.RetryException.Reason;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.runtime.Promise;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,11 +57,18 @@ public final class AttemptFence {
    * that tag, for as long as the newest version is equivalent.
    */
   public <T> Promise<T> runRequests(Supplier<Promise<T>> requests) {
-    return fixed ? requests.get() : runRequests(requests, null);
+    return runRequests(requests, () -> 0);
+  }
+
+  /** As above. {@code excludedMillis} is a growing total of time that counts towards no timeout. */
+  public <T> Promise<T> runRequests(Supplier<Promise<T>> requests, LongSupplier excludedMillis) {
+    return fixed ? requests.get() : runRequests(requests, excludedMillis, null);
   }
 
   private <T> Promise<T> runRequests(
-      Supplier<Promise<T>> requests, @Nullable RetrySchedule earlierRetries) {
+      Supplier<Promise<T>> requests,
+      LongSupplier excludedMillis,
+      @Nullable RetrySchedule earlierRetries) {
     long version = tag.version();
     return Promise.start(requests)
         .recover(
@@ -72,13 +80,15 @@ public final class AttemptFence {
                 return Promise.failed(failure);
               }
               RetrySchedule retries =
-                  earlierRetries != null ? earlierRetries : new RetrySchedule(gateway);
+                  earlierRetries != null
+                      ? earlierRetries
+                      : new RetrySchedule(gateway, excludedMillis);
               return retries
                   .awaitRetry(retry, version)
                   .then(
                       _ ->
                           tryAdvanceTag()
-                              ? runRequests(requests, retries)
+                              ? runRequests(requests, excludedMillis, retries)
                               : Promise.failed(failure));
             });
   }

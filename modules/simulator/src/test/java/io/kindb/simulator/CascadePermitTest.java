@@ -25,6 +25,9 @@ class CascadePermitTest {
   private static final int NODE_COUNT = 5;
   private static final int LARGE_WORKSPACE_COUNT = 4;
 
+  /** Exceeds the timeout of a first call, as a large commit does over a slow link. */
+  private static final long SLOW_COMMIT_MILLIS = 5_000;
+
   private final SimulatedCluster cluster = SimulatedCluster.startWithOneLoop(0, NODE_COUNT, 10);
   private final Simulation simulation = cluster.getSimulation();
   private final SimulatedConnection connection = cluster.connect(0);
@@ -147,7 +150,7 @@ class CascadePermitTest {
   void slowCommitIsSentOnce(int taskCount) {
     createWorkspace(0, 100, taskCount);
     Set<TransactionId> attemptIds = recordAttemptIds();
-    delayPrepares(0);
+    delayPrepares(SLOW_COMMIT_MILLIS, 0);
 
     simulation.await(startDelete(0, 0)).requireSuccess();
 
@@ -160,11 +163,11 @@ class CascadePermitTest {
     blockSteps();
     IntStream.range(0, 2).forEach(id -> simulation.await(startDelete(id, 0)).requireSuccess());
     Set<TransactionId> attemptIds = recordAttemptIds();
-    delayPrepares(600_000);
+    delayPrepares(SLOW_COMMIT_MILLIS, 600_000);
 
     Promise<SqlResult> delete = startDelete(2, 0);
     assertThat(simulation.tryRunUntil(delete::isDone, 130_000)).isFalse();
-    delayPrepares(0);
+    delayPrepares(SLOW_COMMIT_MILLIS, 0);
 
     simulation.await(delete).requireSuccess();
     assertThat(attemptIds).hasSize(2);
@@ -189,13 +192,29 @@ class CascadePermitTest {
     simulation.await(delete).requireSuccess();
   }
 
-  /** A commit arrives after the timeout of its first call, as a large one does over a slow link. */
-  private void delayPrepares(long stepDelayMillis) {
+  @Test
+  void waitForAPermitDoesNotCountTowardsTheTimeoutOfCatalogRetries() {
+    IntStream.range(0, 3).forEach(id -> createWorkspace(id, 100, 34_000));
+    blockSteps();
+    IntStream.range(0, 2).forEach(id -> simulation.await(startDelete(id, 0)).requireSuccess());
+    delayPrepares(2_000, 600_000);
+
+    var delete = cluster.connect(2).execute("DELETE FROM workspaces WHERE id >= 2");
+    for (int index = 0; index < 2; index++) {
+      simulation.runFor(100 + index * 80_000);
+      connection.query("CREATE TABLE unrelated_%d (id int PRIMARY KEY)".formatted(index));
+    }
+    simulation.setCallDelay(_ -> 0);
+
+    simulation.await(delete).requireSuccess();
+  }
+
+  private void delayPrepares(long prepareDelayMillis, long stepDelayMillis) {
     simulation.setCallDelay(
         request ->
             request instanceof PartitionRequest.Envelope envelope
                 ? switch (envelope.request()) {
-                  case PartitionRequest.Prepare _ -> 5_000;
+                  case PartitionRequest.Prepare _ -> prepareDelayMillis;
                   case PartitionRequest.ApplySteps _ -> stepDelayMillis;
                   default -> 0;
                 }

@@ -75,7 +75,11 @@ final class WriteAttempt {
                   .then(
                       unit ->
                           kind.commits()
-                              ? scope.keys().getFence().runRequests(() -> commitChecked(check))
+                              ? scope
+                                  .keys()
+                                  .getFence()
+                                  .runRequests(
+                                      () -> commitChecked(check), state::getPermitWaitMillis)
                               : Promise.of(unit));
             })
         .recover(this::confirmViolation);
