@@ -33,11 +33,15 @@ public final class RowCodec {
   private final boolean[] dropped;
   private final @Nullable Object[] missingValues;
 
+  /** For each column id, the encoded length of the missing values from that column on. */
+  private final long[] missingSuffixLengths;
+
   RowCodec(List<Column> columns) {
     int columnCount = columns.size();
     dataTypes = new DataType[columnCount];
     dropped = new boolean[columnCount];
     missingValues = new Object[columnCount];
+    missingSuffixLengths = new long[columnCount + 1];
     for (Column column : columns) {
       DataType dataType = column.type().dataType();
       byte[] missingValue = column.missingValue();
@@ -45,8 +49,33 @@ public final class RowCodec {
       dropped[column.id()] = column.state() == ElementState.DROPPED;
       if (missingValue != null) {
         missingValues[column.id()] = ValueCodec.readValue(new ByteReader(missingValue), dataType);
+        missingSuffixLengths[column.id()] = dropped[column.id()] ? 0 : missingValue.length;
       }
     }
+    for (int columnId = columnCount - 1; columnId >= 0; columnId--) {
+      missingSuffixLengths[columnId] += missingSuffixLengths[columnId + 1];
+    }
+  }
+
+  /**
+   * Returns about the length of {@code storedValue} after an update, which stores the defaults of
+   * the columns that were added since.
+   */
+  public int estimateUpdatedLength(byte[] storedValue) {
+    if (missingSuffixLengths[0] == 0) {
+      return storedValue.length;
+    }
+    var reader = new ByteReader(storedValue);
+    reader.skip(2 * Long.BYTES);
+    if (reader.readByte() == FORMAT_CHANGED_STAMPS) {
+      reader.skip(Long.BYTES);
+      for (int count = reader.readVarInt(); count > 0; count--) {
+        reader.readVarInt();
+        reader.skip(Long.BYTES);
+      }
+    }
+    int storedCount = Math.min(reader.readVarInt(), dataTypes.length);
+    return Math.clamp(storedValue.length + missingSuffixLengths[storedCount], 0, Integer.MAX_VALUE);
   }
 
   public static long getVersion(byte[] storedValue) {

@@ -194,6 +194,8 @@ class CascadePermitTest {
 
   @Test
   void waitForAPermitDoesNotCountTowardsTheTimeoutOfCatalogRetries() {
+    // The probe confirms the catalog version, so only the commit is repeated.
+    connection.query("CREATE TABLE holds (id int PRIMARY KEY, project_id int REFERENCES projects)");
     IntStream.range(0, 3).forEach(id -> createWorkspace(id, 100, 34_000));
     blockSteps();
     IntStream.range(0, 2).forEach(id -> simulation.await(startDelete(id, 0)).requireSuccess());
@@ -201,7 +203,7 @@ class CascadePermitTest {
 
     var delete = cluster.connect(2).execute("DELETE FROM workspaces WHERE id >= 2");
     for (int index = 0; index < 2; index++) {
-      simulation.runFor(100 + index * 80_000);
+      simulation.runFor(1_000 + index * 80_000);
       connection.query("CREATE TABLE unrelated_%d (id int PRIMARY KEY)".formatted(index));
     }
     simulation.setCallDelay(_ -> 0);

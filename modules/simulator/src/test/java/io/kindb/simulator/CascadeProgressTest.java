@@ -102,6 +102,20 @@ class CascadeProgressTest {
   @Test
   void setNullTransactionsOfSmallRowsReserveMemory() {
     createAssignedTasks(1_000, 28_000);
+
+    assertSetNullTransactionsAreBounded();
+  }
+
+  @Test
+  void setNullTransactionsReserveTheDefaultsOfAddedColumns() {
+    createAssignedTasks(1_000, 1);
+    connection.query(
+        "ALTER TABLE tasks ADD template text DEFAULT '%s'".formatted("x".repeat(28_000)));
+
+    assertSetNullTransactionsAreBounded();
+  }
+
+  private void assertSetNullTransactionsAreBounded() {
     AtomicInteger lockCount = new AtomicInteger();
     simulation.addCallObserver(
         (_, _, request, _) -> {

@@ -55,6 +55,20 @@ class WideRowTest extends TwoClientTestBase {
   @Test
   void setNullRewritesChildrenInBatchesOfBoundedSize() {
     insertFiles(ROW_COUNT);
+
+    assertSetNullBatchesAreBounded();
+  }
+
+  @Test
+  void setNullBatchesCountTheDefaultsOfAddedColumns() {
+    client.query("INSERT INTO files SELECT generate_series(1, %d), 0, '', 1".formatted(ROW_COUNT));
+    client.query(
+        "ALTER TABLE files ADD template text DEFAULT '%s'".formatted("x".repeat(ROW_BYTES)));
+
+    assertSetNullBatchesAreBounded();
+  }
+
+  private void assertSetNullBatchesAreBounded() {
     var entrySizes = new ArrayList<Integer>();
     cluster.addEffectListener(
         effect -> {

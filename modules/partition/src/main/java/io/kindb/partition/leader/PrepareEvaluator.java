@@ -85,18 +85,20 @@ final class PrepareEvaluator {
       return null;
     }
     // The memory of a prepared transaction is the PreparedBudget's, since it may not wait.
-    return commitsAlone && !tryReserveMemory(request, pending)
+    return commitsAlone && !tryReserveMemory(request, schema, pending)
         ? NEEDS_MEMORY
         : addWrites(request, schema, pending);
   }
 
   private static boolean tryReserveMemory(
-      PartitionRequest.Prepare request, PendingMutation pending) {
+      PartitionRequest.Prepare request, Schema schema, PendingMutation pending) {
     for (Write write : request.writes()) {
       if (write instanceof Write.PutRow put) {
         pending.addWrittenBytes(put.payload().length);
       } else if (write instanceof Write.PatchRow patch) {
-        pending.addWrittenBytes(requireNonNull(pending.readRow(patch.key())).length);
+        RowCodec codec = schema.getTable(Keys.getRelationId(patch.key())).getRowCodec();
+        pending.addWrittenBytes(
+            codec.estimateUpdatedLength(requireNonNull(pending.readRow(patch.key()))));
       }
     }
     return pending.tryReserveMemory();

@@ -297,9 +297,10 @@ final class RowDeleter {
     if (storedValue == null) {
       return leadership.state.findTombstone(rowKey) == null;
     }
-    localCost += storedValue.length / ROW_BYTES_PER_COST;
     boolean deletesRow = edge.getDeleteBehavior() == DeleteBehavior.CASCADE;
-    if (!writes.tryReserveRow(rowKey, deletesRow ? 0 : storedValue.length)) {
+    int writtenBytes = deletesRow ? 0 : table.getRowCodec().estimateUpdatedLength(storedValue);
+    localCost += Math.max(storedValue.length, writtenBytes) / ROW_BYTES_PER_COST;
+    if (!writes.tryReserveRow(rowKey, writtenBytes)) {
       return false;
     }
     StepResult result = applyStep(edge, rowKey, Keys.getReferenceId(entryKey), depth);

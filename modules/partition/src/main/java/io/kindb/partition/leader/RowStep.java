@@ -41,6 +41,11 @@ final class RowStep {
     return edge.getDeleteBehavior() == DeleteBehavior.CASCADE;
   }
 
+  /** Returns the length of the row that a SET NULL of {@code storedValue} writes. */
+  int estimateWrittenLength(byte[] storedValue) {
+    return edge.getChild().getRowCodec().estimateUpdatedLength(storedValue);
+  }
+
   RowLockMode getLockMode() {
     return deletesRow() ? RowLockMode.DELETE : RowLockMode.UPDATE;
   }

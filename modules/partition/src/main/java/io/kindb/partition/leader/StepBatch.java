@@ -141,16 +141,21 @@ final class StepBatch {
       return;
     }
     int stepCount = 0;
+    long writtenBytes = 0;
     for (RowStep step : steps) {
-      if (rowCount < rowKeys.size() && Arrays.equals(step.rowKey, rowKeys.get(rowCount))) {
+      if ((rowCount < rowKeys.size() && Arrays.equals(step.rowKey, rowKeys.get(rowCount)))
+          || (writtenBytes >= PendingMutation.MAX_READ_BYTES
+              && !Arrays.equals(step.rowKey, steps.get(stepCount - 1).rowKey))) {
         break;
       }
       stepCount++;
       nulledRows.replaceBeforeImage(step.rowKey, pending);
       byte[] clearedRow = step.deletesRow() ? null : pending.readRow(step.rowKey);
-      pending.addWrittenBytes(clearedRow == null ? 0 : clearedRow.length);
+      writtenBytes += clearedRow == null ? 0 : step.estimateWrittenLength(clearedRow);
     }
-    localCost = (int) (pending.getRowBytes() / RowDeleter.ROW_BYTES_PER_COST);
+    pending.addWrittenBytes(writtenBytes);
+    localCost =
+        (int) (Math.max(pending.getRowBytes(), writtenBytes) / RowDeleter.ROW_BYTES_PER_COST);
     if (!pending.tryReserveMemory()) {
       evaluateAfter(pending.awaitMemory(), owner, pending);
       return;
@@ -222,7 +227,8 @@ final class StepBatch {
     step.localRowCount = deleter.getLocalRowCount() - previousRowCount;
     if (result.needsTransaction()) {
       step.status = PartitionResponse.StepStatus.NEEDS_TRANSACTION;
-      step.run.recordTransactionRow(requireNonNull(writes.readRow(step.rowKey)).length);
+      step.run.recordTransactionRow(
+          step.estimateWrittenLength(requireNonNull(writes.readRow(step.rowKey))));
     }
   }
 
