@@ -90,11 +90,14 @@ final class CascadeSizeEstimator {
    */
   Promise<Estimate> estimateCascade(List<Tombstone> tombstones, int partitionCount) {
     Set<TableSchema> rangeDeletedTables = listRangeDeletedTables(tombstones);
-    for (Tombstone tombstone : tombstones) {
+    List<Tombstone> sample = SampleEntries.selectSample(tombstones, SAMPLE_SIZE);
+    hasOmittedRanges = sample.size() < tombstones.size();
+    double weight = (double) partitionCount * tombstones.size() / sample.size();
+    for (Tombstone tombstone : sample) {
       for (Tombstone.ChildRange range : tombstone.childRanges()) {
         Edge edge = requireNonNull(schema.findEdge(range.foreignKeyId()));
         if (!rangeDeletedTables.contains(edge.getChild()) || !edge.isColocated()) {
-          addRange(edge, range.prefix(), partitionCount);
+          addRange(edge, range.prefix(), weight);
         } else {
           hasOmittedRanges = true;
         }

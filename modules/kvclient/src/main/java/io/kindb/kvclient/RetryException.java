@@ -103,6 +103,13 @@ public final class RetryException extends RuntimeException implements ExpectedFa
           case PARTITION_BEHIND -> Reason.PARTITION_BEHIND;
           case SENDER_BEHIND -> Reason.STALE_CATALOG;
           case OVERLOADED -> Reason.OVERLOADED;
+          case DELETE_TOO_LARGE ->
+              throw new SqlException(
+                      SqlState.PROGRAM_LIMIT_EXCEEDED,
+                      "transaction deletes too many rows with children or index entries for the memory of one node")
+                  .withField(
+                      SqlException.Field.HINT,
+                      "Split the work into smaller transactions, or delete the rows through their parent.");
           case INTERNAL_ERROR ->
               throw new SqlException(
                   SqlState.INTERNAL_ERROR,

@@ -7,6 +7,7 @@ import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.CascadeLockWaits;
 import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.partition.leader.ClockHistory;
+import io.kindb.partition.leader.DeleteBudget;
 import io.kindb.partition.leader.HolderMonitor;
 import io.kindb.partition.leader.LoopContext;
 import io.kindb.partition.leader.OutcomeHorizon;
@@ -59,7 +60,8 @@ public final class PartitionHost implements StateMachine.Factory {
       LongConsumer catalogRefresher,
       TransactionResolver resolver,
       CascadeExecutor cascadeExecutor,
-      FollowedTerms followedTerms) {}
+      FollowedTerms followedTerms,
+      DeleteBudget deleteBudget) {}
 
   /**
    * The unfinished work that the replicas hold. All counts return to 0 in an idle cluster.
@@ -111,6 +113,7 @@ public final class PartitionHost implements StateMachine.Factory {
             new ClockHistory(loop, runtime.getClock()),
             new CascadeAdmission(loop::getMonotonicMillis),
             new CascadeLockWaits(loop::getMonotonicMillis),
+            services.deleteBudget,
             new TombstoneBudget(loop, loopThresholds),
             new StaleEntryCollector(
                 loop,

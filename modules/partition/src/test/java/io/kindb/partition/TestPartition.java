@@ -13,6 +13,7 @@ import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.partition.leader.DeleteBudget;
 import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.leader.TransactionResolver;
 import io.kindb.partition.protocol.CascadeAddress;
@@ -71,7 +72,12 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
             process,
             getEventLoop(),
             schemas,
-            new PartitionHost.Services(_ -> {}, this, this, new FollowedTerms()),
+            new PartitionHost.Services(
+                _ -> {},
+                this,
+                this,
+                new FollowedTerms(),
+                new DeleteBudget(process.getMemoryBudget())),
             CascadeThresholds.DEFAULT);
     machine = host.createStateMachine(this, null);
     machine.onLeadershipGained();

@@ -8,6 +8,7 @@ import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.recovery.ParticipantRecovery;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
+import io.kindb.partition.leader.DeleteBudget;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.Replica;
 import io.kindb.replication.ReplicationNode;
@@ -68,6 +69,7 @@ public final class Node implements AutoCloseable {
     control.getRemoval().onValue(_ -> exit.complete(new Exit.Removed()));
     sql = new SqlLayer(runtime, schemas, control);
     var followedTerms = new FollowedTerms();
+    var deleteBudget = new DeleteBudget(runtime.getMemoryBudget());
     for (EventLoop loop : runtime.getEventLoops()) {
       Gateway gateway = Gateway.create(loop, runtime, control.getClusterView(), followedTerms);
       var services =
@@ -75,7 +77,8 @@ public final class Node implements AutoCloseable {
               control::requestCatalog,
               new ParticipantRecovery(gateway),
               new CascadeDriver(gateway),
-              followedTerms);
+              followedTerms,
+              deleteBudget);
       gateways.add(gateway);
       partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));
       engines.add(sql.createEngine(gateway));

@@ -12,6 +12,7 @@ import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.partition.leader.DeleteBudget;
 import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Fence;
@@ -92,7 +93,11 @@ final class TestCluster {
     AuditWorker.serveSlices(loop, new Auditor(gateway, TestClient.EVALUATOR));
     var services =
         new PartitionHost.Services(
-            _ -> {}, new ParticipantRecovery(gateway), createDriver(gateway), followedTerms);
+            _ -> {},
+            new ParticipantRecovery(gateway),
+            createDriver(gateway),
+            followedTerms,
+            new DeleteBudget(process.getMemoryBudget()));
     var host = new PartitionHost(process, loop, schemas, services, CascadeThresholds.DEFAULT);
 
     hostsByNodeId.put(nodeId, host);

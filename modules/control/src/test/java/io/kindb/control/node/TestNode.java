@@ -18,6 +18,7 @@ import io.kindb.kvclient.recovery.ParticipantRecovery;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.partition.leader.DeleteBudget;
 import io.kindb.replication.GroupStatus;
 import io.kindb.replication.Replica;
 import io.kindb.replication.ReplicationNode;
@@ -94,6 +95,7 @@ final class TestNode {
     process = machine.start();
     control = new ControlNode(process, new ControlOptions(joinAddresses, ""), schemas);
     var followedTerms = new FollowedTerms();
+    var deleteBudget = new DeleteBudget(process.getMemoryBudget());
     for (EventLoop loop : process.getEventLoops()) {
       Gateway loopGateway = Gateway.create(loop, process, control.getClusterView(), followedTerms);
       var services =
@@ -101,7 +103,8 @@ final class TestNode {
               control::requestCatalog,
               new ParticipantRecovery(loopGateway),
               new CascadeDriver(loopGateway),
-              followedTerms);
+              followedTerms,
+              deleteBudget);
       gateways.add(loopGateway);
       partitionHosts.add(
           new PartitionHost(process, loop, schemas, services, CascadeThresholds.DEFAULT));

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class CascadeWrites {
   private final Leadership leadership;
   private final PendingMutation pending;
+  private final ChildRangeReader childRanges;
   private final List<Write> writes;
   private final int initialWriteCount;
 
@@ -30,10 +31,12 @@ final class CascadeWrites {
 
   private final Map<byte[], List<Write>> setNullWritesByRowKey = KeyMap.createMap();
   private final List<RowLock> addedLocks = new ArrayList<>(0);
+  private long derivedBytes;
 
   CascadeWrites(Leadership leadership, PendingMutation pending) {
     this.leadership = leadership;
     this.pending = pending;
+    childRanges = new ChildRangeReader(leadership.storage, pending);
     writes = pending.getMutation().writes();
     initialWriteCount = writes.size();
   }
@@ -58,6 +61,11 @@ final class CascadeWrites {
   /** Returns the first entries of a range as they were before the mutation. */
   EntryPage readEntries(byte[] startKey, byte[] endKey, int limit) {
     return EntryPage.read(pending.getReader(), startKey, endKey, limit);
+  }
+
+  /** See {@link ChildRangeReader#readFirstEntries}. */
+  EntryPage readFirstEntries(byte[] prefix, int limit) {
+    return childRanges.readFirstEntries(prefix, limit);
   }
 
   /**
@@ -88,11 +96,18 @@ final class CascadeWrites {
   void removeEntry(byte[] entryKey) {
     if (!leadership.isLocal(entryKey) || removedKeys.add(entryKey)) {
       writes.add(new Write.RemoveEntry(entryKey));
+      derivedBytes += DeleteBudget.estimateBytes(entryKey);
     }
   }
 
   void addTombstone(Tombstone tombstone) {
     pending.getMutation().tombstones().add(tombstone);
+    derivedBytes += DeleteBudget.estimateBytes(tombstone);
+  }
+
+  /** Returns the estimated heap of the tombstones and entry removals so far. */
+  long getDerivedBytes() {
+    return derivedBytes;
   }
 
   /**

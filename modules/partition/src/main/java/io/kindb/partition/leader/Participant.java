@@ -22,11 +22,10 @@ import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -51,11 +50,9 @@ final class Participant {
   private static final int MIN_ENCODED_WRITE_COUNT = 16;
   private static final PartitionResponse.Aborted ALREADY_ABORTED =
       new PartitionResponse.Aborted(AbortReason.ALREADY_ABORTED, -1);
-  private static final PartitionResponse.Aborted PERMIT_REQUIRED =
-      new PartitionResponse.Aborted(AbortReason.CASCADE_PERMIT_REQUIRED, -1);
 
   /** Longer than a gateway waits for a vote. */
-  private static final long PERMIT_REFUSAL_RETENTION_MILLIS = 30_000;
+  private static final long REFUSAL_RETENTION_MILLIS = 30_000;
 
   private final Leadership leadership;
   private final PrepareEvaluator evaluator;
@@ -64,8 +61,10 @@ final class Participant {
   private final OutcomeSweeper sweeper;
   private final Map<TransactionId, Attempt> attemptsById = new LinkedHashMap<>();
 
-  /** The gateway of a slow commit gets only the response to a repetition, and needs this reason. */
-  private final Set<TransactionId> idsRefusedForPermit = new HashSet<>(0);
+  /**
+   * The gateway of a slow commit gets only the response to a repetition, and needs these reasons.
+   */
+  private final Map<TransactionId, PartitionResponse.Aborted> refusalsById = new HashMap<>(0);
 
   Participant(
       Leadership leadership,
@@ -214,7 +213,7 @@ final class Participant {
       if (timestamp != PartitionRequest.Resolve.ABORT) {
         return Promise.of(new PartitionResponse.Committed(timestamp, true));
       }
-      return Promise.of(idsRefusedForPermit.contains(id) ? PERMIT_REQUIRED : ALREADY_ABORTED);
+      return Promise.of(refusalsById.getOrDefault(id, ALREADY_ABORTED));
     }
     Promise<Unit> expiry = sweeper.findExpiry(id);
     return expiry == null ? null : expiry.map(_ -> new PartitionResponse.OutcomeUnknown());
@@ -372,13 +371,11 @@ final class Participant {
 
   private void voteNo(Attempt attempt, PartitionResponse.Aborted vote) {
     markDecided(attempt);
-    if (vote.equals(PERMIT_REQUIRED)) {
+    if (vote.reason() == AbortReason.CASCADE_PERMIT_REQUIRED
+        || vote.reason() == AbortReason.DELETE_TOO_LARGE) {
       TransactionId id = attempt.id;
-      idsRefusedForPermit.add(id);
-      leadership
-          .context
-          .loop()
-          .schedule(PERMIT_REFUSAL_RETENTION_MILLIS, () -> idsRefusedForPermit.remove(id));
+      refusalsById.put(id, vote);
+      leadership.context.loop().schedule(REFUSAL_RETENTION_MILLIS, () -> refusalsById.remove(id));
     }
     leadership.propose(
         new Effect.Resolve(attempt.id, PartitionRequest.Resolve.ABORT),
@@ -424,6 +421,13 @@ final class Participant {
       attempt.pending.release();
     } else {
       attempt.pending.commit(commitTimestamp, tombstones);
+    }
+    if (attempt.pending.usesDeleteBudget) {
+      TransactionId id = attempt.id;
+      tombstones
+          .awaitRoots(id)
+          .onValue(
+              _ -> leadership.context.deleteBudget().releaseShare(leadership.getPartitionId(), id));
     }
   }
 

@@ -153,6 +153,7 @@ public final class PartitionLeader {
     leadership.end();
     tombstones.close();
     leadership.cascadePermits.close();
+    leadership.context.deleteBudget().releasePartition(leadership.getPartitionId());
     List.copyOf(openResponses).forEach(response -> response.complete(leadership.createNotLeader()));
   }
 

@@ -33,6 +33,12 @@ final class PendingMutation {
   private static final Codec<Write> WRITE_CODEC = RecordCodec.create(Write.class);
   private static final byte[] NO_PAYLOAD = {};
 
+  /** Whether the mutation may have a share of the {@link DeleteBudget}. */
+  boolean usesDeleteBudget;
+
+  /** The child ranges that all its evaluations have read. */
+  int rangeReadCount;
+
   private final Leadership leadership;
   private final LockOwner owner;
   private final NonBlockingReader reader;

@@ -38,6 +38,9 @@ final class PrepareEvaluator {
   static final PartitionResponse.Aborted NEEDS_MEMORY =
       new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1);
 
+  /** The cluster version that added {@link AbortReason#DELETE_TOO_LARGE}. */
+  private static final int MIN_SIZE_REFUSAL_VERSION = 4;
+
   private static final int MIN_BULK_CONDITION_COUNT = 16;
   private static final int MAX_BULK_CONDITION_COUNT = 1_024;
 
@@ -264,16 +267,13 @@ final class PrepareEvaluator {
       return new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1);
     }
     if (!deletedKeys.isEmpty()) {
-      RowDeleter deleter = addDeletes(request, deletedKeys, schema, pending);
+      AbortReason refusal = addDeletes(request, deletedKeys, schema, pending);
       if (pending.hasMisses()) {
         return null;
       }
-      AbortReason refusal =
-          pending.getMutation().startsCascade() ? admitCascade(request, deleter, pending) : null;
       if (refusal != null) {
         return new PartitionResponse.Aborted(refusal, -1);
       }
-      deleter.finishMutation();
     }
     if (request.participantIds().length == 1) {
       patchedRows.forEach(put -> patcher.recordProposal(put, pending));
@@ -318,7 +318,8 @@ final class PrepareEvaluator {
         .orElseThrow();
   }
 
-  private RowDeleter addDeletes(
+  /** Returns the reason why the deletes are refused, or null. */
+  private @Nullable AbortReason addDeletes(
       PartitionRequest.Prepare request,
       List<byte[]> deletedKeys,
       Schema schema,
@@ -326,7 +327,7 @@ final class PrepareEvaluator {
     RowDeleter.RangeAccess rangeAccess = selectRangeAccess(request);
     var writes = new CascadeWrites(leadership, pending);
     try {
-      return deleteRows(request, deletedKeys, schema, rangeAccess, writes);
+      return deleteRows(request, deletedKeys, schema, rangeAccess, writes, pending);
     } catch (RuntimeException exception) {
       if (rangeAccess != RowDeleter.RangeAccess.LOCAL_STEPS) {
         throw exception;
@@ -339,16 +340,18 @@ final class PrepareEvaluator {
           deletedKeys,
           schema,
           RowDeleter.RangeAccess.READ,
-          new CascadeWrites(leadership, pending));
+          new CascadeWrites(leadership, pending),
+          pending);
     }
   }
 
-  private RowDeleter deleteRows(
+  private @Nullable AbortReason deleteRows(
       PartitionRequest.Prepare request,
       List<byte[]> deletedKeys,
       Schema schema,
       RowDeleter.RangeAccess rangeAccess,
-      CascadeWrites writes) {
+      CascadeWrites writes,
+      PendingMutation pending) {
     var cascade = CascadeAddress.forCommit(request.id(), request.participantIds());
     var deleter = new RowDeleter(leadership, schema.getVersion(), cascade, rangeAccess, writes);
     for (byte[] key : deletedKeys) {
@@ -357,8 +360,39 @@ final class PrepareEvaluator {
           requireNonNull(writes.readRow(key), "DeleteRow without a RowLive condition");
       deleter.deleteRow(
           table, table.getRowCodec().decodeRow(key, storedValue), RowDeleter.NO_CREATOR, 0);
+      AbortReason refusal = reserveDerivedBytes(request, writes.getDerivedBytes(), pending);
+      if (refusal != null) {
+        writes.discardWrites();
+        return refusal;
+      }
     }
-    return deleter;
+    AbortReason refusal =
+        !pending.hasMisses() && pending.getMutation().startsCascade()
+            ? admitCascade(request, deleter, pending)
+            : null;
+    if (refusal == null) {
+      writes.finishMutation();
+    }
+    return refusal;
+  }
+
+  private @Nullable AbortReason reserveDerivedBytes(
+      PartitionRequest.Prepare request, long byteCount, PendingMutation pending) {
+    int participantCount = ParticipantLists.getParticipantCount(request.participantIds());
+    if (byteCount * participantCount < DeleteBudget.MIN_COUNTED_BYTES) {
+      return null;
+    }
+    pending.usesDeleteBudget = true;
+    AbortReason refusal =
+        leadership
+            .context
+            .deleteBudget()
+            .resizeShare(leadership.getPartitionId(), request.id(), byteCount);
+    return refusal == AbortReason.DELETE_TOO_LARGE
+            && leadership.context.runtime().getClusterVersion().getActive()
+                < MIN_SIZE_REFUSAL_VERSION
+        ? AbortReason.OVERLOADED
+        : refusal;
   }
 
   private static RowDeleter.RangeAccess selectRangeAccess(PartitionRequest.Prepare request) {

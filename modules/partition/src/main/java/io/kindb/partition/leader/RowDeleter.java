@@ -92,11 +92,6 @@ final class RowDeleter {
     this.writes = writes;
   }
 
-  /** See {@link CascadeWrites#finishMutation}. */
-  void finishMutation() {
-    writes.finishMutation();
-  }
-
   int getLocalCost() {
     return localCost;
   }
@@ -261,7 +256,7 @@ final class RowDeleter {
         depth == 0
             ? Math.max(1, CascadePriority.MIN_LARGE_WIDTH - rootEntryCount)
             : FIRST_PAGE_SIZE;
-    EntryPage page = writes.readEntries(prefix, Bytes.computePrefixEnd(prefix), limit);
+    EntryPage page = writes.readFirstEntries(prefix, limit);
     rootEntryCount += depth == 0 ? page.entryKeys().size() : 0;
     return page;
   }

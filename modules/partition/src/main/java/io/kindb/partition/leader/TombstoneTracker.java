@@ -238,11 +238,15 @@ final class TombstoneTracker {
             return Promise.of(response);
           }
           Promise<PartitionResponse> complete =
-              Promise.all(listRoots(request.id()).stream().map(root -> root.completed).toList())
-                  .map(_ -> new PartitionResponse.Committed(timestamp, false));
+              awaitRoots(request.id()).map(_ -> new PartitionResponse.Committed(timestamp, false));
           return limitWait(
               _ -> complete, PartitionRequest.Prepare.MAX_CASCADE_WAIT_MILLIS, response);
         });
+  }
+
+  /** Completes when the applied roots of {@code cascadeId} in this partition are complete. */
+  Promise<List<Unit>> awaitRoots(TransactionId cascadeId) {
+    return Promise.all(listRoots(cascadeId).stream().map(root -> root.completed).toList());
   }
 
   Promise<PartitionResponse> awaitSteps(PartitionRequest.AwaitSteps request) {

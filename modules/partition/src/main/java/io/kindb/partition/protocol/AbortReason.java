@@ -37,6 +37,10 @@ public enum AbortReason {
   @Tag(21)
   @Since(4)
   CASCADE_PERMIT_REQUIRED,
+  /** The tombstones and entry removals of the deleted rows exceed the memory of a node. */
+  @Tag(22)
+  @Since(4)
+  DELETE_TOO_LARGE,
   /** The stale entries, or the size of the prepared transactions, are at their limit. */
   @Tag(10)
   OVERLOADED,
