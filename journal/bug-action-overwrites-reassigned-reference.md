@@ -19,3 +19,6 @@ know their version.
 the fix.
 The simulator's `ReassignmentWorkload` catches the mutation `action-version` within 60 seeds. The interleaving test now draws two
 references to one parent: 4 of 5,000 seeds gave the released code a false 40001 there, and the fixed code none.
+
+With all three parts of the fix reverted, simulator seeds 42 and 45 of the first 60 lost an assignee. `bench interleavings` reported the false 40001 in seeds 8, 2224, 4118 and 4736
+of 5,000, and in none of them with the fix. It sends one statement at a time, so it sees that symptom and not the lost update.

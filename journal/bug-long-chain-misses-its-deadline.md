@@ -13,6 +13,17 @@ No design keeps a fixed deadline for every length without delaying or refusing t
 | Scan the whole reverse index, find the chain in memory, and delete it in transactions | It would raise the limit. But its cost follows the table and not the cascade, and it needs a new kind of transaction that continues a cascade |
 | Refuse a deep chain | Measuring the depth is the same serial walk, before every delete in such a table. The chain could then not be deleted in one statement |
 
+Since the 60 s start at the commit, a later attempt moved the walk before it: the delete was *expanded*, as a block does that reads the table afterwards.
+It was measured in the simulator, on a chain of 2,000 rows with every request delayed by 50 ms.
+
+| Case | Result |
+|---|---|
+| A cascade | Complete 108 s after the statement began |
+| Expanded | Commits after 106 s, and leaves no cascade |
+| Expanded, while the table gains a column every 60 s | Each change restarts the walk; 40001 after 26 minutes, with nothing deleted |
+
+That meets the deadline only by postponing the commit: no row is gone sooner. It also fails under DDL and above the size limit of a transaction, where a cascade succeeds. So it was not adopted.
+
 By default a delete is acknowledged only when its cascade is complete, so a long chain delays the statement and leaves no row behind it. With a lower `cascade_wait`, rows remain for longer than 60 s.
 
 **Test.** `CascadeDeadlineTest.longChainIsRemovedWithin60Seconds` is expected to fail.
