@@ -1,7 +1,7 @@
 # Collections that grow with client input or with time
 
 After testers had exhausted the heap in more than a dozen ways, we listed the map, set and queue fields of a node's modules. The gateway's collections were read in the code.
-Those of partitions and the runtime were checked only by their limits and docs. Lists, local variables and the control plane's own state were not searched.
+Those of partitions and the runtime were checked only by their limits and docs. Every operator of the executor was then read in full. Elsewhere, lists, local variables and the control plane's own state were not searched.
 A class in backticks is one of the [memory budget](../docs/internals/memory.md).
 
 | Collection | Bound | Test |
@@ -20,6 +20,16 @@ A class in backticks is one of the [memory budget](../docs/internals/memory.md).
 | The line of a COPY | `scans` | `ValueMemoryTest` |
 | Sorts, hash tables, value sets, `RETURNING` rows | `sorts` | `WideRowTest` |
 | Scanned and computed batches, window results | `scans`, `reads` | `WideRowTest`, `ValueMemoryTest` |
+| States of aggregates, keys of hash joins, results of subqueries | `sorts` | `RefusedRowsTest`, `OperatorMemoryTest` |
+| Candidates of `IN` and `= ANY`, and the keys made of them | One set for each condition; `scans` | `OperatorMemoryTest` |
+| Arguments of set-returning calls, nested projections, results of long calls | `scans` | `OperatorMemoryTest` |
+| Sources that a join opens ahead | 64 rows, 256 ranges and 1 MiB | `OperatorMemoryTest`, for the bytes |
+| Queued long calls | One for each statement | `OperatorMemoryTest` |
+| The arrays of joined rows | 131,072 values in a batch | `OperatorMemoryTest` |
+| Computed operands of a call, padding of an array | The share of `scans` or 33 MiB; 32 MiB | `OperatorMemoryTest` |
+| Folded casts, literals with exponents | 64 kB; 2 MiB beside the largest. The plan cache counts both | `OperatorMemoryTest` |
+| Copies of a transaction's rows for its scans | `scans` | `OperatorMemoryTest` |
+| Notices | One for each statement or named object of a query | Tried on a real node, with 45,000 |
 | Advisory locks | 1,000 for each session | None |
 | Sequence values of a session or node | One entry for each sequence that it has used | None |
 | Writes, decoded rows, index entries, row locks | 300,000 rows; `write_buffers` | `TransactionMemoryTest`, `WriteMemoryTest` |
@@ -44,6 +54,9 @@ We did not try to end a node with these.
 | Ancestors that a check reads | At most 300,000, but the first 400 bytes of each row are not reserved |
 | The pages and paths of a delete's probe | 16,384 entries in a round, whose rows are not reserved |
 | Parents that a validation or an audit reads by a UNIQUE key | One batch, without a reservation |
+| The shared copy of a transaction's rows | One for each statement and index, of 32 bytes a row and the index keys |
+| The rows of system relations | One copy for each statement and relation, in proportion to the catalog |
+| The constants of a paused cursor's plan | The limit on literals, for each cursor |
 | The catalog version of a paused cursor | One for each cursor |
 
 ## The limits on real nodes

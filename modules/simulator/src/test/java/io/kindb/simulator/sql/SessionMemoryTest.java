@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.catalog.SqlState;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -113,6 +114,20 @@ class SessionMemoryTest extends MemoryTestBase {
     assertThat(client.queryValue("FETCH c0")).isEqualTo(LARGE_TEXT);
     client.executeQuery("CLOSE ALL");
     assertThat(getReservedBytes()).isZero();
+  }
+
+  @Test
+  void acceptsTheMostCursorsWithAThousandShortRowsEach() {
+    client.executeQuery("BEGIN");
+    for (int index = 0; index < 1_000; index++) {
+      client.executeQuery(
+          "DECLARE c%d CURSOR FOR SELECT 999 - g, 'é' || g, CASE g WHEN 1000 THEN 1.5 END FROM generate_series(1, 1000) g"
+              .formatted(index));
+    }
+    client.executeQuery("MOVE 998 c999");
+
+    assertThat(client.executeQuery("FETCH ALL c999"))
+        .containsExactly(Arrays.asList("0", "é999", null), List.of("-1", "é1000", "1.5"));
   }
 
   @Test

@@ -75,6 +75,17 @@ class TransactionMemoryTest extends MemoryTestBase {
   }
 
   @Test
+  void shortDecodedValuesMayExceedTheShare() {
+    client.executeQuery(
+        "CREATE TABLE answers (id int PRIMARY KEY, %s)"
+            .formatted(formatList("c%d text DEFAULT 'yes'", 18)));
+
+    client.executeQuery("BEGIN; INSERT INTO answers SELECT generate_series(1, 30000); COMMIT");
+
+    assertThat(client.queryValue("SELECT count(*) FROM answers")).isEqualTo("30000");
+  }
+
+  @Test
   void countsDecodedValuesWhileItHoldsThem() {
     client.executeQuery(
         "CREATE TABLE answers (id int PRIMARY KEY, %s)"

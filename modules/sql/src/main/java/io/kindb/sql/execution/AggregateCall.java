@@ -61,10 +61,23 @@ public record AggregateCall(
   /**
    * Reserves memory for an aggregate such as {@code array_agg}, whose state grows with each row.
    */
-  private record ReservingAccumulator(Frame frame, Accumulator delegate) implements Accumulator {
+  private static final class ReservingAccumulator implements Accumulator {
+    private final Frame frame;
+    private final Accumulator delegate;
+    private long reservedBytes;
+
+    ReservingAccumulator(Frame frame, Accumulator delegate) {
+      this.frame = frame;
+      this.delegate = delegate;
+    }
+
     @Override
     public void add(@Nullable Object[] arguments) {
-      delegate.add(frame.reserveRow(arguments));
+      delegate.add(arguments);
+      long extraBytes =
+          Math.max(HeapSizes.estimateRowBytes(arguments), delegate.getTextLength() - reservedBytes);
+      frame.reserveMemory(extraBytes);
+      reservedBytes += extraBytes;
     }
 
     @Override

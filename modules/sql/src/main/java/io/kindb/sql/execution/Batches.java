@@ -2,6 +2,7 @@ package io.kindb.sql.execution;
 
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -11,14 +12,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Steps through lists in bounded or asynchronous pieces. */
 public final class Batches {
+  /** Limits a batch of wide rows, such as those of a join, whose arrays are not reserved. */
+  static final int MAX_VALUE_COUNT = 1 << 17;
+
   private Batches() {}
 
+  /** Returns whether {@code batch} has reached {@link #MAX_VALUE_COUNT}. */
+  static boolean isFull(List<@Nullable Object[]> batch) {
+    return !batch.isEmpty() && (long) batch.size() * batch.getFirst().length >= MAX_VALUE_COUNT;
+  }
+
   static <T> List<List<T>> splitIntoChunks(List<T> items, int chunkSize) {
-    var chunks = new ArrayList<List<T>>(items.size() / chunkSize + 1);
-    for (int start = 0; start < items.size(); start += chunkSize) {
-      chunks.add(items.subList(start, Math.min(items.size(), start + chunkSize)));
-    }
-    return chunks;
+    return new AbstractList<>() {
+      @Override
+      public List<T> get(int index) {
+        int start = index * chunkSize;
+        return items.subList(start, Math.min(items.size(), start + chunkSize));
+      }
+
+      @Override
+      public int size() {
+        return Math.ceilDiv(items.size(), chunkSize);
+      }
+    };
   }
 
   static List<@Nullable Object[]> mapRows(

@@ -4,15 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.HeapSizes;
+import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.sql.expression.BoundColumn;
-import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
-import io.kindb.sql.expression.BoundParameter;
 import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.CandidateCache;
 import io.kindb.sql.expression.LongCall;
@@ -20,6 +18,7 @@ import io.kindb.sql.role.Privileges;
 import io.kindb.transaction.RowAccess;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -37,12 +36,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Frame extends SessionEvaluation {
   static final @Nullable Object[] EMPTY_ROW = {};
-  private @Nullable CandidateCache candidateCache;
 
   private static final long NO_ROW = -1;
 
   /** An evaluation cannot yield in the middle of a row, so its work, in characters, is limited. */
   private static final long MAX_ROW_WORK = 1 << 29;
+
+  /** Operands that add up to the longest string are permitted on every node. */
+  private static final long MIN_OPERAND_LIMIT_BYTES = 33 << 20;
 
   /** By nesting depth, how many rows of a batch may wait for reads at the same time. */
   private static final int[] CONCURRENT_ROW_COUNTS = {64, 4, 1};
@@ -69,6 +70,9 @@ public final class Frame extends SessionEvaluation {
 
   /** The work of the row function that is in progress, or {@link #NO_ROW}. */
   private long rowWork = NO_ROW;
+
+  /** The size of the computed operands that the row function in progress retains. */
+  private long operandBytes;
 
   Frame(StatementExecution execution, @Nullable Object[] arguments, int depth) {
     super(execution.getServices(), execution.getInvocation().session());
@@ -217,11 +221,14 @@ public final class Frame extends SessionEvaluation {
     volatileResults = calls;
     calls.rewind();
     long enclosingWork = rowWork;
+    long enclosingBytes = operandBytes;
     rowWork = 0;
+    operandBytes = 0;
     try {
       return function.apply(row);
     } finally {
       rowWork = enclosingWork;
+      operandBytes = enclosingBytes;
       volatileResults = enclosingCalls;
     }
   }
@@ -289,9 +296,7 @@ public final class Frame extends SessionEvaluation {
     for (int index = 0; index < values.length; index++) {
       BoundExpression expression = expressions.get(index);
       values[index] = expression.evaluate(row, this);
-      if (!(expression instanceof BoundColumn
-          || expression instanceof BoundParameter
-          || expression instanceof BoundConstant)) {
+      if (expression.createsValue()) {
         computedBytes += HeapSizes.estimateValueBytes(values[index]);
         if (computedBytes >= heldComputedBytes + HeldBatches.MIN_COUNTED_BYTES) {
           holdBatch(this, null, computedBytes);
@@ -390,7 +395,7 @@ public final class Frame extends SessionEvaluation {
   RowSource createSource(Iterator<@Nullable Object[]> rows) {
     return () -> {
       var batch = new ArrayList<@Nullable Object[]>();
-      while (batch.size() < RowSource.BATCH_SIZE && rows.hasNext()) {
+      while (batch.size() < RowSource.BATCH_SIZE && !Batches.isFull(batch) && rows.hasNext()) {
         batch.add(rows.next());
       }
       return emitBatch(batch);
@@ -422,7 +427,58 @@ public final class Frame extends SessionEvaluation {
 
   /** Returns the size at which batches are no longer joined. */
   long getMaxMergedBytes() {
-    return execution.getServices().loop().getMemoryBudget().getShareBytes(MemoryClass.SCANS) / 4;
+    return getScanShareBytes() / 4;
+  }
+
+  private long getScanShareBytes() {
+    return execution.getServices().loop().getMemoryBudget().getShareBytes(MemoryClass.SCANS);
+  }
+
+  /** Returns {@code source}, and reserves the {@code sizeBytes} that it retains until its end. */
+  RowSource holdUntilEnd(RowSource source, @Nullable Operator scan, long sizeBytes) {
+    if (sizeBytes < HeldBatches.MIN_COUNTED_BYTES) {
+      return source;
+    }
+    var holder = new Object();
+    holdBatch(holder, scan, sizeBytes);
+    RowSource[] remaining = {source};
+    return () ->
+        remaining[0]
+            .readBatch()
+            .map(
+                batch -> {
+                  if (batch.isEmpty()) {
+                    remaining[0] = RowSource.EMPTY;
+                    holdBatch(holder, scan, 0);
+                  }
+                  return batch;
+                });
+  }
+
+  /** Returns a source of the batch that was just computed, which keeps its values reserved. */
+  RowSource holdComputedBatch(List<@Nullable Object[]> batch) {
+    long sizeBytes = computedBytes;
+    resetComputedBytes();
+    return holdUntilEnd(RowSource.ofBatch(Promise.of(batch)), null, sizeBytes);
+  }
+
+  /**
+   * Yields the source that {@code opener} returns for each row. Their first reads run concurrently,
+   * until those hold much memory. Each later source is opened when it is read.
+   */
+  Promise<List<RowSource>> openSources(
+      List<@Nullable Object[]> rows, Function<@Nullable Object[], RowSource> opener) {
+    long maxBytes = execution.getReservedBytes() + RowWindow.TARGET_BYTES;
+    return evaluateRows(
+        rows,
+        row ->
+            execution.getReservedBytes() < maxBytes
+                ? opener.apply(row).prefetch()
+                : ConcatenatedSource.of(
+                    List.of(Collections.singletonList(row)),
+                    singleRow ->
+                        RowSource.defer(
+                            evaluateRows(singleRow, opener::apply).map(List::getFirst))));
   }
 
   /** Releases what the cursors of {@code scan} hold, or everything if it is null. */
@@ -474,6 +530,24 @@ public final class Frame extends SessionEvaluation {
   }
 
   @Override
+  public void addOperandBytes(long byteCount) {
+    boolean isFirst = operandBytes == 0;
+    operandBytes += byteCount;
+    if (operandBytes > MIN_OPERAND_LIMIT_BYTES
+        && byteCount >= HeldBatches.MIN_COUNTED_BYTES
+        && !isFirst) {
+      long limitBytes = Math.max(MIN_OPERAND_LIMIT_BYTES, getScanShareBytes());
+      if (operandBytes > limitBytes) {
+        throw MemoryRefusals.createLimitError(MemoryClass.SCANS, limitBytes);
+      }
+    }
+  }
+
+  long getOperandBytes() {
+    return operandBytes;
+  }
+
+  @Override
   public @Nullable Object completeLongCall(LongCall call) {
     if (evaluation != null) {
       return evaluation.getLongCallResult(call);
@@ -491,10 +565,7 @@ public final class Frame extends SessionEvaluation {
 
   @Override
   public CandidateCache findCandidateCache() {
-    if (candidateCache == null) {
-      candidateCache = new CandidateCache();
-    }
-    return candidateCache;
+    return execution.getCandidateCache();
   }
 
   @Override

@@ -1,8 +1,7 @@
 package io.kindb.sql.execution;
 
+import java.util.IdentityHashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The large batches that the scans and other holders of one {@link Frame} are working on. */
@@ -13,7 +12,9 @@ final class HeldBatches {
   private record Batch(@Nullable Operator scan, long sizeBytes) {}
 
   private final StatementMemory memory;
-  private final Map<Object, Batch> batchesByHolder = new LinkedHashMap<>();
+
+  /** The order of iteration has no effect. */
+  private final IdentityHashMap<Object, Batch> batchesByHolder = new IdentityHashMap<>();
 
   HeldBatches(StatementMemory memory) {
     this.memory = memory;

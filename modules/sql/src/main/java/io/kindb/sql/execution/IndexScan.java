@@ -30,6 +30,9 @@ public record IndexScan(
     @Nullable Bound upperBound,
     ScanRange.Order order)
     implements AccessPath {
+  /** The most ranges that a join reads concurrently, for all its outer rows together. */
+  private static final int MAX_JOIN_CURSOR_COUNT = 256;
+
   /** A comparison of a column with a value, such as one end of the range. */
   public record Bound(Column column, ComparisonOperator operator, BoundExpression value) {
     /** Returns null if the value is NULL. */
@@ -70,7 +73,10 @@ public record IndexScan(
   public Promise<List<RowSource>> openForRows(Frame frame, List<@Nullable Object[]> outerRows) {
     // An anti join abandons the cursors of its previous rows.
     frame.releaseBatches(this);
-    return frame.evaluateRows(outerRows, row -> openForRow(frame, row, NO_LIMIT).prefetch());
+    int cursorCount = Math.ceilDiv(MAX_JOIN_CURSOR_COUNT, outerRows.size());
+    return frame.openSources(
+        outerRows,
+        row -> openRanges(frame, row, NO_LIMIT, cursorCount, range -> openRange(frame, range)));
   }
 
   private RowSource openForRow(Frame frame, @Nullable Object[] row, long rowLimit) {
@@ -82,6 +88,16 @@ public record IndexScan(
    */
   RowSource openRanges(
       Frame frame, @Nullable Object[] row, long rowLimit, Function<ScanRange, RowSource> opener) {
+    return openRanges(frame, row, rowLimit, Integer.MAX_VALUE, opener);
+  }
+
+  private RowSource openRanges(
+      Frame frame,
+      @Nullable Object[] row,
+      long rowLimit,
+      int maxCursorCount,
+      Function<ScanRange, RowSource> opener) {
+    int cursorCount = Math.min(maxCursorCount, frame.getConcurrentRowCount());
     List<@Nullable Object[]> prefixes = prefix.evaluatePrefixes(frame, row);
     ScanRange.Bound lower = lowerBound == null ? null : lowerBound.evaluate(frame, row);
     ScanRange.Bound upper = upperBound == null ? null : upperBound.evaluate(frame, row);
@@ -96,18 +112,21 @@ public record IndexScan(
     List<@Nullable Object[]> firstValues =
         lower == null || upper == null ? null : listFirstValues(frame, lower, upper);
     if (firstValues == null) {
-      return openPrefixes(
-          frame,
-          prefixes,
-          values ->
-              opener.apply(
-                  new ScanRange(source.table(), index, values, lower, upper, scanOrder, rowCount)));
+      RowSource rows =
+          openPrefixes(
+              cursorCount,
+              prefixes,
+              values ->
+                  opener.apply(
+                      new ScanRange(
+                          source.table(), index, values, lower, upper, scanOrder, rowCount)));
+      return frame.holdUntilEnd(rows, this, frame.getOperandBytes());
     }
     if (index == null && source.table().getPrimaryKeyCodec().getColumnCount() == 1) {
-      return KeyLookup.openKeys(frame, source, firstValues);
+      return KeyLookup.openKeys(frame, this, source, firstValues);
     }
     return openPrefixes(
-        frame,
+        cursorCount,
         firstValues,
         values ->
             opener.apply(
@@ -139,14 +158,14 @@ public record IndexScan(
   }
 
   private static RowSource openPrefixes(
-      Frame frame,
+      int cursorCount,
       List<@Nullable Object[]> prefixes,
       Function<@Nullable Object[], RowSource> opener) {
     if (prefixes.size() == 1) {
       return opener.apply(prefixes.getFirst());
     }
     return ConcatenatedSource.of(
-        frame.splitForConcurrency(prefixes),
+        Batches.splitIntoChunks(prefixes, cursorCount),
         chunk ->
             ConcatenatedSource.of(
                 chunk.stream().map(opener).map(RowSource::prefetch).toList(), Function.identity()));

@@ -104,6 +104,7 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
                             byteCount[0] += HeapSizes.estimateBatchBytes(batch);
                             return rows.addAll(batch)
                                 && rows.size() < RowWindow.MAX_ROW_COUNT
+                                && !Batches.isFull(rows)
                                 && byteCount[0] < RowWindow.TARGET_BYTES;
                           }))
           .map(_ -> rows);

@@ -11,19 +11,13 @@ import org.jspecify.annotations.Nullable;
 public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    return RowSource.defer(
-        frame.evaluateOnce(row -> openKeys(frame, source, key.evaluatePrefixes(frame, row))));
+    return RowSource.defer(frame.evaluateOnce(row -> openForRow(frame, row)));
   }
 
-  /** Returns the rows that have {@code keys}, in that order. */
-  static RowSource openKeys(Frame frame, TableSource source, List<@Nullable Object[]> keys) {
-    if (keys.isEmpty()) {
-      return RowSource.EMPTY;
-    }
-    if (keys.size() > RowSource.BATCH_SIZE) {
-      return ConcatenatedSource.of(
-          Batches.splitIntoChunks(keys, RowSource.BATCH_SIZE),
-          chunk -> openKeys(frame, source, chunk));
+  private RowSource openForRow(Frame frame, @Nullable Object[] row) {
+    List<@Nullable Object[]> keys = key.evaluatePrefixes(frame, row);
+    if (keys.size() != 1 || key.hasMultipleValues()) {
+      return frame.holdUntilEnd(openKeys(frame, this, source, keys), this, frame.getOperandBytes());
     }
     return RowSource.ofBatch(
         frame
@@ -37,11 +31,39 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
                 }));
   }
 
+  /** Returns the rows that have {@code keys}, in that order. */
+  static RowSource openKeys(
+      Frame frame, AccessPath path, TableSource source, List<@Nullable Object[]> keys) {
+    if (keys.isEmpty()) {
+      return RowSource.EMPTY;
+    }
+    if (keys.size() > RowSource.BATCH_SIZE) {
+      return ConcatenatedSource.of(
+          Batches.splitIntoChunks(keys, RowSource.BATCH_SIZE),
+          chunk ->
+              RowSource.defer(
+                  frame
+                      .getExecution()
+                      .recordProgress(chunk.size())
+                      .map(_ -> openKeys(frame, path, source, chunk))));
+    }
+    Promise<List<@Nullable Object[]>> batch =
+        frame.getRowAccess().getRows(source.table(), keys).map(source::convertRows);
+    return RowSource.defer(
+        batch.map(
+            rows ->
+                frame.holdUntilEnd(
+                    RowSource.ofBatch(Promise.of(rows)),
+                    path,
+                    HeapSizes.estimateBatchBytes(rows))));
+  }
+
   @Override
   public Promise<List<RowSource>> openForRows(Frame frame, List<@Nullable Object[]> outerRows) {
     if (key.hasMultipleValues()) {
-      return frame.evaluateRows(
-          outerRows, row -> openKeys(frame, source, key.evaluatePrefixes(frame, row)));
+      // An anti join abandons the sources of its previous rows.
+      frame.releaseBatches(this);
+      return frame.openSources(outerRows, row -> openForRow(frame, row));
     }
     return frame
         .evaluateRows(outerRows, row -> key.evaluatePrefixes(frame, row))

@@ -2,10 +2,9 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.Column;
 import io.kindb.sql.type.SqlType;
-import io.kindb.sql.type.ValueOrder;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,41 +29,53 @@ public record KeyPrefix(List<Column> columns, List<KeyValues> values) {
     };
   }
 
-  /** Returns the distinct prefixes that satisfy the conditions for {@code row}. */
+  /**
+   * Returns the distinct prefixes that satisfy the conditions for {@code row}. Each is created when
+   * it is read. Computed lists of values stay {@linkplain Frame#addOperandBytes retained}.
+   */
   List<@Nullable Object[]> evaluatePrefixes(Frame frame, @Nullable Object[] row) {
-    List<@Nullable Object[]> prefixes = Collections.singletonList(new Object[values.size()]);
+    @Nullable Object[] singleValues = new Object[values.size()];
+    List<@Nullable Object[]> prefixes = Collections.singletonList(singleValues);
     for (int index = 0; index < values.size(); index++) {
       switch (values.get(index)) {
-        case KeyValues.Single single ->
-            prefixes = assignValue(prefixes, index, single.value().evaluate(row, frame));
+        case KeyValues.Single single -> {
+          singleValues[index] = single.value().evaluate(row, frame);
+          prefixes = singleValues[index] == null ? List.of() : prefixes;
+        }
         case KeyValues.Multiple multiple ->
-            prefixes = expandPrefixes(prefixes, index, multiple.evaluateCandidates(frame, row));
+            prefixes =
+                expandPrefixes(
+                    prefixes,
+                    index,
+                    frame
+                        .findCandidateCache()
+                        .listDistinctValues(
+                            multiple,
+                            SqlType.of(columns.get(index).type()),
+                            multiple.evaluateCandidates(frame, row),
+                            frame));
         case KeyValues.Null _ -> {}
       }
     }
     return prefixes;
   }
 
-  private static List<@Nullable Object[]> assignValue(
-      List<@Nullable Object[]> prefixes, int index, @Nullable Object value) {
-    prefixes.forEach(prefix -> prefix[index] = value);
-    return value == null ? List.of() : prefixes;
-  }
-
-  private List<@Nullable Object[]> expandPrefixes(
-      List<@Nullable Object[]> prefixes, int index, List<?> candidates) {
-    SqlType type = SqlType.of(columns.get(index).type());
-    var seenKeys = new HashSet<Object>();
-    var expanded = new ArrayList<@Nullable Object[]>();
-    for (Object candidate : candidates) {
-      if (candidate != null && seenKeys.add(ValueOrder.createHashKey(type, candidate))) {
-        for (@Nullable Object[] prefix : prefixes) {
-          expanded.add(prefix.clone());
-          expanded.getLast()[index] = candidate;
-        }
+  private static List<@Nullable Object[]> expandPrefixes(
+      List<@Nullable Object[]> prefixes, int columnIndex, List<Object> candidates) {
+    int size = Math.multiplyExact(prefixes.size(), candidates.size());
+    return new AbstractList<>() {
+      @Override
+      public @Nullable Object[] get(int index) {
+        @Nullable Object[] prefix = prefixes.get(index % prefixes.size()).clone();
+        prefix[columnIndex] = candidates.get(index / prefixes.size());
+        return prefix;
       }
-    }
-    return expanded;
+
+      @Override
+      public int size() {
+        return size;
+      }
+    };
   }
 
   public boolean hasMultipleValues() {

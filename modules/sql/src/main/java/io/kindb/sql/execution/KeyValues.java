@@ -1,6 +1,8 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,15 @@ public sealed interface KeyValues {
   record InArray(BoundExpression array) implements Multiple {
     @Override
     public List<?> evaluateCandidates(Frame frame, @Nullable Object[] row) {
-      return array.evaluate(row, frame) instanceof List<?> elements ? elements : List.of();
+      if (!(array.evaluate(row, frame) instanceof List<?> elements)) {
+        return List.of();
+      }
+      boolean computedForRow =
+          array instanceof BoundSlot slot
+              ? !frame.getExecution().getSlots().get(slot.index()).operands().isEmpty()
+              : array.createsValue();
+      frame.addOperandBytes(computedForRow ? HeapSizes.estimateValueBytes(elements) : 0);
+      return elements;
     }
   }
 }

@@ -9,7 +9,7 @@ public record LateralInput(Operator input, List<BoundExpression> arguments, Colu
     implements Join.Input {
   @Override
   public Join.Matcher open(Frame frame) {
-    return leftRows -> frame.evaluateRows(leftRows, leftRow -> openForRow(frame, leftRow));
+    return leftRows -> frame.openSources(leftRows, leftRow -> openForRow(frame, leftRow));
   }
 
   private RowSource openForRow(Frame frame, @Nullable Object[] leftRow) {
@@ -18,18 +18,16 @@ public record LateralInput(Operator input, List<BoundExpression> arguments, Colu
         input
             .openMeasured(child, Operator.NO_LIMIT)
             .mapRows(row -> columns.mergeRow(leftRow, row, 0));
-    RowSource closingSource =
-        () ->
-            source
-                .readBatch()
-                .map(
-                    batch -> {
-                      if (batch.isEmpty()) {
-                        child.close();
-                      }
-                      return batch;
-                    });
-    return closingSource.prefetch();
+    return () ->
+        source
+            .readBatch()
+            .map(
+                batch -> {
+                  if (batch.isEmpty()) {
+                    child.close();
+                  }
+                  return batch;
+                });
   }
 
   @Override

@@ -46,7 +46,10 @@ public record Project(Operator input, List<BoundExpression> expressions) impleme
   }
 
   private RowSource computeRows(Frame frame, List<@Nullable Object[]> rows) {
-    return RowSource.ofBatch(frame.evaluateRows(rows, row -> frame.evaluateAll(expressions, row)));
+    return RowSource.defer(
+        frame
+            .<@Nullable Object[]>evaluateRows(rows, row -> frame.evaluateAll(expressions, row))
+            .map(frame::holdComputedBatch));
   }
 
   @Override

@@ -37,7 +37,11 @@ public record ProjectSet(
         RowSource.defer(
             frame
                 .evaluateRows(
-                    Collections.singletonList(row), _ -> frame.createSource(expandRow(frame, row)))
+                    Collections.singletonList(row),
+                    _ -> {
+                      RowSource source = frame.createSource(expandRow(frame, row));
+                      return frame.holdUntilEnd(source, null, frame.getOperandBytes());
+                    })
                 .map(List::getFirst));
     if (discardedValues.isEmpty()) {
       return repetitions;

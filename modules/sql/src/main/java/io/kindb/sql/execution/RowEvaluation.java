@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * its last evaluation.
  */
 final class RowEvaluation {
-  private record StartedCall(LongCall call, Promise<Optional<Object>> result) {}
+  private record StartedCall(Object callSite, Promise<Optional<Object>> result) {}
 
   private final Frame frame;
   private final @Nullable Object[] row;
@@ -33,6 +33,7 @@ final class RowEvaluation {
   private @Nullable Promise<Optional<Object>> awaitedValue;
   private @Nullable List<StartedCall> startedCalls;
   private int longCallIndex;
+  private long callResultBytes;
 
   /** The size of the results of this row's correlated subqueries, whose frames have closed. */
   private long subqueryBytes;
@@ -66,10 +67,10 @@ final class RowEvaluation {
     try {
       result = applyUntilComplete(function);
     } catch (SqlException failure) {
-      releaseSubqueryResults();
+      releaseResults();
       throw failure;
     }
-    return result.andFinally(this::releaseSubqueryResults);
+    return result.andFinally(this::releaseResults);
   }
 
   /** Returns whether a correlated subquery of this row has exceeded a limit. */
@@ -77,7 +78,13 @@ final class RowEvaluation {
     return hasRefusedSubquery;
   }
 
-  private void releaseSubqueryResults() {
+  private void releaseResults() {
+    if (startedCalls != null) {
+      startedCalls = null;
+      awaitedValue = null;
+      callResultBytes = 0;
+      frame.holdBatch(this, null, 0);
+    }
     if (valuesBySlotIndex != null) {
       StatementExecution execution = frame.getExecution();
       valuesBySlotIndex
@@ -119,14 +126,18 @@ final class RowEvaluation {
 
   private <T> Promise<Optional<T>> applyUntilComplete(Frame.RowFunction<T> function) {
     StatementExecution execution = frame.getExecution();
-    if (execution.isTurnExhausted()) {
-      return execution
-          .awaitNextTurn()
-          .then(
-              _ -> {
-                execution.checkRunning();
-                return applyUntilComplete(function);
-              });
+    // Long calls run one at a time, and one that waits in their queue would retain its arguments.
+    if (execution.isTurnExhausted() || execution.hasLongCall()) {
+      return Promise.repeatWhile(
+              () ->
+                  execution
+                      .awaitLongCalls()
+                      .then(_ -> execution.awaitNextTurn())
+                      .map(
+                          _ ->
+                              frame.checkRunning(
+                                  execution.isTurnExhausted() || execution.hasLongCall())))
+          .then(_ -> applyUntilComplete(function));
     }
     longCallIndex = 0;
     RowEvaluation enclosing = frame.replaceEvaluation(this);
@@ -181,14 +192,21 @@ final class RowEvaluation {
       startedCalls = new ArrayList<>();
     }
     if (longCallIndex == startedCalls.size()
-        || !startedCalls.get(longCallIndex).call.hasSameCallSite(call)) {
+        || !call.hasCallSite(startedCalls.get(longCallIndex).callSite)) {
       // An attempt omits the calls in the operands of the slots that have started.
       startedCalls.subList(longCallIndex, startedCalls.size()).clear();
-      StatementExecution execution = frame.getExecution();
       startedCalls.add(
-          new StartedCall(call, execution.getServices().longCalls().submitCall(call, execution)));
+          new StartedCall(
+              call.getCallSite(),
+              frame.getExecution().submitLongCall(call).map(this::holdCallResult)));
     }
     return getValueOrSuspend(startedCalls.get(longCallIndex++).result);
+  }
+
+  private Optional<Object> holdCallResult(Optional<Object> result) {
+    callResultBytes += HeapSizes.estimateValueBytes(result.orElse(null));
+    frame.holdBatch(this, null, callResultBytes);
+    return result;
   }
 
   private @Nullable Object getValueOrSuspend(Promise<Optional<Object>> value) {

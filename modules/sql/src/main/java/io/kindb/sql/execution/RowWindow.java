@@ -49,10 +49,12 @@ final class RowWindow {
    * Returns {@code source}, in batches of one row if the calls of {@code expressions} require that.
    */
   static RowSource splitForCalls(Frame frame, List<BoundExpression> expressions, RowSource source) {
-    if (!frame.requiresSingleRows(expressions)) {
-      return source;
-    }
-    var window = new RowWindow(1, false);
+    return frame.requiresSingleRows(expressions) ? splitBatches(source, 1) : source;
+  }
+
+  /** Returns {@code source} in batches of at most {@code maxRowCount} rows. */
+  static RowSource splitBatches(RowSource source, int maxRowCount) {
+    var window = new RowWindow(maxRowCount, false);
     return source.flatMapBatches(
         batch -> window.processRows(batch, rows -> RowSource.ofBatch(Promise.of(rows))));
   }

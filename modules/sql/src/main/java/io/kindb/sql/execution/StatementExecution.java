@@ -5,8 +5,11 @@ import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.expression.CandidateCache;
+import io.kindb.sql.expression.LongCall;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,8 @@ public final class StatementExecution {
   private @Nullable IdentityHashMap<Object, Promise<?>> sharedResults;
   private @Nullable StatementMemory sortMemory;
   private @Nullable StatementMemory scanMemory;
+  private @Nullable CandidateCache candidateCache;
+  private Promise<Unit> lastLongCall = Promise.done();
   private @Nullable OperatorProfile profile;
   private @Nullable LockRows demandedOperator;
   private @Nullable RowDemand demand;
@@ -83,6 +88,39 @@ public final class StatementExecution {
 
   ExecutionServices getServices() {
     return services;
+  }
+
+  CandidateCache getCandidateCache() {
+    if (candidateCache == null) {
+      candidateCache =
+          new CandidateCache(
+              (predicate, sizeBytes) -> rootFrame.holdBatch(predicate, null, sizeBytes));
+    }
+    return candidateCache;
+  }
+
+  Promise<Optional<Object>> submitLongCall(LongCall call) {
+    Promise<Optional<Object>> result = services.longCalls().submitCall(call, this);
+    var ended = new Promise<Unit>();
+    lastLongCall = ended;
+    var delivered = new Promise<Optional<Object>>();
+    result.onComplete(
+        (_, _) -> {
+          // The caller continues before the rows that have waited for its call.
+          lastLongCall = Promise.done();
+          result.forwardTo(delivered);
+          services.loop().execute(() -> ended.complete(Unit.VALUE));
+        });
+    return delivered;
+  }
+
+  boolean hasLongCall() {
+    return !lastLongCall.isDone();
+  }
+
+  /** Completes when the long calls so far have ended. */
+  Promise<Unit> awaitLongCalls() {
+    return lastLongCall;
   }
 
   OperatorProfile startProfile() {

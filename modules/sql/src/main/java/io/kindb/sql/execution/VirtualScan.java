@@ -15,7 +15,7 @@ public record VirtualScan(VirtualTable table) implements Operator {
     Promise<List<@Nullable Object[]>> rows =
         frame
             .getExecution()
-            .computeOnce(this, root -> root.readClusterState(() -> table.readRows(root)));
+            .computeOnce(table, root -> root.readClusterState(() -> table.readRows(root)));
     return RowSource.defer(rows.map(allRows -> frame.createSource(allRows.iterator())));
   }
 

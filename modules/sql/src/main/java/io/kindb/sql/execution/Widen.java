@@ -22,7 +22,8 @@ public record Widen(Operator input, ColumnRange range, int columnCount) implemen
 
   private RowSource widenRows(RowSource source) {
     @Nullable Object[] nullRow = new Object[columnCount];
-    return source.mapRows(row -> range.mergeRow(nullRow, row, 0));
+    return RowWindow.splitBatches(source, Math.ceilDiv(Batches.MAX_VALUE_COUNT, columnCount))
+        .mapRows(row -> range.mergeRow(nullRow, row, 0));
   }
 
   @Override

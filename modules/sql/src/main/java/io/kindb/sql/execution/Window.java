@@ -72,6 +72,7 @@ public record Window(
     private @Nullable Object @Nullable [] previousEntry;
     private @Nullable Accumulator accumulator;
     private @Nullable Object aggregateResult;
+    private boolean hasAllPeers;
     private long rowNumber;
     private long rank;
     private long denseRank;
@@ -89,21 +90,39 @@ public record Window(
     public Promise<List<@Nullable Object[]>> readBatch() {
       var batch = new ArrayList<@Nullable Object[]>();
       batchResultBytes = 0;
+      return Promise.repeatWhile(
+              () ->
+                  fillBatch(batch)
+                      ? Promise.of(false)
+                      : frame.getExecution().recordProgress(BATCH_SIZE).map(_ -> true))
+          .then(
+              _ -> {
+                frame.holdBatch(this, null, batchResultBytes);
+                frame.getExecution().recordWork(batchResultBytes);
+                return frame.emitBatch(batch);
+              });
+    }
+
+    /** Returns false if it has stopped within a large group of peers. */
+    private boolean fillBatch(List<@Nullable Object[]> batch) {
       while (batch.size() < BATCH_SIZE
+          && !Batches.isFull(batch)
           && batchResultBytes < MAX_BATCH_RESULT_BYTES
           && (!peers.isEmpty() || nextEntry != null)) {
+        if (peers.isEmpty()) {
+          startPeers(requireNonNull(nextEntry));
+        }
+        if (!hasAllPeers && !readPeers()) {
+          return false;
+        }
         batch.add(computeNextRow());
       }
-      frame.holdBatch(this, null, batchResultBytes);
-      frame.getExecution().recordWork(batchResultBytes);
-      return frame.emitBatch(batch);
+      return true;
     }
 
     /** Returns a copy, since the sorter retains its rows. */
     private @Nullable Object[] computeNextRow() {
-      if (peers.isEmpty()) {
-        readPeers(requireNonNull(nextEntry));
-      }
+
       @Nullable Object[] row = peers.remove().clone();
       rowNumber++;
       row[window.resultIndex] =
@@ -116,15 +135,25 @@ public record Window(
       return row;
     }
 
-    private void readPeers(@Nullable Object[] firstEntry) {
+    private void startPeers(@Nullable Object[] firstEntry) {
       if (previousEntry == null || partitionOrder.compare(previousEntry, firstEntry) != 0) {
         startPartition();
       }
       previousEntry = firstEntry;
       rank = rowNumber + 1;
       denseRank++;
+      hasAllPeers = false;
+    }
+
+    /** Reads up to one batch of the current group, and returns whether the group is complete. */
+    private boolean readPeers() {
       int keyCount = window.sortExpressions.size();
-      while (nextEntry != null && window.order.compare(firstEntry, nextEntry) == 0) {
+      for (int count = 0;
+          nextEntry != null && window.order.compare(requireNonNull(previousEntry), nextEntry) == 0;
+          count++) {
+        if (count == BATCH_SIZE) {
+          return false;
+        }
         peers.add((@Nullable Object[]) nextEntry[keyCount]);
         if (accumulator != null && nextEntry[keyCount + 1] instanceof Object[] inputs) {
           accumulator.add(inputs);
@@ -133,6 +162,8 @@ public record Window(
       }
       aggregateResult = accumulator == null ? null : accumulator.getResult();
       batchResultBytes += HeapSizes.estimateValueBytes(aggregateResult);
+      hasAllPeers = true;
+      return true;
     }
 
     private void startPartition() {

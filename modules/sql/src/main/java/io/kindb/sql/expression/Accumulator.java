@@ -14,4 +14,9 @@ public interface Accumulator {
   default @Nullable Object getState() {
     return null;
   }
+
+  /** Returns the length of the text that it has built, which can exceed the size of its inputs. */
+  default long getTextLength() {
+    return 0;
+  }
 }

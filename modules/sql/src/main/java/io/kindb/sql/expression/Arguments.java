@@ -129,8 +129,7 @@ public final class Arguments {
     return context.getOutputStyle().withOlderSemantics(hasOlderSemantics);
   }
 
-  @SuppressWarnings("ReferenceEquality") // Equal calls in two positions are different call sites.
-  boolean hasSameOperands(Arguments other) {
-    return operands == other.operands;
+  List<BoundExpression> getOperands() {
+    return operands;
   }
 }

@@ -30,7 +30,15 @@ public record BoundArrayComparison(
             ? context.findCandidateCache()
             : null;
     if (cache != null && value != null) {
-      Boolean isMember = cache.testMembership(this, left.type(), value, elements, () -> elements);
+      Boolean isMember =
+          cache.testMembership(
+              this,
+              left.type(),
+              value,
+              elements,
+              () -> elements,
+              !(array instanceof BoundSlot) && array.createsValue(),
+              context);
       return isMember == null ? null : (Boolean) (isMember != requiresAll);
     }
     ValueLimits.recordOperands(elements.size(), context);

@@ -13,11 +13,16 @@ public record BoundCall(ScalarFunction function, List<BoundExpression> operands,
   public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
     @Nullable Object[] values = new Object[operands.size()];
     boolean hasNull = false;
+    long retainedBytes = 0;
     for (int index = 0; index < values.length; index++) {
       values[index] = operands.get(index).evaluate(row, context);
       hasNull |= values[index] == null;
       ValueLimits.recordValue(values[index], context);
+      if (index < values.length - 1) {
+        retainedBytes += ValueLimits.retainOperand(operands.get(index), values[index], context);
+      }
     }
+    context.addOperandBytes(-retainedBytes);
     if (hasNull && function.isStrict()) {
       return null;
     }

@@ -16,7 +16,12 @@ public record BoundCast(
   public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
     Object value = operand.evaluate(row, context);
     ValueLimits.recordValue(value, context);
-    return value == null ? null : conversion.convert(value, context);
+    Object result = value == null ? null : conversion.convert(value, context);
+    if (result instanceof String text
+        && text.length() > (value instanceof String input ? input.length() : 0)) {
+      ValueLimits.recordValue(result, context);
+    }
+    return result;
   }
 
   @Override

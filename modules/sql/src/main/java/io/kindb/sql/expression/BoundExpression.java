@@ -91,4 +91,11 @@ public sealed interface BoundExpression
     }
     return withOperands(newOperands);
   }
+
+  /** Returns false if the value exists before the evaluation, so that it takes no more memory. */
+  default boolean createsValue() {
+    return !(this instanceof BoundColumn
+        || this instanceof BoundParameter
+        || this instanceof BoundConstant);
+  }
 }

@@ -36,7 +36,9 @@ public record BoundInList(
           operand.type(),
           value,
           candidates,
-          () -> candidates.stream().map(candidate -> candidate.evaluate(row, context)).toList());
+          () -> evaluateLazily(row, context),
+          /* computed= */ true,
+          context);
     }
     ValueLimits.recordOperands(candidates.size(), context);
     return ThreeValuedLogic.combine(
@@ -58,6 +60,14 @@ public record BoundInList(
   public BoundExpression withOperands(List<BoundExpression> newOperands) {
     return new BoundInList(
         newOperands.getFirst(), List.copyOf(newOperands.subList(1, newOperands.size())));
+  }
+
+  private Iterable<@Nullable Object> evaluateLazily(
+      @Nullable Object[] row, EvaluationContext context) {
+    return () ->
+        candidates.stream()
+            .<@Nullable Object>map(candidate -> candidate.evaluate(row, context))
+            .iterator();
   }
 
   private static boolean isFixed(BoundExpression candidate) {

@@ -78,6 +78,9 @@ public interface EvaluationContext {
   /** Reports that a function processes about {@code characterCount} characters. */
   default void recordWork(long characterCount) {}
 
+  /** Reports computed operands that the evaluation retains or, if negative, no longer retains. */
+  default void addOperandBytes(long byteCount) {}
+
   /** Returns the result of {@code call}, which runs once even if the evaluation is repeated. */
   default @Nullable Object completeVolatileCall(Supplier<@Nullable Object> call) {
     return call.get();

@@ -157,18 +157,24 @@ public final class ExpressionBinder {
     };
   }
 
-  private static BoundConstant bindLiteral(Expression.Literal literal) {
+  private BoundConstant bindNumeric(String text) {
+    return coercer
+        .getConstantMemory()
+        .countLiteral(text, new BoundConstant(Numerics.parse(text), SqlType.NUMERIC));
+  }
+
+  private BoundConstant bindLiteral(Expression.Literal literal) {
     return switch (literal.kind()) {
       case NULL -> new BoundConstant(null, SqlType.UNKNOWN);
       case STRING -> new BoundConstant(literal.text(), SqlType.UNKNOWN);
       case BOOLEAN -> new BoundConstant(Boolean.parseBoolean(literal.text()), SqlType.BOOLEAN);
-      case DECIMAL -> new BoundConstant(Numerics.parse(literal.text()), SqlType.NUMERIC);
+      case DECIMAL -> bindNumeric(literal.text());
       case INTEGER -> {
         try {
           long value = Long.parseLong(literal.text());
           yield new BoundConstant(value, value == (int) value ? SqlType.INTEGER : SqlType.BIGINT);
         } catch (NumberFormatException _) {
-          yield new BoundConstant(Numerics.parse(literal.text()), SqlType.NUMERIC);
+          yield bindNumeric(literal.text());
         }
       }
     };

@@ -126,7 +126,7 @@ record JsonAccessors(FunctionRegistry registry, SqlType type) {
       throw TypeErrors.createInvalidParameter(
           "the %s value is not an array".formatted(type.getSqlName()));
     }
-    return JsonSource.listParts(arguments.getText(0)).stream().map(JsonSource.Part::text);
+    return JsonSource.streamParts(arguments.getText(0)).map(JsonSource.Part::text);
   }
 
   private Stream<JsonSource.Part> streamMembers(Arguments arguments) {
@@ -134,7 +134,7 @@ record JsonAccessors(FunctionRegistry registry, SqlType type) {
       throw TypeErrors.createInvalidParameter(
           "the %s value is not an object".formatted(type.getSqlName()));
     }
-    return JsonSource.listParts(arguments.getText(0)).stream();
+    return JsonSource.streamParts(arguments.getText(0));
   }
 
   private static SqlType createMemberType(SqlType valueType) {

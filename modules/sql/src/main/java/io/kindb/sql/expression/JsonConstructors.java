@@ -94,6 +94,11 @@ record JsonConstructors(SqlType type) {
     }
 
     @Override
+    public long getTextLength() {
+      return writer.getLength();
+    }
+
+    @Override
     public @Nullable Object getResult() {
       return empty ? null : writer.buildValue(resultType, "]");
     }
@@ -122,6 +127,11 @@ record JsonConstructors(SqlType type) {
           .appendText(" : ")
           .appendValue(argumentTypes.getLast(), arguments[1]);
       empty = false;
+    }
+
+    @Override
+    public long getTextLength() {
+      return writer.getLength();
     }
 
     @Override

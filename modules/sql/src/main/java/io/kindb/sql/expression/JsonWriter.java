@@ -19,6 +19,10 @@ final class JsonWriter {
     this.style = style;
   }
 
+  int getLength() {
+    return output.length();
+  }
+
   JsonWriter appendText(String text) {
     ValueLimits.checkLength((long) output.length() + text.length());
     output.append(text);

@@ -46,9 +46,14 @@ public final class LongCall {
     };
   }
 
-  /** Returns whether both calls are evaluations of one node of an expression. */
-  public boolean hasSameCallSite(LongCall other) {
-    return arguments.hasSameOperands(other.arguments);
+  /** Identifies the node of the expression, without retaining the arguments. */
+  public Object getCallSite() {
+    return arguments.getOperands();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal nodes at two positions are distinct.
+  public boolean hasCallSite(Object callSite) {
+    return callSite == getCallSite();
   }
 
   /** Computes the result, or throws 54000 if {@code steps} stops the call. */

@@ -19,6 +19,7 @@ public final class ParameterTypes {
   private final List<SqlType> types = new ArrayList<>();
   private final boolean allowsUndeclared;
   private final BitSet literalIndexes = new BitSet();
+  private final ConstantMemory constantMemory = new ConstantMemory();
 
   /** Starts from the OIDs of a Parse message, where 0 leaves the type to be inferred. */
   public ParameterTypes(int[] declaredOids) {
@@ -53,6 +54,11 @@ public final class ParameterTypes {
       parameterTypes.literalIndexes.set(index, oids[index] == 0);
     }
     return parameterTypes;
+  }
+
+  /** Returns the size of the constants, which all binders of the statement share. */
+  public ConstantMemory getConstantMemory() {
+    return constantMemory;
   }
 
   public boolean hasEnumType() {

@@ -196,7 +196,9 @@ public final class TypeCoercer {
       return null;
     }
     var converted = new BoundCast(expression, target, -1, cast.conversion());
-    return Casts.readsSettings(source, target) ? converted : ConstantFolder.fold(converted);
+    return Casts.readsSettings(source, target)
+        ? converted
+        : getConstantMemory().foldCast(converted);
   }
 
   /** Parses a literal, which reports a malformed one now. Returns null if the time zone matters. */
@@ -209,7 +211,9 @@ public final class TypeCoercer {
     boolean dependsOnZone =
         Casts.readsSettings(SqlType.UNKNOWN, target)
             && !value.equals(codec.parseText(text, ZoneOffset.ofHours(1)));
-    return dependsOnZone ? null : new BoundConstant(value, target);
+    return dependsOnZone
+        ? null
+        : getConstantMemory().countLiteral(text, new BoundConstant(value, target));
   }
 
   /** Converts a name or an OID to a {@code reg} type, through the function of the type's name. */
@@ -242,16 +246,21 @@ public final class TypeCoercer {
         target);
   }
 
-  private static BoundExpression applyModifier(
+  ConstantMemory getConstantMemory() {
+    return parameterTypes.getConstantMemory();
+  }
+
+  private BoundExpression applyModifier(
       BoundExpression expression, ModifiedType target, boolean truncates) {
     if (target.modifier() < 0 || target.modifier() == expression.typeModifier()) {
       return expression;
     }
-    return ConstantFolder.fold(
-        new BoundCast(
-            expression,
-            target.type(),
-            target.modifier(),
-            (value, _) -> target.applyModifier(value, truncates)));
+    return getConstantMemory()
+        .foldCast(
+            new BoundCast(
+                expression,
+                target.type(),
+                target.modifier(),
+                (value, _) -> target.applyModifier(value, truncates)));
   }
 }

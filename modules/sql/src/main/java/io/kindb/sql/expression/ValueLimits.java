@@ -1,5 +1,6 @@
 package io.kindb.sql.expression;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.type.SqlType;
@@ -57,6 +58,20 @@ final class ValueLimits {
           default -> 0;
         };
     recordWork(characterCount, context);
+  }
+
+  /** Reports that {@code value} of {@code operand} is retained, and returns the reported bytes. */
+  static long retainOperand(
+      BoundExpression operand, @Nullable Object value, EvaluationContext context) {
+    if (value == null
+        || value instanceof Long
+        || operand instanceof BoundSlot
+        || !operand.createsValue()) {
+      return 0;
+    }
+    long byteCount = HeapSizes.estimateValueBytes(value);
+    context.addOperandBytes(byteCount);
+    return byteCount;
   }
 
   static void recordComparison(SqlType type, Object left, Object right, EvaluationContext context) {

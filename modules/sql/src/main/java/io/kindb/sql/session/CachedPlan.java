@@ -9,13 +9,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A plan with the description of its result, which is null if it returns no rows. */
-record CachedPlan(Plan plan, @Nullable List<ResultColumn> columns, boolean hasEnumParameter) {
-  static CachedPlan of(Plan plan) {
+record CachedPlan(
+    Plan plan, @Nullable List<ResultColumn> columns, boolean hasEnumParameter, long constantBytes) {
+  static CachedPlan of(Plan plan, long constantBytes) {
     List<OutputColumn> columns = plan.columns();
     return new CachedPlan(
         plan,
         columns == null ? null : columns.stream().map(CachedPlan::describeColumn).toList(),
-        plan.parameterTypes().stream().anyMatch(type -> type.findEnumType() != null));
+        plan.parameterTypes().stream().anyMatch(type -> type.findEnumType() != null),
+        constantBytes);
   }
 
   /** Converts the labels that {@link TypeCodec#ofParameter} has left as strings. */

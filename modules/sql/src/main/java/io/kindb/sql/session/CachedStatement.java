@@ -103,6 +103,7 @@ final class CachedStatement {
   private static long estimateOverheadBytes(CachedPlan cached) {
     List<ResultColumn> columns = cached.columns();
     return PLAN_OVERHEAD_BYTES
+        + cached.constantBytes()
         + (columns == null ? 0 : (long) PLAN_BYTES_PER_COLUMN * columns.size());
   }
 
@@ -118,6 +119,7 @@ final class CachedStatement {
                 : new ParameterTypes(
                     parameterTypeOids,
                     () -> schemaSupplier.get().getCatalog(scope.databaseId()).listEnumTypes());
-    return CachedPlan.of(planner.planStatement(statement, parameterTypes, scope, schemaSupplier));
+    Plan plan = planner.planStatement(statement, parameterTypes, scope, schemaSupplier);
+    return CachedPlan.of(plan, parameterTypes.getConstantMemory().getExcessBytes());
   }
 }

@@ -82,6 +82,10 @@ final class Cursor {
             .then(_ -> readRows(end, caller));
   }
 
+  Promise<Unit> packFinishedRows() {
+    return source.packFinishedRows();
+  }
+
   Promise<Unit> holdRows(Interruption caller) {
     return interruption.cancelWith(caller, source.holdRows(budget));
   }

@@ -9,6 +9,8 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.RowSource;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ final class HoldableRows implements RowSource {
   private final RowSource source;
   private final ArrayDeque<List<@Nullable Object[]>> heldBatches = new ArrayDeque<>(0);
   private @Nullable MemoryReservation heldMemory;
+  private @Nullable PackedRows packedRows;
   private long heldBytes;
   private long lastBatchBytes;
   private boolean sourceEnded;
@@ -30,6 +33,11 @@ final class HoldableRows implements RowSource {
 
   @Override
   public Promise<List<@Nullable Object[]>> readBatch() {
+    if (packedRows != null) {
+      @Nullable Object[] row = packedRows.readRow();
+      packedRows = packedRows.hasRow() ? packedRows : null;
+      return Promise.of(Collections.singletonList(row));
+    }
     if (heldMemory == null || heldBatches.isEmpty()) {
       return readSource();
     }
@@ -65,9 +73,24 @@ final class HoldableRows implements RowSource {
         });
   }
 
+  /** Encodes the rows if their statement has already finished. Precedes the first read. */
+  Promise<Unit> packFinishedRows() {
+    if (!(source instanceof PlanRun run) || run.getFinishedBytes() == 0) {
+      return Promise.done();
+    }
+    var rows = new ArrayList<@Nullable Object[]>();
+    return run.forEachRow(rows::add)
+        .map(
+            unit -> {
+              packedRows = new PackedRows(rows);
+              return unit;
+            });
+  }
+
   /** Returns the size of the rows that neither a running statement nor this object has reserved. */
   long measureUnreservedBytes() {
     return (source instanceof PlanRun run ? run.getFinishedBytes() : 0)
+        + (packedRows == null ? 0 : packedRows.getHeapBytes())
         + (heldMemory == null ? 0 : Math.max(0, heldBytes - heldMemory.getSizeBytes()));
   }
 

@@ -72,7 +72,7 @@ final class SessionCursors {
               entriesByName.put(declaration.name(), new Entry(cursor, savepointNumber));
               return savepointNumber == COMMITTED && run.hasSideEffects()
                   ? holdOrClose(cursor, caller)
-                  : Promise.done();
+                  : cursor.packFinishedRows();
             })
         .map(_ -> StatementResult.ofTag("DECLARE CURSOR"));
   }

@@ -3,9 +3,8 @@ package io.kindb.sql.type;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,20 +43,16 @@ public final class JsonSource {
   }
 
   /** Returns the members or elements of an object or array, in the order of the text. */
-  public static List<Part> listParts(String text) {
-    return JsonText.readPrefix(
+  public static Stream<Part> streamParts(String text) {
+    return JsonText.streamChildren(
         text,
         parser -> {
-          var parts = new ArrayList<Part>();
-          while (!parser.nextToken().isStructEnd()) {
-            String key = "";
-            if (parser.hasToken(JsonToken.FIELD_NAME)) {
-              key = JsonText.readString(parser);
-              parser.nextToken();
-            }
-            parts.add(new Part(key, readSource(parser, text)));
+          String key = "";
+          if (parser.hasToken(JsonToken.FIELD_NAME)) {
+            key = JsonText.readString(parser);
+            parser.nextToken();
           }
-          return parts;
+          return new Part(key, readSource(parser, text));
         });
   }
 
@@ -90,9 +85,13 @@ public final class JsonSource {
 
   /** Returns an array's element. A negative {@code index} counts from the end. */
   public static @Nullable String findElement(String text, long index) {
-    List<Part> elements = isArray(text) ? listParts(text) : List.of();
-    long position = index < 0 ? index + elements.size() : index;
-    return position >= 0 && position < elements.size() ? elements.get((int) position).text : null;
+    if (!isArray(text)) {
+      return null;
+    }
+    long position = index < 0 ? index + streamParts(text).count() : index;
+    return position < 0
+        ? null
+        : streamParts(text).skip(position).findFirst().map(Part::text).orElse(null);
   }
 
   /**

@@ -20,6 +20,8 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Parses JSON text and prints it in the normalized form of {@code jsonb}. */
 public final class JsonText {
@@ -71,15 +73,48 @@ public final class JsonText {
         throw createSyntaxError("The input string ended unexpectedly.");
       }
       return reader.readValue(parser);
-    } catch (StreamConstraintsException exception) {
-      throw new SqlException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED, "json value exceeds a size or nesting limit")
-          .withField(SqlException.Field.DETAIL, exception.getOriginalMessage());
-    } catch (JacksonException exception) {
-      throw createSyntaxError(exception.getOriginalMessage());
     } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      throw convertError(exception);
     }
+  }
+
+  /**
+   * Applies {@code reader} on demand to each member or element of the object or array {@code text}.
+   */
+  static <T> Stream<T> streamChildren(String text, ValueReader<T> reader) {
+    try {
+      // A parser of a string holds no resource, so an abandoned one needs no closing.
+      JsonParser parser = FACTORY.createParser(text);
+      parser.nextToken();
+      return Stream.generate(() -> readChild(parser, reader))
+          .takeWhile(Optional::isPresent)
+          .map(Optional::orElseThrow);
+    } catch (IOException exception) {
+      throw convertError(exception);
+    }
+  }
+
+  private static <T> Optional<T> readChild(JsonParser parser, ValueReader<T> reader) {
+    try {
+      if (parser.isClosed() || parser.nextToken().isStructEnd()) {
+        parser.close();
+        return Optional.empty();
+      }
+      return Optional.of(reader.readValue(parser));
+    } catch (IOException exception) {
+      throw convertError(exception);
+    }
+  }
+
+  private static RuntimeException convertError(IOException exception) {
+    return switch (exception) {
+      case StreamConstraintsException limit ->
+          new SqlException(
+                  SqlState.PROGRAM_LIMIT_EXCEEDED, "json value exceeds a size or nesting limit")
+              .withField(SqlException.Field.DETAIL, limit.getOriginalMessage());
+      case JacksonException syntax -> createSyntaxError(syntax.getOriginalMessage());
+      default -> new UncheckedIOException(exception);
+    };
   }
 
   public static String format(JsonValue value) {

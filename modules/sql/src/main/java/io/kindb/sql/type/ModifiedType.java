@@ -3,14 +3,17 @@ package io.kindb.sql.type;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.DataType;
 import io.kindb.catalog.EnumType;
+import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.sql.ast.TypeName;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A type with its modifier, which is encoded as PostgreSQL's {@code atttypmod} and is -1 if absent.
@@ -21,6 +24,7 @@ public record ModifiedType(SqlType type, int modifier) {
   private static final int HEADER_SIZE = 4;
 
   private static final int MAX_STRING_LENGTH = 10_485_760;
+  private static final int MAX_ARRAY_PADDING_BYTES = 32 << 20;
   private static final int MAX_NUMERIC_PRECISION = 1000;
   private static final int MAX_TIMESTAMP_PRECISION = 6;
   private static final int NUMERIC_SCALE_BITS = 11;
@@ -99,16 +103,27 @@ public record ModifiedType(SqlType type, int modifier) {
       case String text -> fitString(text, truncates);
       case BigDecimal number -> fitNumeric(number);
       case Long timestamp -> roundTimestamp(timestamp);
-      default -> {
-        var elementType = new ModifiedType(type.getElementType(), modifier);
-        yield ((List<?>) value)
-            .stream()
-                .map(
-                    element ->
-                        element == null ? null : elementType.applyModifier(element, truncates))
-                .toList();
-      }
+      default -> fitElements((List<?>) value, truncates);
     };
+  }
+
+  /** Padding and a scale can make an array many times larger. */
+  private List<@Nullable Object> fitElements(List<?> elements, boolean truncates) {
+    var elementType = new ModifiedType(type.getElementType(), modifier);
+    var fitted = new ArrayList<@Nullable Object>(elements.size());
+    long addedBytes = 0;
+    for (Object element : elements) {
+      fitted.add(element == null ? null : elementType.applyModifier(element, truncates));
+      addedBytes +=
+          HeapSizes.estimateValueBytes(fitted.getLast()) - HeapSizes.estimateValueBytes(element);
+      if (addedBytes > MAX_ARRAY_PADDING_BYTES) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a cast to %s adds more than %d bytes to an array"
+                .formatted(formatName(), MAX_ARRAY_PADDING_BYTES));
+      }
+    }
+    return fitted;
   }
 
   private static int encodeModifier(SqlType type, List<Integer> modifiers) {

@@ -100,7 +100,8 @@ class ExpressionBinderTest {
   void hashedSearchAgreesWithLinearSearch(String template) {
     BoundExpression predicate =
         bind(template.replace("%s", "2,".repeat(CandidateCache.MIN_CANDIDATE_COUNT) + "4"));
-    EvaluationContext cachingContext = ExpressionEvaluator.createContext(new CandidateCache());
+    EvaluationContext cachingContext =
+        ExpressionEvaluator.createContext(new CandidateCache((_, _) -> {}));
     for (Long id : Arrays.asList(1L, 2L, 4L, null)) {
       Object[] row = {id};
       assertThat(predicate.evaluate(row, cachingContext))

@@ -26,7 +26,7 @@ final class ExpressionEvaluator {
                   case "getTimeZone" -> ZONE;
                   case "getOutputStyle" -> new OutputStyle(ZONE, IntervalStyle.POSTGRES);
                   case "findCandidateCache" -> cache;
-                  case "recordWork" -> null;
+                  case "recordWork", "addOperandBytes" -> null;
                   default -> throw new AssertionError("unexpected call of " + method);
                 });
   }

@@ -18,9 +18,22 @@ import org.jspecify.annotations.Nullable;
  * with their cascades, even if these are expanded later.
  */
 final class BufferView {
+  private static final long COPIED_ROW_BYTES = 32;
+
   private final WriteBuffer buffer;
   private final int statementCount;
   private final Map<Integer, NavigableMap<byte[], Row>> entriesByIndexId = new HashMap<>(0);
+
+  /** Copies of whole tables and indexes, as of the buffer's {@link #modificationCount}. */
+  private final Map<ScanTarget, NavigableMap<byte[], Row>> sharedRowsByTarget = new HashMap<>(0);
+
+  private long modificationCount;
+  private long copiedRowCount;
+
+  private record ScanTarget(int tableId, @Nullable Integer indexId) {}
+
+  /** The rows of a range, which nobody changes, and the heap that only their reader retains. */
+  record RangeRows(NavigableMap<byte[], Row> rows, long heapBytes) {}
 
   BufferView(WriteBuffer buffer, int statementCount) {
     this.buffer = buffer;
@@ -57,8 +70,29 @@ final class BufferView {
             Arrays.copyOf(row.values(), columnCount));
   }
 
-  /** As {@link WriteBuffer#findRows}. The visible cascades into {@code table} must be expanded. */
-  NavigableMap<byte[], Row> findRows(
+  /**
+   * As {@link WriteBuffer#findRows}. The visible cascades into {@code table} must be expanded. Once
+   * the copies of ranges exceed the size of the buffer, all further ranges share one copy.
+   */
+  RangeRows findRows(TableSchema table, @Nullable IndexSchema index, KeyRange range) {
+    if (modificationCount != buffer.getModificationCount()) {
+      modificationCount = buffer.getModificationCount();
+      copiedRowCount = 0;
+      sharedRowsByTarget.clear();
+    }
+    if (copiedRowCount <= buffer.getSize() || range.isEmpty()) {
+      NavigableMap<byte[], Row> rows = copyRows(table, index, range);
+      copiedRowCount += rows.size();
+      return new RangeRows(rows, rows.size() * COPIED_ROW_BYTES);
+    }
+    NavigableMap<byte[], Row> allRows =
+        sharedRowsByTarget.computeIfAbsent(
+            new ScanTarget(table.getId(), index == null ? null : index.getIndex().id()),
+            _ -> collectAllRows(table, index));
+    return new RangeRows(allRows.subMap(range.startKey(), true, range.endKey(), false), 0);
+  }
+
+  private NavigableMap<byte[], Row> copyRows(
       TableSchema table, @Nullable IndexSchema index, KeyRange range) {
     if (buffer.getStatementCount() <= statementCount || range.isEmpty()) {
       return buffer.findRows(table, index, range);
@@ -66,12 +100,18 @@ final class BufferView {
     if (index == null) {
       return collectRows(table, null, range);
     }
-    KeyRange tableRange =
-        KeyRange.forPrefix(Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, table.getId()), 0);
+
     return new TreeMap<>(
         entriesByIndexId
-            .computeIfAbsent(index.getIndex().id(), _ -> collectRows(table, index, tableRange))
+            .computeIfAbsent(index.getIndex().id(), _ -> collectAllRows(table, index))
             .subMap(range.startKey(), range.endKey()));
+  }
+
+  private NavigableMap<byte[], Row> collectAllRows(TableSchema table, @Nullable IndexSchema index) {
+    return collectRows(
+        table,
+        index,
+        KeyRange.forPrefix(Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, table.getId()), 0));
   }
 
   private NavigableMap<byte[], Row> collectRows(

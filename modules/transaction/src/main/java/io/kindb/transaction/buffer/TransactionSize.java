@@ -28,13 +28,16 @@ public final class TransactionSize {
   private static final long HEAP_BYTES_PER_LOCK = 300;
 
   /**
-   * The heap of index entries by which a transaction may exceed its share. It then reserves the
-   * whole share, which at most two transactions of a node can do at a time.
+   * The heap of index entries and decoded values by which a transaction may exceed its share. It
+   * then reserves the whole share, which at most two transactions of a node can do at a time.
    */
   private static final long MAX_EXCESS_BYTES = 16 << 20;
 
-  /** The heap of about five short entries. */
-  private static final long MAX_EXCESS_BYTES_PER_ROW = 480;
+  /**
+   * The heap of about seven short entries, or of twenty short strings beyond the estimate for a
+   * row.
+   */
+  private static final long MAX_EXCESS_BYTES_PER_ROW = 640;
 
   private static final long MAX_WAIT_MILLIS = 30_000;
 
@@ -88,7 +91,7 @@ public final class TransactionSize {
             + Math.max(0, lockCount - rowCount) * HEAP_BYTES_PER_LOCK;
     if (heapBytes > Math.max(MemoryReservation.UNRESERVED_BYTES, getReservedBytes()) && !released) {
       long maxExcessBytes = Math.min(MAX_EXCESS_BYTES, rowCount * MAX_EXCESS_BYTES_PER_ROW);
-      long requiredBytes = heapBytes - Math.min(entryHeapBytes, maxExcessBytes);
+      long requiredBytes = heapBytes - Math.min(entryHeapBytes + otherHeapBytes, maxExcessBytes);
       checkSmallestNode(requiredBytes);
       MemoryRefusals.resizeOrRefuse(
           getReservation(), Math.clamp(getReservation().getLimitBytes(), requiredBytes, heapBytes));

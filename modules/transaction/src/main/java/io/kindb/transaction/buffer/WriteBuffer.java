@@ -70,6 +70,7 @@ public final class WriteBuffer {
   private long searchedEntryBytes;
   private int statementCount;
   private int statementNumber;
+  private long modificationCount;
 
   public WriteBuffer(Gateway gateway) {
     loop = gateway.loop();
@@ -78,6 +79,11 @@ public final class WriteBuffer {
 
   public int getSize() {
     return log.size();
+  }
+
+  /** Returns a number that increases whenever a change is added, replaced or undone. */
+  long getModificationCount() {
+    return modificationCount;
   }
 
   public boolean hasLiveRows() {
@@ -525,6 +531,7 @@ public final class WriteBuffer {
 
   /** A primary-key update counts as one row. */
   private void updateSize(RowChange change, int sign) {
+    modificationCount++;
     byte[] payload = change.payload();
     rowCount += change.kind() == Kind.REMOVE && change.rekeyed() ? 0 : sign;
     byteCount += (long) sign * (change.key().length + (payload == null ? 0 : payload.length));

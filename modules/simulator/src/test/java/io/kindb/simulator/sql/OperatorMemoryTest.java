@@ -1,0 +1,171 @@
+package io.kindb.simulator.sql;
+
+import static io.kindb.simulator.sql.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.kindb.catalog.SqlState;
+import java.lang.management.ManagementFactory;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An operator reserves the lists and values that it retains, and copies none for each row. */
+class OperatorMemoryTest extends MemoryTestBase {
+  @BeforeEach
+  void createTables() {
+    client.executeQuery(
+        """
+        CREATE TABLE members (project_id int, user_id int, name text, PRIMARY KEY (project_id, user_id));
+        CREATE INDEX ON members (name);
+        CREATE TABLE tasks (id int PRIMARY KEY, position int);
+        CREATE INDEX ON tasks (position)
+        """);
+    client.executeQuery("INSERT INTO members SELECT g, 1, g FROM generate_series(1, 64) g");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"user_id IN (%s)", "user_id + 0 = ANY (ARRAY(%s))"})
+  void outerRowsShareOneListOfCandidates(String condition) {
+    String sql =
+        "SELECT sum((SELECT 1 FROM members WHERE project_id = g AND %s LIMIT 1)) FROM generate_series(1, 64) g"
+            .formatted(condition.formatted("SELECT generate_series(1, 80000)"));
+
+    assertThat(measureAllocatedBytes(sql)).isLessThan(64 << 20);
+    assertThat(client.queryValue(sql)).isEqualTo("64");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT pg_sleep(1) FROM members WHERE user_id + 0 = ANY (string_to_array(repeat('1,', 200000) || project_id, ',')::int[]) AND project_id = 1",
+        "SELECT pg_sleep(1) FROM members WHERE name = ANY (string_to_array(repeat('1,', 100000), ','))",
+        "SELECT pg_sleep(1) FROM unnest(ARRAY[repeat('x', 5000000)])",
+        "SELECT length(body), pg_sleep(1) FROM (SELECT repeat('x', 5000000 + g) body FROM generate_series(1, 1) g OFFSET 0) s",
+        "SELECT length(regexp_replace(repeat('x', 5000000), '(x|y)+z', '')), pg_sleep(1)",
+      })
+  void reservesTheValuesOfAWaitingStatement(String sql) {
+    client.clearResults("");
+    var query = client.session.executeQuery(sql);
+    simulation.runFor(500);
+
+    assertThat(getReservedBytes()).isGreaterThan(4_000_000);
+    simulation.await(query);
+  }
+
+  @Test
+  void lateralJoinOpensLargeSourcesOneAtATime() {
+    client.executeQuery(
+        "SELECT 1 FROM generate_series(1, 64) g, unnest(ARRAY[repeat('x', 2000000), set_config('app.row', g::text, false)]) LIMIT 1");
+
+    assertThat(client.queryValue("SHOW app.row")).isEqualTo("1");
+    assertThat(
+            client.queryValue(
+                "SELECT count(*) FROM generate_series(1, 64) g, unnest(ARRAY[repeat('x', 2000000 + g)])"))
+        .isEqualTo("64");
+  }
+
+  @Test
+  void rowsComputeNoArgumentsDuringALongCall() {
+    client.executeQuery("SET app.calls = ''");
+
+    client.executeQuery(
+        """
+        SELECT (SELECT 1), set_config('app.calls', current_setting('app.calls') || '(', false),
+          repeat('x', 2000000 + g) ~ '(x|y)+z', set_config('app.calls', current_setting('app.calls') || ')', false)
+        FROM generate_series(1, 3) g
+        """);
+
+    assertThat(client.queryValue("SHOW app.calls")).isEqualTo("()()()");
+  }
+
+  @Test
+  void jsonElementsAreReadOnDemand() {
+    String document = "('[' || repeat('1,', 500000) || '1]')::json";
+
+    assertThat(measureAllocatedBytes("SELECT json_array_elements(%s) LIMIT 1".formatted(document)))
+        .isLessThan(20 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT cardinality(ARRAY[repeat('a', 20000000), repeat('b', 20000000), 'c'])",
+        "SELECT cardinality('{a,b,c,d}'::char(10000000)[])",
+        "SELECT length(json_agg(t)::text) FROM (SELECT 1e60 + g, repeat(chr(1), 1000) FROM generate_series(1, 3000) g) t",
+      })
+  void refusesValuesThatExpandBeyondTheShare(String sql) {
+    assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery(sql));
+  }
+
+  @Test
+  void refusesManyLiteralsWithLargeExponents() {
+    String sql = "SELECT 1 IN (%s)";
+    client.executeQuery("SELECT '{%s1}'::numeric[] IS NULL".formatted("1e999,".repeat(25_000)));
+
+    assertThat(client.queryValue(sql.formatted(formatList("%de130000", 7)))).isEqualTo("f");
+    assertFails(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        () -> client.executeQuery(sql.formatted(formatList("%de130000", 40))));
+  }
+
+  @Test
+  void planHoldsNoPaddedConstants() {
+    assertThat(
+            measureAllocatedBytes(
+                "SELECT %s FROM tasks".formatted(formatList("'%d'::char(5000000)", 20))))
+        .isLessThan(50 << 20);
+  }
+
+  @Test
+  void joinOfWideTablesReadsFewRowsAtATime() {
+    client.executeQuery(
+        "CREATE TABLE wide (id int PRIMARY KEY, %s)".formatted(formatList("c%d int", 1500)));
+    String joins = formatList("LEFT JOIN wide w%1$d ON w%1$d.id = g", 20).replace(',', ' ');
+
+    String sql = "SELECT g FROM generate_series(1, 256) g %s LIMIT 1".formatted(joins);
+    client.executeQuery(sql);
+
+    assertThat(measureAllocatedBytes(sql)).isLessThan(16 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "position"})
+  void lookupsShareOneCopyOfTheTransactionsRows(String column) {
+    client.executeQuery("BEGIN; INSERT INTO tasks SELECT g, g FROM generate_series(1, 20000) g");
+    String sql =
+        "SELECT sum((SELECT id FROM tasks WHERE %s > g ORDER BY %<s LIMIT 1)) FROM generate_series(1, 300) g"
+            .formatted(column);
+
+    assertThat(measureAllocatedBytes(sql)).isLessThan(100 << 20);
+    assertThat(client.queryValue(sql)).isEqualTo("45450");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "id DESC", "position", "position DESC"})
+  void scanMergesBatchesOfOwnRowsWithStoredOnes(String order) {
+    client.executeQuery("INSERT INTO tasks SELECT g, g FROM generate_series(1500, 6000, 1500) g");
+    client.executeQuery(
+        "BEGIN; INSERT INTO tasks SELECT g, g FROM generate_series(1, 7400) g WHERE g % 1500 > 0");
+
+    assertThat(
+            client.queryValue(
+                "SELECT string_agg(id::text, ',') FROM (SELECT id FROM tasks ORDER BY %s LIMIT 8000) s"
+                    .formatted(order)))
+        .isEqualTo(
+            IntStream.rangeClosed(1, 7400)
+                .mapToObj(id -> String.valueOf(order.endsWith("DESC") ? 7401 - id : id))
+                .collect(Collectors.joining(",")));
+  }
+
+  /** The simulator runs all nodes on the calling thread. */
+  private long measureAllocatedBytes(String sql) {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    client.executeQuery(sql);
+    return threads.getCurrentThreadAllocatedBytes() - startBytes;
+  }
+}
