@@ -18,9 +18,16 @@ duplicate request or a new leader from hiding an expiry, so no answer depends on
 
 **Cost.** One more round for long scans, cursors and `SKIP LOCKED`. A commit that meets a barrier waits for up to two of the reader's
 rounds, so a slow node slows all writes while certain snapshots are taken. With an unreachable node, each wait is 100 ms.
+With three nodes on three cores of a shared machine, eight updating clients and 100 snapshots a second, two warm runs of 7 s made 3,727 and 3,898
+updates a second before, and 1,548 and 1,839 after. The builds also differed in other fixes, and did not run alternately.
 
 **Test.** `ClockSkewTest.repeatableReadSeesNoWriteThatFollowsItsFirstStatement` and `snapshotHasNoWriteWithoutItsPredecessor`, which failed before their fixes.
 
 **Still open.** A READ COMMITTED statement that reads by key or makes a short scan has no barrier. If it has read one partition, a write
 commits there, and a later write commits on a partition with a slower clock before the statement reaches it, it sees only the later one
 (`readByKeysHasNoWriteWithoutItsPredecessor`). The two writes must come through different nodes, with no message between them.
+
+I tried running such a statement twice at one timestamp, the second time with newly observed clocks, and taking a certain snapshot after two
+restarts. That passed the test. But a locking join then returned another row than PostgreSQL (`RowLockTest.statementWaitsForTheHolder`), and a join
+by key fell from 13,837 and 15,771 to 7,618 and 9,428 a second, so I undid it. It also left out statements that write.
+Not tried: repeating only the read requests, and only when the statement has seen a version that is newer than its gateway's last message from that node.
