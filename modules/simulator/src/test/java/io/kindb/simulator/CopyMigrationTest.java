@@ -207,6 +207,50 @@ class CopyMigrationTest {
   }
 
   @Test
+  void fillMeetsItsCheckInTheWidenedType() {
+    migration.query(
+        "ALTER TABLE tasks ADD score smallint CHECK (score + score > 0); ALTER TABLE tasks ALTER score TYPE int; UPDATE tasks SET score = 30000");
+
+    assertThat(other.query("SELECT count(score) FROM tasks")).containsExactly(List.of(TASK_COUNT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM tasks WHERE id = 1", "DELETE FROM projects WHERE id = 1"})
+  void copyOfARowThatIsBeingDeletedCanBeRetried(String delete) {
+    other.query("BEGIN; " + delete);
+    Promise<SqlResult> copy =
+        migration.execute(
+            "CREATE TABLE copies (id int REFERENCES tasks); INSERT INTO copies SELECT id FROM tasks");
+    simulation.runFor(500);
+    other.query("COMMIT");
+
+    assertThat(simulation.await(copy).getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(
+            migration
+                .awaitResult(
+                    "CREATE TABLE copies (id int REFERENCES tasks); INSERT INTO copies SELECT id + 1 FROM tasks")
+                .getSqlState())
+        .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+  }
+
+  @Test
+  void keyOfAWrittenTableIsValidatedAgainstWideParents() {
+    migration.query("CREATE TABLE documents (id int PRIMARY KEY, body text)");
+    for (int id = 1; id <= TASK_COUNT; id++) {
+      migration.query("INSERT INTO documents VALUES (%d, repeat('x', 500000))".formatted(id));
+    }
+    migration.query(
+        "CREATE TABLE links (group_id int, id int, PRIMARY KEY (group_id, id)); INSERT INTO links SELECT 1, id FROM tasks");
+
+    assertThat(
+            migration
+                .awaitResult(
+                    "INSERT INTO links VALUES (2, 1); ALTER TABLE links ADD FOREIGN KEY (id) REFERENCES documents")
+                .error())
+        .isNull();
+  }
+
+  @Test
   void fillAfterLockTableCompletesAnEarlierFill() {
     migration.query("BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
     other.query("INSERT INTO tasks VALUES (0, 0, 1)");

@@ -70,6 +70,45 @@ class MigrationLockTest {
     assertThat(migration.query("SELECT DISTINCT points FROM tasks")).containsExactly(List.of(11L));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"LOCK TABLE tasks, projects", "ALTER TABLE tasks ADD note text"})
+  void bufferedReferenceFailsIfTheMigrationRenumbersItsParent(String change) {
+    migration.query(
+        "ALTER TABLE tasks ADD FOREIGN KEY (project_id) REFERENCES projects ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED");
+    simulation.runUntil(
+        () -> cluster.getMachine(0).getProcess().getClusterVersion().getActive() >= 4);
+    holder.query("BEGIN; INSERT INTO tasks VALUES (0, 2)");
+    migration.query(
+        change
+            + "; UPDATE projects SET id = 10 WHERE id = 2; UPDATE projects SET id = 2 WHERE id = 1");
+
+    assertThat(holder.awaitResult("COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void deleteThatARollbackRestoresDoesNotFollowANewKey() {
+    holder.query(
+        "BEGIN; DELETE FROM projects WHERE id = 1; SAVEPOINT s; INSERT INTO projects VALUES (1)");
+    migration.query(
+        "ALTER TABLE tasks ADD FOREIGN KEY (project_id) REFERENCES projects ON DELETE CASCADE");
+
+    assertThat(holder.awaitResult("SELECT FROM projects; ROLLBACK TO s; COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    holder.query("ROLLBACK");
+  }
+
+  @Test
+  void readOnlyBlockCanLockATable() {
+    migration.query("BEGIN READ ONLY; LOCK TABLE tasks");
+    Promise<SqlResult> insert = holder.execute("INSERT INTO tasks VALUES (0)");
+    simulation.runFor(1_000);
+
+    assertThat(insert.isDone()).isFalse();
+    migration.query("COMMIT");
+    simulation.await(insert).requireSuccess();
+  }
+
   @Test
   void deadlockWithTheMigrationIsFoundThroughAThirdSession() {
     SimulatedConnection third = cluster.connect(2);

@@ -71,6 +71,24 @@ class OnlineMigrationTest {
         .containsExactly(List.of(remainingCount, remainingCount + updateCount + 1));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "projects WHERE projects.id = project_id",
+        "(SELECT n / 2 AS id FROM generate_series(0, 19) n) projects WHERE projects.id = project_id + 0"
+      })
+  void fillWithAJoinHasNoSizeLimit(String source) {
+    migration.query("ALTER TABLE tasks ADD body text DEFAULT repeat('x', 4000)");
+    migration.query("BEGIN; ALTER TABLE tasks ADD origin_id int");
+    SqlResult fill =
+        migration.awaitResult("UPDATE tasks SET origin_id = projects.id FROM " + source);
+    migration.query("COMMIT");
+
+    assertThat(fill.requireSuccess().getRowCount()).isEqualTo(TASK_COUNT);
+    assertThat(other.query("SELECT count(*) FROM tasks WHERE origin_id = project_id"))
+        .containsExactly(List.of(TASK_COUNT));
+  }
+
   @Test
   void fillWaitsForLockedRowAndKeepsItsUpdate() {
     other.query("BEGIN; UPDATE tasks SET points = 5 WHERE id = 7");

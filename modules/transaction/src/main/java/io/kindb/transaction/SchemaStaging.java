@@ -109,6 +109,12 @@ public interface SchemaStaging {
 
   SortedSet<Integer> listWrittenTableIds();
 
+  /**
+   * Returns the changed tables that have a deferrable foreign key to a key which the transaction
+   * has removed. A deferred reference holds no lock on its parent.
+   */
+  Set<Integer> listRepointedTableIds();
+
   boolean holdsRowLocks();
 
   /** Returns whether later statements read a snapshot that has been taken already. */

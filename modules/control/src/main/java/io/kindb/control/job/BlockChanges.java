@@ -249,7 +249,10 @@ final class BlockChanges implements StagedChanges {
       BlockJob running, Consumer<CommitRequest> decision, StatementSettings settings) {
     var stage =
         new CommitStage(
-            history.getLast(), staging.listWrittenTableIds(), staging.describeCopySources());
+            history.getLast(),
+            staging.listWrittenTableIds(),
+            staging.describeCopySources(),
+            staging.listRepointedTableIds());
     return running
         .runBatch(
             stage.planBatch(jobs.gateway().clusterVersion().getActive()), settings, new Promise<>())

@@ -42,12 +42,18 @@ public final class CommitStage {
   private final NavigableMap<Integer, ForeignKey> viewKeys;
   private final Set<Integer> checkedSourceIds;
   private final Set<Integer> copySourceIds;
+
+  /** The changed tables whose unchecked references may mean another row after the block. */
+  private final Set<Integer> repointedTableIds;
+
   private final Set<Integer> lockedTableIds = new TreeSet<>();
 
   public CommitStage(
       StagedCatalog staged,
       Set<Integer> writtenTableIds,
-      Map<Integer, SourceChange> changesBySourceId) {
+      Map<Integer, SourceChange> changesBySourceId,
+      Set<Integer> repointedTableIds) {
+    this.repointedTableIds = repointedTableIds;
     this.staged = staged;
     this.writtenTableIds = writtenTableIds;
 
@@ -59,6 +65,7 @@ public final class CommitStage {
       checkedSourceIds.removeIf(id -> changesBySourceId.get(id) == SourceChange.NONE);
     }
     lockedTableIds.addAll(checkedSourceIds);
+    lockedTableIds.addAll(repointedTableIds);
     selectLockedTables();
   }
 
@@ -228,7 +235,11 @@ public final class CommitStage {
   /** Neither a lock nor the check covers the buffered writes of open transactions. */
   private List<Catalog> raiseEpochs(List<Catalog> catalogs, int clusterVersion) {
     var tableIds = new TreeSet<>(checkedSourceIds);
-    streamReadOnlyTableIds().filter(copySourceIds::contains).forEach(tableIds::add);
+    tableIds.addAll(repointedTableIds);
+    // A referential action converts a table without making it a copy source.
+    streamReadOnlyTableIds()
+        .filter(id -> copySourceIds.contains(id) || writtenTableIds.contains(id))
+        .forEach(tableIds::add);
     return tableIds.isEmpty()
         ? catalogs
         : catalogs.stream()

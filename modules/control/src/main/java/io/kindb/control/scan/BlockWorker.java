@@ -7,6 +7,8 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.async.Tasks;
 import io.kindb.control.plan.Work;
@@ -27,11 +29,13 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,22 +132,44 @@ public record BlockWorker(
             edge,
             groups.stream().map(group -> codec.extractValues(group.getFirst().values())).toList())
         .map(
-            parents ->
+            isPresent ->
                 IntStream.range(0, groups.size())
-                    .filter(index -> parents.get(index) == null)
+                    .filter(index -> !isPresent.get(index))
                     .mapToObj(groups::get)
                     .flatMap(List::stream)
                     .toList());
   }
 
-  /** The result has the order of {@code keyValues}, and null for an absent parent. */
-  private static Promise<List<@Nullable Row>> findParents(
+  /** Halves {@code keyValues} until their rows fit the memory together. */
+  private static Promise<List<Boolean>> findRows(
+      RowAccess rows, TableSchema table, List<@Nullable Object[]> keyValues) {
+    int middle = keyValues.size() / 2;
+    return rows.getRows(table, keyValues)
+        .map(found -> found.stream().map(Objects::nonNull).toList())
+        .recover(
+            failure ->
+                middle > 0
+                        && failure instanceof SqlException error
+                        && error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+                    ? findRows(rows, table, keyValues.subList(0, middle))
+                        .then(
+                            first ->
+                                findRows(rows, table, keyValues.subList(middle, keyValues.size()))
+                                    .map(
+                                        second ->
+                                            Stream.concat(first.stream(), second.stream())
+                                                .toList()))
+                    : Promise.failed(failure));
+  }
+
+  /** Yields for each of {@code keyValues} whether it has a parent. */
+  private static Promise<List<Boolean>> findParents(
       RowAccess rows, Edge edge, List<@Nullable Object[]> keyValues) {
     IndexSchema parentIndex = Edges.findParentIndex(edge);
     if (parentIndex == null) {
-      return rows.getRows(edge.getParent(), keyValues);
+      return findRows(rows, edge.getParent(), keyValues);
     }
-    @Nullable Row[] parents = new Row[keyValues.size()];
+    Boolean[] parents = new Boolean[keyValues.size()];
     return Tasks.runForEach(
             IntStream.range(0, parents.length).boxed().toList(),
             LOOKUP_CONCURRENCY,
@@ -161,7 +187,7 @@ public record BlockWorker(
                   .fetchRows()
                   .map(
                       found -> {
-                        parents[index] = found.isEmpty() ? null : found.getFirst();
+                        parents[index] = !found.isEmpty();
                         return Unit.VALUE;
                       });
             })

@@ -5,8 +5,17 @@ import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the first row for each value of {@code columns}, and preserves the order. */
-public record Distinct(Operator input, List<BoundColumn> columns) implements Operator {
+/**
+ * Keeps the first row for each value of {@code columns}, and preserves the order.
+ *
+ * @param isGrouped whether the rows with equal values are adjacent, so that one value is held
+ */
+public record Distinct(Operator input, List<BoundColumn> columns, boolean isGrouped)
+    implements Operator {
+  public Distinct(Operator input, List<BoundColumn> columns) {
+    this(input, columns, false);
+  }
+
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     frame.requireStableOrder();
@@ -17,10 +26,16 @@ public record Distinct(Operator input, List<BoundColumn> columns) implements Ope
             batch ->
                 frame.evaluateRows(
                     batch,
-                    row ->
-                        seenKeys.add(HashKeys.extractKey(columns, row))
-                            ? frame.reserveRow(row)
-                            : null));
+                    row -> {
+                      List<@Nullable Object> key = HashKeys.extractKey(columns, row);
+                      if (isGrouped && !seenKeys.contains(key)) {
+                        seenKeys.clear();
+                      }
+                      if (!seenKeys.add(key)) {
+                        return null;
+                      }
+                      return isGrouped ? row : frame.reserveRow(row);
+                    }));
   }
 
   @Override

@@ -63,7 +63,12 @@ final class ModifyPlanner {
     matchingRows =
         otherItems.isEmpty()
             ? joined
-            : new Distinct(joined, listKeyColumns(target.getSchema().getTable()));
+            : new Distinct(
+                joined,
+                listKeyColumns(target.getSchema().getTable()),
+                TargetGrouping.startsWithTarget(joined)
+                    || TargetGrouping.hasOneRowPerTarget(
+                        environment.context(), from.tree(), conjuncts));
   }
 
   private static List<BoundColumn> listKeyColumns(Table table) {

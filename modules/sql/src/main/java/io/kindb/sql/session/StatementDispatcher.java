@@ -92,7 +92,9 @@ final class StatementDispatcher {
           DdlExecutor.getCommandTag(statement.command())
               + " cannot run inside a transaction block");
     }
-    state.checkReadWriteMode("a schema change");
+    if (!(statement.command() instanceof DdlCommand.LockTable) || block.retainsCatalog()) {
+      state.checkReadWriteMode("a schema change");
+    }
     StatementSettings settings = state.createStatementSettings(interruption.getCancellation());
     DdlExecutor executor = engine.getDdlExecutor();
     var context = new SessionEvaluation(engine.getServices(), state);

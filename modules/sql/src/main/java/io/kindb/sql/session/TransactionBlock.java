@@ -154,13 +154,17 @@ final class TransactionBlock {
       transaction =
           database.beginTransaction(
               repeatable ? IsolationLevel.REPEATABLE_READ : IsolationLevel.READ_COMMITTED);
-      if (repeatable
-          && getReadOnly().equals("on")
-          && settings.getCurrent().getValue(Setting.RETAIN_CATALOG).equals("on")) {
+      if (retainsCatalog()) {
         transaction.retainCatalog();
       }
     }
     return transaction;
+  }
+
+  boolean retainsCatalog() {
+    return getIsolation().equals("repeatable read")
+        && getReadOnly().equals("on")
+        && settings.getCurrent().getValue(Setting.RETAIN_CATALOG).equals("on");
   }
 
   /** Returns the block's schema changes, which start on first use. */

@@ -71,7 +71,7 @@ public final class Edges {
    * Returns whether an update changes a referenced key that has no NULL. As in PostgreSQL, an equal
    * value with another representation, such as 2.50 for 2.5, is a change.
    */
-  static boolean changesReferencedValues(Edge edge, Row oldRow, Row newRow) {
+  public static boolean changesReferencedValues(Edge edge, Row oldRow, Row newRow) {
     boolean mayDiffer = false;
     for (int columnId : edge.getForeignKey().parentColumnIds()) {
       Object oldValue = oldRow.values()[columnId];

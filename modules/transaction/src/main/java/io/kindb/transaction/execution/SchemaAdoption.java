@@ -23,7 +23,6 @@ import io.kindb.runtime.Codec;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.transaction.buffer.BufferConverter;
 import io.kindb.transaction.buffer.RowChange;
-import io.kindb.transaction.buffer.RowDelta;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.WriteScope;
@@ -31,8 +30,8 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +55,13 @@ final class SchemaAdoption {
   static void moveWrites(Schema previous, WriteScope scope) {
     WriteBuffer buffer = scope.buffer();
     var alteredTables = new ArrayList<TableSchema>();
+    // A rollback to a savepoint can restore any change, so not only the net effect counts.
     for (TableSchema table :
-        buffer.collectDeltas(previous, 0).stream().map(RowDelta::table).distinct().toList()) {
+        buffer.listChanges().stream()
+            .map(RowChange::tableId)
+            .distinct()
+            .map(previous::getTable)
+            .toList()) {
       if (!isSameDefinition(table, getSuccessor(table, previous, scope))) {
         alteredTables.add(table);
       }
@@ -347,8 +351,11 @@ final class SchemaAdoption {
 
   /** Lists the foreign keys that lead to a buffered delete, at any distance. */
   private static List<Edge> listEdgesBelowDeletes(Schema schema, WriteBuffer buffer) {
-    var tableIds = new HashSet<>(buffer.getTombstoneTableIds());
-    var queue = new ArrayDeque<>(buffer.getTombstoneTableIds());
+    var tableIds = new TreeSet<Integer>();
+    buffer.listChanges().stream()
+        .filter(change -> change.kind().createsTombstone())
+        .forEach(change -> tableIds.add(change.tableId()));
+    var queue = new ArrayDeque<>(tableIds);
     var edges = new ArrayList<Edge>();
     while (!queue.isEmpty()) {
       for (Edge edge : schema.getTable(queue.remove()).getChildEdges()) {

@@ -305,14 +305,7 @@ final class SourceReader {
     if (key == null || Arrays.equals(key, Edges.computeParentKey(edge, newest))) {
       return Promise.of(false);
     }
-    IndexSchema index = Edges.findParentIndex(edge);
-    return index == null
-        ? newestReader
-            .getRows(edge.getParent(), List.of(key))
-            .map(parents -> parents.getFirst() == null)
-        : newestReader
-            .matchPrefix(edge.getParent(), index, key)
-            .map(matches -> matches.getRows().isEmpty());
+    return MissingParentCheck.lacksParent(newestReader, edge, key);
   }
 
   private void recordRow(Row row) {

@@ -211,14 +211,19 @@ final class StatementRun<T> {
     return confirmVersion().then(_ -> Promise.failed(failure));
   }
 
-  private Promise<Unit> checkDuplicateKey(RuntimeException failure) {
+  private Promise<Unit> checkConcurrentCause(RuntimeException failure) {
     TransactionSchema staging = state.getTransactionSchema();
-    return failure instanceof SqlException error
-            && error.getSqlState() == SqlState.UNIQUE_VIOLATION
-            && staging.isStaging()
-        ? staging.checkInsertTargets(
-            requireNonNull(bodyAttempt).getWrites().getWrites(), settings.cancellation())
-        : Promise.done();
+    if (!(failure instanceof SqlException error) || !staging.isStaging() || bodyAttempt == null) {
+      return Promise.done();
+    }
+    return switch (error.getSqlState()) {
+      case UNIQUE_VIOLATION ->
+          staging.checkInsertTargets(bodyAttempt.getWrites().getWrites(), settings.cancellation());
+      case FOREIGN_KEY_VIOLATION ->
+          staging.checkInsertParents(
+              bodyAttempt.getWrites().getWrites(), error, settings.cancellation());
+      default -> Promise.done();
+    };
   }
 
   private static boolean isIndependentOfCatalog(SqlState sqlState) {
@@ -250,7 +255,7 @@ final class StatementRun<T> {
     Promise<Unit> retried =
         failure instanceof RetryException retry
             ? Promise.start(() -> prepareRetry(schema, retry))
-            : checkDuplicateKey(failure)
+            : checkConcurrentCause(failure)
                 .then(_ -> Promise.failed(state.getTransactionSchema().convertFailure(failure)));
     return retried.handle(
         _ -> Promise.of(true),

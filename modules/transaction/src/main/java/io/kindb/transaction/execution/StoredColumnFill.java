@@ -161,7 +161,12 @@ final class StoredColumnFill implements ColumnFill {
           parentWasMissing
               ? Promise.of(batch)
               : awaitParentCascades(batch).then(_ -> commitBatch(batch, true));
-      case NOT_NULL_VIOLATION, CHECK_VIOLATION, UNIQUE_VIOLATION, LOCK_NOT_AVAILABLE ->
+      // The published CHECK may compute in a type that the block has widened.
+      case NUMERIC_VALUE_OUT_OF_RANGE,
+          NOT_NULL_VIOLATION,
+          CHECK_VIOLATION,
+          UNIQUE_VIOLATION,
+          LOCK_NOT_AVAILABLE ->
           Promise.of(batch);
       default -> Promise.failed(failure);
     };

@@ -30,6 +30,7 @@ import io.kindb.transaction.buffer.RowDelta;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.EarlierReferences;
+import io.kindb.transaction.constraint.Edges;
 import io.kindb.transaction.constraint.OrphanSearch;
 import io.kindb.transaction.constraint.PendingConstraints;
 import io.kindb.transaction.constraint.WriteScope;
@@ -41,6 +42,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -199,6 +201,15 @@ final class TransactionSchema implements SchemaStaging {
         new DuplicateKeyCheck(
             getCopySources(), state.getBuffer(), createReaderFactory(cancellation));
     return retryReads(() -> check.checkWrites(writes), cancellation);
+  }
+
+  /** Runs the {@link MissingParentCheck} for {@code writes}, which must not be buffered. */
+  Promise<Unit> checkInsertParents(
+      List<RowWrite> writes, SqlException violation, Cancellation cancellation) {
+    var check =
+        new MissingParentCheck(
+            getCopySources(), state.getBuffer(), createReaderFactory(cancellation));
+    return retryReads(() -> check.checkWrites(writes, violation), cancellation);
   }
 
   /** Returns the client's error for the {@code failure} of a statement or of the commit. */
@@ -429,6 +440,24 @@ final class TransactionSchema implements SchemaStaging {
   @Override
   public SortedSet<Integer> listWrittenTableIds() {
     return state.getBuffer().listChangedTableIds();
+  }
+
+  @Override
+  public Set<Integer> listRepointedTableIds() {
+    var tableIds = new TreeSet<Integer>();
+    for (RowChange change : state.getBuffer().listChanges()) {
+      Row oldRow = change.base();
+      Row row = change.row();
+      TableSchema parent = requireNonNull(base).findTable(change.tableId());
+      if (oldRow != null && parent != null) {
+        parent.getChildEdges().stream()
+            .filter(edge -> edge.getForeignKey().isDeferrable())
+            .filter(edge -> row == null || Edges.changesReferencedValues(edge, oldRow, row))
+            .forEach(edge -> tableIds.add(edge.getChild().getId()));
+      }
+    }
+    tableIds.retainAll(changedTableIds);
+    return tableIds;
   }
 
   @Override

@@ -1,0 +1,23 @@
+# A fill with a join gave 54000
+
+Found by an independent model tester (core).
+
+## How it showed
+
+The example of the migration guide failed at 100,000 rows on 512 MB nodes.
+
+## Cause
+
+To update each target once, the statement kept the key of every row, and reserved memory for the whole row.
+
+## Fix
+
+It keeps one key if the rows of a target are adjacent: the plan starts with the target, or the join determines the primary key of every other table (`TargetGrouping`).
+
+## Cost
+
+Any other join still holds its keys, within the limit for hashed rows.
+
+## Test
+
+`OnlineMigrationTest.fillWithAJoinHasNoSizeLimit`.

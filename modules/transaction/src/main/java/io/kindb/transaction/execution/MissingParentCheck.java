@@ -1,0 +1,79 @@
+package io.kindb.transaction.execution;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.SqlException;
+import io.kindb.kvclient.Parallel;
+import io.kindb.kvclient.read.KeyReader;
+import io.kindb.kvclient.read.Snapshot;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.buffer.RowReader;
+import io.kindb.transaction.buffer.RowWrite;
+import io.kindb.transaction.buffer.WriteBuffer;
+import io.kindb.transaction.constraint.Edges;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the foreign-key violation of a block's INSERT with SQLSTATE 40001 if the parents existed
+ * at the block's first read of that {@linkplain CopySources copy source}. In PostgreSQL, their
+ * delete would precede or follow the block.
+ */
+record MissingParentCheck(
+    CopySources sources,
+    WriteBuffer buffer,
+    Function<@Nullable Snapshot, KeyReader> readerFactory) {
+  Promise<Unit> checkWrites(List<RowWrite> writes, SqlException violation) {
+    if (writes.isEmpty()
+        || !writes.stream()
+            .allMatch(
+                write ->
+                    write instanceof RowWrite.Put put
+                        && put.oldRow() == null
+                        && put.table().equals(writes.getFirst().table()))) {
+      return Promise.done();
+    }
+    List<Row> rows = writes.stream().map(write -> ((RowWrite.Put) write).row()).toList();
+    List<Edge> edges =
+        writes.getFirst().table().getParentEdges().stream()
+            .filter(
+                edge ->
+                    edge.getForeignKey()
+                        .name()
+                        .equals(violation.getFields().get(SqlException.Field.CONSTRAINT)))
+            .filter(edge -> sources.listSourceIds().contains(edge.getParent().getId()))
+            .toList();
+    return Parallel.forEach(edges, edge -> checkEdge(edge, rows));
+  }
+
+  private Promise<Unit> checkEdge(Edge edge, List<Row> rows) {
+    return sources.checkFirstSnapshot(
+        edge.getParent().getTable(),
+        readerFactory,
+        keys ->
+            Parallel.map(rows, row -> violatesKey(new RowReader(keys, buffer), edge, row))
+                .map(results -> results.contains(true)));
+  }
+
+  private static Promise<Boolean> violatesKey(RowReader reader, Edge edge, Row row) {
+    byte[] key = Edges.computeParentKey(edge, row);
+    // A partly NULL reference may violate MATCH FULL.
+    return key == null
+        ? Promise.of(
+            edge.getForeignKey().childColumnIds().stream().anyMatch(id -> row.values()[id] != null))
+        : lacksParent(reader, edge, key);
+  }
+
+  /** {@code key} is a result of {@link Edges#computeParentKey}. */
+  static Promise<Boolean> lacksParent(RowReader reader, Edge edge, byte[] key) {
+    IndexSchema index = Edges.findParentIndex(edge);
+    return index == null
+        ? reader.getRows(edge.getParent(), List.of(key)).map(parents -> parents.getFirst() == null)
+        : reader
+            .matchPrefix(edge.getParent(), index, key)
+            .map(matches -> matches.getRows().isEmpty());
+  }
+}
