@@ -9,9 +9,10 @@
 `BigDecimal.stripTrailingZeros`, in the hash key of a number, divides once for each zero.
 
 **Fix.** Comparisons, and the operands of AND, OR, IN, ANY and ALL, count as work. Sorts and aggregates can yield after each row.
-A sort by `jsonb` or row values inserts each row into a tree, so no step has more than a few comparisons. The tree also replaces the truncated run of a sort with a small LIMIT.
+A sort by `jsonb` or row values inserts each row into a tree, so no step has more than a few comparisons. A sort with a small LIMIT holds twice that many rows, instead of at least 2,048.
 Zeros are stripped by halving powers of ten.
 
+A first version also used the tree for every small LIMIT. A tester measured it 12 times slower on reversed input, which a merge sort passes in linear time.
 Shorter runs were considered. They move the comparisons into the merge, which an ordered aggregate runs in one task.
 
 **Cost.** One estimate for each comparison and each sorted row. The sort itself is no faster.

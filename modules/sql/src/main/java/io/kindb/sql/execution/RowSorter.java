@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts rows in short steps, so that no step occupies the event loop for long: it sorts runs as the
- * rows arrive and merges the runs as they are read. The sort is stable. With a small row limit, or
- * with keys that are slow to compare, it inserts each row into a tree, which holds only the first
- * rows.
+ * rows arrive and merges the runs as they are read. The sort is stable. With a small row limit it
+ * holds only the first rows of one run. If the keys are slow to compare, it inserts each row into a
+ * tree instead.
  */
 final class RowSorter {
   private static final int RUN_LENGTH = 2048;
@@ -31,6 +31,7 @@ final class RowSorter {
   private List<@Nullable Object[]> currentRun = new ArrayList<>();
   private final @Nullable TreeSet<NumberedRow> tree;
   private long rowCount;
+  private @Nullable Object @Nullable [] lastKeptRow;
 
   private record NumberedRow(@Nullable Object[] values, long number) {}
 
@@ -43,7 +44,7 @@ final class RowSorter {
             .map(key -> key.type().getScalarType())
             .anyMatch(type -> type == SqlType.JSONB || type.isRow());
     tree =
-        rowLimit <= MAX_KEPT_ROW_COUNT || hasSlowKey
+        hasSlowKey
             ? new TreeSet<>(
                 Comparator.comparing(NumberedRow::values, order)
                     .thenComparingLong(NumberedRow::number))
@@ -62,9 +63,21 @@ final class RowSorter {
       insertRow(tree, row);
       return;
     }
+    if (lastKeptRow != null && order.compare(row, lastKeptRow) >= 0) {
+      return;
+    }
     currentRun.add(frame.reserveRow(row));
-    if (currentRun.size() == RUN_LENGTH) {
-      currentRun.sort(order);
+    boolean discardsRows = rowLimit <= MAX_KEPT_ROW_COUNT;
+    if (currentRun.size() < (discardsRows ? 2 * rowLimit : RUN_LENGTH)) {
+      return;
+    }
+    currentRun.sort(order);
+    if (discardsRows) {
+      while (currentRun.size() > Math.max(1, rowLimit)) {
+        frame.releaseRow(currentRun.removeLast());
+      }
+      lastKeptRow = currentRun.getLast();
+    } else {
       runs.add(currentRun);
       currentRun = new ArrayList<>();
     }
