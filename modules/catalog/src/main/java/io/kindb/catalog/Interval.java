@@ -52,9 +52,7 @@ public record Interval(int months, int days, long micros) {
 
   /** Carries the fraction of each field into the next smaller one. */
   private static Interval fromFractions(double months, double days, double micros) {
-    if (!(Math.abs(months) <= Integer.MAX_VALUE
-        && Math.abs(days) <= Integer.MAX_VALUE
-        && Math.abs(micros) < 0x1p63)) {
+    if (!(fitsBits(months, Integer.SIZE) && fitsBits(days, Integer.SIZE) && fitsBits(micros, Long.SIZE))) {
       throw createRangeError();
     }
     double carriedDays = roundToMicros((months - (int) months) * DAYS_PER_MONTH);
@@ -64,6 +62,11 @@ public record Interval(int months, int days, long micros) {
     double remainingSeconds = carriedSeconds - wholeDays * SECONDS_PER_DAY;
     return new Interval((int) months, (int) days, (long) Math.rint(micros + remainingSeconds * 1e6))
         .add(new Interval(0, (int) carriedDays + wholeDays, 0));
+  }
+
+  private static boolean fitsBits(double value, int bitCount) {
+    double limit = Math.scalb(1.0, bitCount - 1);
+    return value >= -limit && value < limit;
   }
 
   private static double roundToMicros(double value) {

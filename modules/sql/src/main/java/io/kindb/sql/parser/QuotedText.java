@@ -78,13 +78,20 @@ final class QuotedText {
     }
   }
 
-  /** Joins two constants that only whitespace with a line break separates. */
+  /** Joins two constants that only a line break, whitespace and {@code --} comments separate. */
   private static boolean acceptContinuation(SourceCursor cursor) {
     int distance = 0;
     boolean hasLineBreak = false;
-    while (isWhitespace(cursor.peekCharacter(distance))) {
-      hasLineBreak |= cursor.peekCharacter(distance) == '\n';
-      distance++;
+    boolean inComment = false;
+    for (int next = cursor.peekCharacter(0); next != SourceCursor.END_OF_INPUT; next = cursor.peekCharacter(++distance)) {
+      if (next == '\n' || next == '\r') {
+        hasLineBreak = true;
+        inComment = false;
+      } else if (next == '-' && cursor.peekCharacter(distance + 1) == '-') {
+        inComment = true;
+      } else if (!inComment && !isWhitespace(next)) {
+        break;
+      }
     }
     boolean continues = hasLineBreak && cursor.peekCharacter(distance) == '\'';
     if (continues) {

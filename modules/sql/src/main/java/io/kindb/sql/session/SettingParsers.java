@@ -19,8 +19,14 @@ import java.util.stream.Stream;
  * the message is a hint for the client.
  */
 final class SettingParsers {
+  /** As in C, an integer with a leading zero is octal. */
   private static final Pattern QUANTITY =
-      Pattern.compile("\\s*(\\d{1,15}(?:\\.\\d+)?)\\s*([a-zA-Z]*)\\s*");
+      Pattern.compile(
+          "\\s*+(?:(?<integer>[+-]?(?:0[xX]\\p{XDigit}{1,15}+|0[0-7]{0,18}+|[1-9]\\d{0,17}+))(?![.eE])"
+              + "|(?=[+-]?(?:0[0-7]*+|[1-9]\\d*+)?[.eE])"
+ + "(?<decimal>[+-]?(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?))"
+              + "\\s*+(?<unit>[a-zA-Z]*+)\\s*+");
+
   private static final List<String> MEMORY_UNITS = List.of("B", "kB", "MB", "GB", "TB");
   private static final int MIN_MEMORY_KILOBYTES = 64;
   private static final Pattern PATH_ENTRY =
@@ -31,11 +37,12 @@ final class SettingParsers {
     H(3_600_000),
     MIN(60_000),
     S(1000),
-    MS(1);
+    MS(1),
+    US(0.001);
 
-    private final long millis;
+    private final double millis;
 
-    DurationUnit(long millis) {
+    DurationUnit(double millis) {
       this.millis = millis;
     }
 
@@ -64,7 +71,7 @@ final class SettingParsers {
   static UnaryOperator<String> acceptDuration(long maxMillis) {
     return text -> {
       long millis = parseDurationMillis(text);
-      if (millis > maxMillis) {
+      if (millis < 0 || millis > maxMillis) {
         throw new IllegalArgumentException(
             "The valid range is 0 to " + formatDuration(maxMillis) + ".");
       }
@@ -74,7 +81,7 @@ final class SettingParsers {
 
   /** Also accepts -1, which turns a threshold or a timeout off. */
   static UnaryOperator<String> acceptOptionalDuration(long maxMillis) {
-    return text -> text.strip().equals("-1") ? "-1" : acceptDuration(maxMillis).apply(text);
+    return text -> parseDurationMillis(text) == -1 ? "-1" : acceptDuration(maxMillis).apply(text);
   }
 
   static long parseOptionalDurationMillis(String normalizedText) {
@@ -84,15 +91,27 @@ final class SettingParsers {
   static long parseDurationMillis(String text) {
     Matcher matcher = QUANTITY.matcher(text);
     if (matcher.matches()) {
-      String symbol = matcher.group(2).isEmpty() ? "ms" : matcher.group(2);
-      for (DurationUnit unit : DurationUnit.values()) {
-        if (unit.getSymbol().equals(symbol)) {
-          return Math.round(Double.parseDouble(matcher.group(1)) * unit.millis);
+      DurationUnit[] units = DurationUnit.values();
+      for (int index = 0; index < units.length; index++) {
+        if (units[index].getSymbol().equals(getUnit(matcher, "ms"))) {
+          return convertQuantity(matcher, units[index].millis, units[Math.min(index + 1, units.length - 1)].millis);
         }
       }
     }
     throw new IllegalArgumentException(
-        "Give a non-negative number with the unit ms, s, min, h or d.");
+        "Give a non-negative number with the unit us, ms, s, min, h or d.");
+  }
+
+  private static String getUnit(Matcher quantity, String defaultUnit) {
+    return quantity.group("unit").isEmpty() ? defaultUnit : quantity.group("unit");
+  }
+
+  /** As in PostgreSQL, a fraction is first rounded to a multiple of {@code smallerUnitSize}. */
+  private static long convertQuantity(Matcher quantity, double unitSize, double smallerUnitSize) {
+    String integer = quantity.group("integer");
+    double number =
+        integer != null ? Long.decode(integer).doubleValue() : Double.parseDouble(quantity.group("decimal"));
+    return (long) Math.rint(Math.rint(number * unitSize / smallerUnitSize) * smallerUnitSize);
   }
 
   private static String formatDuration(long millis) {
@@ -101,7 +120,7 @@ final class SettingParsers {
             .filter(candidate -> millis % candidate.millis == 0)
             .findFirst()
             .orElseThrow();
-    return millis == 0 ? "0" : millis / unit.millis + unit.getSymbol();
+    return millis == 0 ? "0" : (long) (millis / unit.millis) + unit.getSymbol();
   }
 
   static String normalizeBoolean(String text) {
@@ -117,12 +136,12 @@ final class SettingParsers {
     Matcher matcher = QUANTITY.matcher(text);
     int unitIndex =
         matcher.matches()
-            ? MEMORY_UNITS.indexOf(matcher.group(2).isEmpty() ? "kB" : matcher.group(2))
+            ? MEMORY_UNITS.indexOf(getUnit(matcher, "kB"))
             : -1;
     long amount =
         unitIndex < 0
             ? 0
-            : Math.round(Double.parseDouble(matcher.group(1)) * Math.pow(1024, unitIndex - 1));
+            : convertQuantity(matcher, Math.pow(1024, unitIndex - 1), Math.pow(1024, unitIndex - 2));
     if (amount < MIN_MEMORY_KILOBYTES || amount > Integer.MAX_VALUE) {
       throw new IllegalArgumentException(
           "Give at least 64kB and less than 2TB, with the unit B, kB, MB, GB or TB.");

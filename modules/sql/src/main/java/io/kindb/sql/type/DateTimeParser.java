@@ -30,7 +30,8 @@ final class DateTimeParser {
     ZONE,
     MERIDIEM,
     ERA,
-    WEEKDAY
+    WEEKDAY,
+    SPECIAL_VALUE
   }
 
   private static final int MICROSECOND_DIGITS = 6;
@@ -52,6 +53,9 @@ final class DateTimeParser {
   /** Whether the previous token was ISO 8601's {@code T}. */
   private boolean expectsTime;
 
+  /** The value of {@code epoch} or an infinity, which overrides all other fields. */
+  private long specialTimestamp;
+
   private @Nullable ZoneOffset offset;
   private @Nullable String zoneName;
 
@@ -70,16 +74,8 @@ final class DateTimeParser {
       offset = iso.offset();
       return computeValue(sessionZone);
     }
-    List<Token> tokens = DateTimeTokenizer.splitText(type, originalText);
-    return switch (tokens.size() == 1 ? tokens.getFirst().text() : "") {
-      case "infinity" -> convertTimestamp(Long.MAX_VALUE);
-      case "-infinity" -> convertTimestamp(Long.MIN_VALUE);
-      case "epoch" -> convertTimestamp(DateTimes.fromUnixMicros(0));
-      default -> {
-        tokens.forEach(this::readToken);
-        yield computeValue(sessionZone);
-      }
-    };
+    DateTimeTokenizer.splitText(type, originalText).forEach(this::readToken);
+    return computeValue(sessionZone);
   }
 
   private long convertTimestamp(long timestamp) {
@@ -262,6 +258,9 @@ final class DateTimeParser {
   private void readWord(String word) {
     switch (word) {
       case "at", "on" -> {}
+      case "infinity" -> setSpecialValue(Long.MAX_VALUE);
+      case "-infinity" -> setSpecialValue(Long.MIN_VALUE);
+      case "epoch" -> setSpecialValue(DateTimes.fromUnixMicros(0));
       case "t" -> {
         checkSyntax(countDateFields() == 3);
         expectsTime = true;
@@ -306,6 +305,9 @@ final class DateTimeParser {
       checkRange(timeMicros < MICROS_PER_HALF_DAY + DateTimes.MICROS_PER_HOUR);
       timeMicros = timeMicros % MICROS_PER_HALF_DAY + (isAfternoon ? MICROS_PER_HALF_DAY : 0);
     }
+    if (fields.contains(Field.SPECIAL_VALUE)) {
+      return convertTimestamp(specialTimestamp);
+    }
     if (type == SqlType.DATE) {
       return date;
     }
@@ -322,7 +324,10 @@ final class DateTimeParser {
     checkRange(!fields.contains(Field.YEAR) || year > 0 || (hasShortYear && !isBeforeCommonEra));
     checkRange(!fields.contains(Field.MONTH) || (month >= 1 && month <= 12));
     checkRange(!fields.contains(Field.DAY) || (day >= 1 && day <= 31));
-    checkSyntax(countDateFields() == 3);
+    if (countDateFields() < 3) {
+      checkSyntax(fields.contains(Field.SPECIAL_VALUE));
+      return 0;
+    }
     int fullYear =
         isBeforeCommonEra ? 1 - year : hasShortYear ? year + (year < 70 ? 2000 : 1900) : year;
     try {
@@ -331,6 +336,11 @@ final class DateTimeParser {
     } catch (DateTimeException _) {
       throw createFieldRangeError();
     }
+  }
+
+  private void setSpecialValue(long timestamp) {
+    addField(Field.SPECIAL_VALUE);
+    specialTimestamp = timestamp;
   }
 
   private void setYear(int value, int digitCount) {

@@ -1,5 +1,6 @@
 package io.kindb.sql.type;
 
+import java.util.regex.Pattern;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.ByteReader;
@@ -12,6 +13,9 @@ import java.util.Locale;
 
 /** The formats of the floating-point types. Output is the shortest text that reads back exactly. */
 record FloatCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec {
+  private static final Pattern HEXADECIMAL_SYNTAX =
+      Pattern.compile("[+-]?0x([\\da-f]++\\.?[\\da-f]*+|\\.[\\da-f]++)(p[+-]?\\d++)?");
+  private static final Pattern NAN_SYNTAX = Pattern.compile("[+-]?nan(\\(\\w*+\\))?");
   private static final int MIN_PLAIN_EXPONENT = -4;
   private static final int MAX_PLAIN_REAL_EXPONENT = 5;
   private static final int MAX_PLAIN_DOUBLE_EXPONENT = 14;
@@ -24,11 +28,15 @@ record FloatCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec 
   @Override
   public Object parseText(String text, ZoneId zone) {
     String number = text.trim().toLowerCase(Locale.ROOT);
-    if (!Numerics.DECIMAL_SYNTAX.matcher(number).matches()) {
+    boolean isHexadecimal = !Numerics.DECIMAL_SYNTAX.matcher(number).matches();
+    if (isHexadecimal && !HEXADECIMAL_SYNTAX.matcher(number).matches()) {
       return parseNonFinite(number, text);
     }
+    if (isHexadecimal && !number.contains("p")) {
+      number += "p0";
+    }
     double value = type == SqlType.REAL ? Float.parseFloat(number) : Double.parseDouble(number);
-    if (Double.isInfinite(value) || (value == 0 && hasNonZeroMantissa(number))) {
+    if (Double.isInfinite(value) || (value == 0 && hasNonZeroMantissa(number, isHexadecimal ? 'p' : 'e'))) {
       throw new SqlException(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
           TypeErrors.quoteInput(text) + " is out of range for type " + type.getSqlName());
@@ -116,19 +124,19 @@ record FloatCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec 
   }
 
   private double parseNonFinite(String number, String text) {
+    if (NAN_SYNTAX.matcher(number).matches()) {
+      return Double.NaN;
+    }
     if (!Numerics.NON_FINITE_SYNTAX.matcher(number).matches()) {
       throw TypeErrors.createInvalidText(type, text);
-    }
-    if (number.endsWith("nan")) {
-      return Double.NaN;
     }
     return number.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
   }
 
-  private static boolean hasNonZeroMantissa(String number) {
+  private static boolean hasNonZeroMantissa(String number, char exponentMarker) {
     return number
         .chars()
-        .takeWhile(character -> character != 'e')
-        .anyMatch(character -> character >= '1' && character <= '9');
+        .takeWhile(character -> character != exponentMarker)
+        .anyMatch(character -> Character.digit(character, 16) > 0);
   }
 }

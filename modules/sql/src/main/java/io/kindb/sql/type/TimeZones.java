@@ -22,7 +22,7 @@ public final class TimeZones {
   /** A name and an offset, whose positive sign means west of Greenwich; then any summer time. */
   private static final Pattern POSIX_ZONE =
       Pattern.compile(
-          "(?:<[^>]*+>|[^\\d,+<-]*+)([+-]?)(\\d{1,3}+)(?::(\\d\\d?+)(?::(\\d\\d?+))?)?([a-zA-Z<].*)?");
+          "(?:<[^>]*+>|[^\\d,+<-]*+)([+-]?)0*(\\d{1,3}+)(?::0*(\\d\\d?+)(?::0*(\\d\\d?+))?)?([a-zA-Z<].*)?");
 
   private static final int MAX_POSIX_HOURS = 167;
   private static final ZoneOffset MOSCOW_OFFSET = ZoneOffset.ofHours(3);
