@@ -30,6 +30,9 @@ public interface Transaction {
   Promise<Unit> setConstraints(
       StatementSettings settings, int databaseId, List<String> constraintNames, boolean deferred);
 
+  /** Replaces the level of a transaction that has run nothing but {@link #setConstraints}. */
+  void setIsolationLevel(IsolationLevel level);
+
   SchemaStaging getSchemaStaging();
 
   /**

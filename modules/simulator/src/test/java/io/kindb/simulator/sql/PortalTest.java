@@ -475,6 +475,36 @@ class PortalTest extends TwoSessionTestBase {
     assertFails(SqlState.INVALID_SQL_STATEMENT_NAME, () -> bindPortal("", ""));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DISCARD ALL", "CREATE DATABASE d"})
+  void standaloneCommandIsRefusedInAnImplicitBlock(String sql) {
+    assertFails(
+        SqlState.ACTIVE_SQL_TRANSACTION,
+        () -> client.executeQuery("INSERT INTO t VALUES (4); " + sql));
+    executeWithoutSync("INSERT INTO t VALUES (4)");
+    assertFails(SqlState.ACTIVE_SQL_TRANSACTION, () -> executeWithoutSync(sql));
+    simulation.await(session.sync());
+    assertThat(other.executeQuery("SELECT id FROM t WHERE id = 4")).isEmpty();
+  }
+
+  @Test
+  void standaloneCommandsCommitBeforeSync() {
+    client.executeQuery("SET lock_timeout = '9s'");
+    executeWithoutSync("CREATE DATABASE d");
+    executeWithoutSync("DISCARD ALL");
+    assertFails(SqlState.DIVISION_BY_ZERO, () -> executeWithoutSync("SELECT 1 / 0"));
+    simulation.await(session.sync());
+
+    assertThat(client.executeQuery("SHOW lock_timeout")).containsExactly(List.of("0"));
+    assertThat(other.executeQuery("SELECT 1 FROM pg_database WHERE datname = 'd'")).hasSize(1);
+  }
+
+  private void executeWithoutSync(String sql) {
+    client.prepare("", sql);
+    bindPortal("", "");
+    fetchIds("", 0);
+  }
+
   @Test
   void copyCommitsOnlyAtSyncAfterItsData() {
     client.prepare("", "COPY t FROM STDIN");

@@ -246,7 +246,7 @@ final class ClientSession implements Session {
       return Promise.of(false);
     }
     // COPY FROM consumes the Sync that follows it, and must commit only at the one after its data.
-    if (!syncFollows || statement.isCopyFrom()) {
+    if ((!syncFollows && !statement.isRefusedInBlock()) || statement.isCopyFrom()) {
       block.beginImplicit();
     }
     if (portal.isAwaitingExecute()) {

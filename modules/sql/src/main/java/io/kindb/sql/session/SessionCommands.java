@@ -171,7 +171,7 @@ final class SessionCommands {
       warnIfAutocommit("SET LOCAL");
     }
     if (statement.values().isEmpty()) {
-      state.getSettings().changeValue(statement.name(), null, statement.local());
+      state.changeSetting(statement.name(), null, statement.local());
     } else {
       boolean listsNames = Setting.findByName(statement.name()) == Setting.SEARCH_PATH;
       state.changeSetting(
@@ -187,7 +187,7 @@ final class SessionCommands {
     if (name == null) {
       state.getSettings().resetAll();
     } else {
-      state.getSettings().changeValue(name, null, false);
+      state.changeSetting(name, null, false);
     }
   }
 
@@ -232,7 +232,7 @@ final class SessionCommands {
   }
 
   private void discardAll() {
-    if (block.getStatus() != TransactionStatus.IDLE) {
+    if (!block.isAutocommit()) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
     }
@@ -240,6 +240,7 @@ final class SessionCommands {
     state.getCursors().closeAll();
     objects.removeNamedStatements();
     state.getSettings().resetAll();
+    state.getSettings().endTransaction(/* commit= */ true);
     state.getSequenceValues().clear();
     state.getAdvisoryLocks().unlockAll();
   }

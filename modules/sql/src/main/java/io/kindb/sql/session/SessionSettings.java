@@ -67,9 +67,7 @@ final class SessionSettings {
     return state.current;
   }
 
-  /** Sets {@code name} to {@code text}, or to its value at the session's start if that is null. */
-  void changeValue(String name, @Nullable String text, boolean local) {
-    String value = text != null ? text : getResetValue(name);
+  void changeValue(String name, String value, boolean local) {
     var changed =
         new State(
             state.current.withValue(name, value),

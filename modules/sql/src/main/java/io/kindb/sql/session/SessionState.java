@@ -236,11 +236,11 @@ final class SessionState implements SessionContext {
     String value = text != null ? text : settings.getResetValue(name);
     switch (Setting.findByName(name)) {
       case TRANSACTION_ISOLATION ->
-          block.setIsolation(Setting.TRANSACTION_ISOLATION.normalizeValue(value));
+          block.setIsolation(Setting.TRANSACTION_ISOLATION.normalizeValue(value), text == null);
       case TRANSACTION_READ_ONLY ->
-          block.setReadOnly(Setting.TRANSACTION_READ_ONLY.normalizeValue(value));
+          block.setReadOnly(Setting.TRANSACTION_READ_ONLY.normalizeValue(value), text == null);
       case ROLE, SESSION_AUTHORIZATION -> {
-        if (!value.equalsIgnoreCase("none")) {
+        if (text != null && !value.equalsIgnoreCase("none")) {
           role.getPrivileges().checkPrivilege(Role.Privilege.OWN_SCHEMA, "SET " + name);
         }
         settings.changeValue(name, value, local);

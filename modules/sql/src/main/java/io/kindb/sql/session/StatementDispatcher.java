@@ -92,7 +92,11 @@ final class StatementDispatcher {
           DdlExecutor.getCommandTag(statement.command())
               + " cannot run inside a transaction block");
     }
-    if (!(statement.command() instanceof DdlCommand.LockTable) || block.retainsCatalog()) {
+    boolean isLock = statement.command() instanceof DdlCommand.LockTable;
+    if (!isLock) {
+      block.recordQuery();
+    }
+    if (!isLock || block.retainsCatalog()) {
       state.checkReadWriteMode("a schema change");
     }
     StatementSettings settings = state.createStatementSettings(interruption.getCancellation());

@@ -62,6 +62,7 @@ final class TransactionBlock {
   private Promise<Unit> reversal = Promise.done();
   private Promise<Unit> lockReleases = Promise.done();
   private long lastSavepointNumber;
+  private boolean hasFixedModes;
 
   TransactionBlock(
       Database database,
@@ -107,22 +108,40 @@ final class TransactionBlock {
         : settings.getCurrent().getValue(Setting.DEFAULT_TRANSACTION_READ_ONLY);
   }
 
-  void setIsolation(String level) {
+  void setIsolation(String level, boolean isReset) {
     if (transaction != null && !level.equals(getIsolation())) {
-      throw new SqlException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+      checkModesChangeable("SET TRANSACTION ISOLATION LEVEL must be called", isReset);
+      if (stagedChanges != null) {
+        throw SqlException.createUnsupported("changing the isolation level after LOCK TABLE");
+      }
+      transaction.setIsolationLevel(parseIsolationLevel(level));
     }
     isolation = level;
   }
 
-  void setReadOnly(String value) {
-    if (transaction != null && value.equals("off") && getReadOnly().equals("on")) {
-      throw new SqlException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          "transaction read-write mode must be set before any query");
+  void setReadOnly(String value, boolean isReset) {
+    if (value.equals("off") && getReadOnly().equals("on")) {
+      checkModesChangeable("transaction read-write mode must be set", isReset);
     }
     readOnly = value;
+  }
+
+  /** PostgreSQL 15 accepts a RESET at any time, so its refusal is 0A000. */
+  private void checkModesChangeable(String requirement, boolean isReset) {
+    if (hasFixedModes || !savepoints.isEmpty()) {
+      throw new SqlException(
+          isReset ? SqlState.FEATURE_NOT_SUPPORTED : SqlState.ACTIVE_SQL_TRANSACTION,
+          requirement + (hasFixedModes ? " before any query" : " outside a subtransaction"));
+    }
+  }
+
+  /** Records a statement for which PostgreSQL takes a snapshot. */
+  void recordQuery() {
+    hasFixedModes = mode != Mode.NONE;
+  }
+
+  private static IsolationLevel parseIsolationLevel(String level) {
+    return level.equals("repeatable read") ? IsolationLevel.REPEATABLE_READ : IsolationLevel.READ_COMMITTED;
   }
 
   void beginImplicit() {
@@ -142,6 +161,7 @@ final class TransactionBlock {
   }
 
   <T> Promise<T> executeStatement(StatementSettings statementSettings, StatementBody<T> body) {
+    recordQuery();
     return mode == Mode.NONE
         ? database.executeAutocommit(statementSettings, body)
         : getTransaction().executeStatement(statementSettings, body);
@@ -150,10 +170,9 @@ final class TransactionBlock {
   /** Returns the block's transaction, which starts on first use. */
   Transaction getTransaction() {
     if (transaction == null) {
-      boolean repeatable = getIsolation().equals("repeatable read");
-      transaction =
-          database.beginTransaction(
-              repeatable ? IsolationLevel.REPEATABLE_READ : IsolationLevel.READ_COMMITTED);
+      transaction = database.beginTransaction(parseIsolationLevel(getIsolation()));
+      // Only a new transaction can retain its catalog.
+      hasFixedModes |= settings.getCurrent().getValue(Setting.RETAIN_CATALOG).equals("on");
       if (retainsCatalog()) {
         transaction.retainCatalog();
       }
@@ -261,6 +280,7 @@ final class TransactionBlock {
     mode = Mode.NONE;
     isolation = null;
     readOnly = null;
+    hasFixedModes = false;
 
     truncateSavepoints(0);
     settings.endTransaction(committed);

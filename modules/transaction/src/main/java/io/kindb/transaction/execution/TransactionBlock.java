@@ -1,5 +1,6 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.transaction.IsolationLevel;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.kvclient.StatementQueue;
@@ -70,6 +71,11 @@ final class TransactionBlock implements Transaction {
         .getTransactionSchema()
         .expandDeletes(settings.cancellation())
         .then(_ -> new StatementRun<>(state, kind, settings, body).execute());
+  }
+
+  @Override
+  public void setIsolationLevel(IsolationLevel level) {
+    state.setIsolationLevel(level);
   }
 
   @Override

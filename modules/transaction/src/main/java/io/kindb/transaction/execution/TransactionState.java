@@ -48,7 +48,7 @@ final class TransactionState {
   private final WriteBuffer buffer;
   private final CascadeExpander expander;
   private final TransactionSchema transactionSchema = new TransactionSchema(this);
-  private final @Nullable Snapshot repeatableSnapshot;
+  private @Nullable Snapshot repeatableSnapshot;
   private ConstraintTiming timing = ConstraintTiming.DECLARED;
 
   private @Nullable TransactionId age;
@@ -74,6 +74,13 @@ final class TransactionState {
     gateway = resources.gateway();
     buffer = new WriteBuffer(gateway);
     expander = new CascadeExpander(this, buffer);
+    setIsolationLevel(isolationLevel);
+  }
+
+  void setIsolationLevel(IsolationLevel isolationLevel) {
+    if (repeatableSnapshot != null) {
+      repeatableSnapshot.close();
+    }
     repeatableSnapshot =
         isolationLevel == IsolationLevel.REPEATABLE_READ ? new Snapshot(gateway, true) : null;
   }
