@@ -48,6 +48,10 @@ record TablePair(Layout layout, Action action) {
     return action == Action.CASCADE || action == Action.SET_NULL;
   }
 
+  boolean changesChildrenOnUpdate() {
+    return action == Action.CASCADE;
+  }
+
   String getParents() {
     return formatTableName("parents");
   }

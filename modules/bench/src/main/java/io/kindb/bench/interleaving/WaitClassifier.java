@@ -241,7 +241,7 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
     if (writesChildren == writesChildren(other)) {
       return keyChange.mayNameSameRow(other);
     }
-    return trace.tables().changesChildrenOnDelete() && (!writesChildren || other.freesKey());
+    return writesChildren ? trace.tables().changesChildrenOnDelete() && other.freesKey() : trace.tables().changesChildrenOnUpdate();
   }
 
   private boolean writesChildren(Step write) {

@@ -29,6 +29,10 @@ class WaitClassifierTest {
 
   private static final TablePair TABLES =
       new TablePair(TablePair.Layout.SCATTERED, TablePair.Action.NO_ACTION);
+  private static final TablePair SET_NULL_TABLES =
+      new TablePair(TablePair.Layout.SCATTERED, TablePair.Action.SET_NULL);
+  private static final TablePair CASCADE_TABLES =
+      new TablePair(TablePair.Layout.SCATTERED, TablePair.Action.CASCADE);
   private static final Outcome DONE = new Outcome.RowCount(0);
   private static final Outcome WRITTEN = new Outcome.RowCount(1);
   private static final Outcome DEADLOCK = new Outcome.Failure("40P01", "", "", "", "");
@@ -47,8 +51,9 @@ class WaitClassifierTest {
   @BeforeAll
   static void connectWorker() throws Exception {
     var subject = new Database(List.of(POSTGRES.getHost()), "postgres", "kindb", "", List.of());
-    InterleavingTester.recreateTables(subject, List.of(TABLES));
-    InterleavingTester.recreateTables(POSTGRES.getDatabase(), List.of(TABLES));
+    var tables = List.of(TABLES, SET_NULL_TABLES, CASCADE_TABLES);
+    InterleavingTester.recreateTables(subject, tables);
+    InterleavingTester.recreateTables(POSTGRES.getDatabase(), tables);
     worker =
         new InterleavingWorker(
             new ComparisonSettings(subject, POSTGRES.getDatabase(), 0, 1, 1, 1, 0), 0);
@@ -193,6 +198,22 @@ class WaitClassifierTest {
   }
 
   @Test
+  void keyChangeMayPassAfterDeletedChildrenUnlessItCascades() throws Exception {
+    assertThat(classifyKeyChangeAfterChildDelete(SET_NULL_TABLES))
+        .contains(WaitExplanation.CHECK_OF_NEWEST_ROWS);
+    assertThat(classifyKeyChangeAfterChildDelete(CASCADE_TABLES)).isEmpty();
+  }
+
+  private static Optional<WaitExplanation> classifyKeyChangeAfterChildDelete(TablePair tables) throws Exception {
+    var steps =
+        List.of(
+            SNAPSHOT,
+            createWrite(0, "DELETE FROM " + tables.getChildren() + " WHERE parent_id = 0"),
+            createWrite(2, "UPDATE " + tables.getParents() + " SET id = 5 WHERE id = 0"), createCommit(0));
+    return classifyLastStep(tables, steps, Map.of(0, DONE, 2, WRITTEN));
+  }
+
+  @Test
   void referenceMayNotPassUnderAReplacedParent() throws Exception {
     var steps =
         List.of(
@@ -261,6 +282,12 @@ class WaitClassifierTest {
   private static Optional<WaitExplanation> classifyLastStep(
       List<Step> steps, Map<Integer, Outcome> responses, Integer... waitingSessions)
       throws Exception {
+    return classifyLastStep(TABLES, steps, responses, waitingSessions);
+  }
+
+  private static Optional<WaitExplanation> classifyLastStep(
+      TablePair tables, List<Step> steps, Map<Integer, Outcome> responses, Integer... waitingSessions)
+      throws Exception {
     var script = new ArrayList<Step>();
     for (int session = 0; session < AUTOCOMMIT_SESSION; session++) {
       script.add(
@@ -272,7 +299,7 @@ class WaitClassifierTest {
                   : "BEGIN"));
     }
     script.addAll(steps);
-    Trace trace = worker.replayScript(TABLES, new KeyRange(0), script);
+    Trace trace = worker.replayScript(tables, new KeyRange(0), script);
     var entries = new ArrayList<>(trace.entries().subList(0, script.size()));
     Trace.Entry last = entries.removeLast();
     var observation =
@@ -294,6 +321,6 @@ class WaitClassifierTest {
         (expected == null) == (actual == null)
             ? null
             : new Trace.DelayedResponse(session, expected == null ? actual : expected);
-    return worker.findExplanation(new Trace(TABLES, trace.keys(), entries, delayed));
+    return worker.findExplanation(new Trace(tables, trace.keys(), entries, delayed));
   }
 }

@@ -1,0 +1,12 @@
+# A rule of the interleaving comparison assumed an ON UPDATE action
+
+Found by `kindb bench interleavings`, seed 1103. Under REPEATABLE READ, a transaction changes a parent's key after another has deleted its
+children. PostgreSQL gives 40001, because its foreign-key check tries to lock children that only its snapshot has. KinDB checks the newest
+references, finds none, and succeeds. No row dangles and no update is lost; [the manual](../docs/transactions.md#differences-from-postgresql) lists the difference.
+
+`CHECK_OF_NEWEST_ROWS` did not excuse it. The rule excludes a key change that may write the other transaction's rows, and it assumed that of every
+table with an ON DELETE action. The SET NULL tables have no ON UPDATE action, so the rule now treats their key changes like those of NO ACTION.
+Its experiment on PostgreSQL is unchanged, and so is the database.
+
+Test: `WaitClassifierTest.keyChangeMayPassAfterDeletedChildrenUnlessItCascades`, which failed before. It also shows that the same trace stays
+unexplained under ON UPDATE CASCADE.
