@@ -52,7 +52,9 @@ public record Interval(int months, int days, long micros) {
 
   /** Carries the fraction of each field into the next smaller one. */
   private static Interval fromFractions(double months, double days, double micros) {
-    if (!(fitsBits(months, Integer.SIZE) && fitsBits(days, Integer.SIZE) && fitsBits(micros, Long.SIZE))) {
+    if (!(fitsBits(months, Integer.SIZE)
+        && fitsBits(days, Integer.SIZE)
+        && fitsBits(micros, Long.SIZE))) {
       throw createRangeError();
     }
     double carriedDays = roundToMicros((months - (int) months) * DAYS_PER_MONTH);

@@ -241,7 +241,9 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
     if (writesChildren == writesChildren(other)) {
       return keyChange.mayNameSameRow(other);
     }
-    return writesChildren ? trace.tables().changesChildrenOnDelete() && other.freesKey() : trace.tables().changesChildrenOnUpdate();
+    return writesChildren
+        ? trace.tables().changesChildrenOnDelete() && other.freesKey()
+        : trace.tables().changesChildrenOnUpdate();
   }
 
   private boolean writesChildren(Step write) {

@@ -204,12 +204,14 @@ class WaitClassifierTest {
     assertThat(classifyKeyChangeAfterChildDelete(CASCADE_TABLES)).isEmpty();
   }
 
-  private static Optional<WaitExplanation> classifyKeyChangeAfterChildDelete(TablePair tables) throws Exception {
+  private static Optional<WaitExplanation> classifyKeyChangeAfterChildDelete(TablePair tables)
+      throws Exception {
     var steps =
         List.of(
             SNAPSHOT,
             createWrite(0, "DELETE FROM " + tables.getChildren() + " WHERE parent_id = 0"),
-            createWrite(2, "UPDATE " + tables.getParents() + " SET id = 5 WHERE id = 0"), createCommit(0));
+            createWrite(2, "UPDATE " + tables.getParents() + " SET id = 5 WHERE id = 0"),
+            createCommit(0));
     return classifyLastStep(tables, steps, Map.of(0, DONE, 2, WRITTEN));
   }
 
@@ -286,7 +288,10 @@ class WaitClassifierTest {
   }
 
   private static Optional<WaitExplanation> classifyLastStep(
-      TablePair tables, List<Step> steps, Map<Integer, Outcome> responses, Integer... waitingSessions)
+      TablePair tables,
+      List<Step> steps,
+      Map<Integer, Outcome> responses,
+      Integer... waitingSessions)
       throws Exception {
     var script = new ArrayList<Step>();
     for (int session = 0; session < AUTOCOMMIT_SESSION; session++) {

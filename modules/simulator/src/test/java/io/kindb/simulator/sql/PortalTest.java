@@ -377,14 +377,63 @@ class PortalTest extends TwoSessionTestBase {
   }
 
   @Test
-  void lockingPortalOutlastsARollbackToASavepointAfterItsBind() {
-    client.prepare("lock", "SELECT id FROM t ORDER BY id FOR UPDATE");
+  void uncorrelatedLockingSubqueryOutlastsARollbackToASavepointAfterItsBind() {
+    rollbackFirstExecute(
+        "SELECT id + (SELECT id FROM t WHERE id = 1 FOR UPDATE) FROM t ORDER BY id", 1);
+
+    assertThat(fetchIds("cursor", 0)).containsExactly("3", "4");
+    assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE NOWAIT")).hasSize(3);
+  }
+
+  @Test
+  void portalWhoseUnsentRowsLostTheirLocksIsRefused() {
+    rollbackFirstExecute("SELECT DISTINCT id FROM (SELECT id FROM t FOR UPDATE) s", 1);
+
+    assertFails(SqlState.FEATURE_NOT_SUPPORTED, () -> fetchIds("cursor", 0));
+  }
+
+  @Test
+  void finishedPortalOutlastsARollbackToASavepointAfterItsBind() {
+    rollbackFirstExecute("SELECT id FROM t FOR UPDATE", 0);
+
+    assertThat(fetchIds("cursor", 0)).isEmpty();
+  }
+
+  @Test
+  void sequenceCallsOutlastARollbackToASavepointAfterTheirBind() {
+    client.executeQuery("CREATE SEQUENCE q");
+    rollbackFirstExecute("SELECT nextval('q') FROM t", 1);
+
+    assertThat(fetchIds("cursor", 0)).containsExactly("2", "3");
+  }
+
+  @Test
+  void sleepsOfDifferentRowsDoNotOverlap() {
+    client.executeQuery("SET statement_timeout = 2500");
+    assertFails(
+        SqlState.QUERY_CANCELED,
+        () -> client.executeQuery("SELECT pg_sleep(1) FROM generate_series(1, 3)"));
+  }
+
+  private void rollbackFirstExecute(String sql, int rowLimit) {
+    client.prepare("lock", sql);
     client.executeQuery("BEGIN");
     bindPortal("cursor", "lock");
     client.executeQuery("SAVEPOINT s");
-    fetchIds("cursor", 1);
-
+    fetchIds("cursor", rowLimit);
     client.executeQuery("ROLLBACK TO s");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM t ORDER BY id FOR UPDATE",
+        "SELECT (SELECT id FROM t WHERE id = n FOR UPDATE) FROM generate_series(1, 3) n",
+        "SELECT (SELECT id FROM t WHERE id = o.id FOR UPDATE) FROM t o ORDER BY -o.id DESC",
+        "SELECT id FROM t o WHERE EXISTS (SELECT FROM t WHERE id = o.id FOR UPDATE) ORDER BY id"
+      })
+  void lockingPortalOutlastsARollbackToASavepointAfterItsBind(String sql) {
+    rollbackFirstExecute(sql, 1);
 
     assertThat(fetchIds("cursor", 0)).containsExactly("2", "3");
     assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE SKIP LOCKED"))

@@ -12,7 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Checks the planner on random statements. {@code -Dqueries.seeds=N} sets the number of scripts.
+ * Checks the planner on random statements. {@code -Dqueries.seeds=N} sets the number of scripts,
+ * and {@code -Dqueries.firstSeed=N} the first seed.
  */
 class RandomQueryTest {
   private static final int STATEMENT_COUNT = 500;
@@ -63,6 +64,7 @@ class RandomQueryTest {
   }
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("queries.seeds", 3));
+    long firstSeed = Long.getLong("queries.firstSeed", 1);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("queries.seeds", 3));
   }
 }

@@ -11,7 +11,6 @@ import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.expression.BoundExpression;
-import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.CandidateCache;
 import io.kindb.sql.expression.LongCall;
 import io.kindb.sql.role.Privileges;
@@ -21,7 +20,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -307,56 +305,13 @@ public final class Frame extends SessionEvaluation {
     return values;
   }
 
-  /** Returns whether {@code expression} calls a sequence or advisory lock function. */
   boolean hasSideEffects(BoundExpression expression) {
-    List<Slot> slots = execution.getSlots();
-    return !slots.isEmpty()
-        && expression.containsMatch(
-            node -> node instanceof BoundSlot slot && slots.get(slot.index()).hasSideEffects());
+    return !Effects.collectEffects(execution.getSlots(), List.of(expression)).isEmpty();
   }
 
-  /**
-   * Returns whether the rows of {@code expressions} must be evaluated one at a time, so that their
-   * calls do not interleave, and no advisory lock is taken for a row that is never read.
-   */
+  /** See {@link Effects#requiresSingleRows}. */
   boolean requiresSingleRows(List<BoundExpression> expressions) {
-    List<Slot> slots = execution.getSlots();
-    return !slots.isEmpty()
-        && (repeatsSequence(expressions)
-            || expressions.stream()
-                .anyMatch(
-                    expression ->
-                        expression.containsMatch(
-                            node ->
-                                node instanceof BoundSlot slot
-                                    && slots.get(slot.index()) instanceof AdvisoryLockCall)));
-  }
-
-  /**
-   * Returns whether {@code expressions} may use one sequence twice, or share it with another kind
-   * of call.
-   */
-  private boolean repeatsSequence(List<BoundExpression> expressions) {
-    var calls = new ArrayList<SequenceCall>();
-    expressions.forEach(expression -> collectSequenceCalls(expression, calls));
-    if (!calls.isEmpty() && execution.readsOwnSequenceValues()) {
-      return true;
-    }
-    return calls.size() > 1
-        && calls.stream().map(SequenceCall::sequence).filter(Objects::nonNull).distinct().count()
-            < calls.size();
-  }
-
-  private void collectSequenceCalls(BoundExpression expression, List<SequenceCall> calls) {
-    List<BoundExpression> operands = expression.operands();
-    if (expression instanceof BoundSlot reference) {
-      Slot slot = execution.getSlots().get(reference.index());
-      operands = slot.operands();
-      if (slot instanceof SequenceCall call) {
-        calls.add(call);
-      }
-    }
-    operands.forEach(operand -> collectSequenceCalls(operand, calls));
+    return Effects.collectEffects(execution.getSlots(), expressions).requiresSingleRows(execution);
   }
 
   /** Splits {@code items} into chunks whose reads may be in progress together. */

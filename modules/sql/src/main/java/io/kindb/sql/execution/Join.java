@@ -51,21 +51,36 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
   public RowSource open(Frame frame, long rowLimit) {
     Matcher matcher = right.open(frame);
     RowSource leftRows = left.openMeasuredExpecting(frame, rowLimit);
-    var window = new RowWindow(frame.getConcurrentRowCount(), right.isKeyLookup());
+    boolean isSerial =
+        frame.requiresSingleRows(List.of(condition))
+            || (right instanceof LateralInput
+                && frame.getExecution().getSlots().stream().anyMatch(Effects::isSerialCall));
+    var window =
+        isSerial
+            ? new RowWindow(1, false)
+            : new RowWindow(frame.getConcurrentRowCount(), right.isKeyLookup());
     return leftRows.flatMapBatches(
-        batch -> window.processRows(batch, rows -> joinRows(frame, matcher, rows)));
+        batch -> window.processRows(batch, rows -> joinRows(frame, matcher, rows, isSerial)));
   }
 
-  private RowSource joinRows(Frame frame, Matcher matcher, List<@Nullable Object[]> leftRows) {
+  private RowSource joinRows(
+      Frame frame, Matcher matcher, List<@Nullable Object[]> leftRows, boolean isSerial) {
     Iterator<@Nullable Object[]> remainingRows = leftRows.iterator();
     return RowSource.defer(
         matcher
             .openCandidates(leftRows)
             .map(
-                sources ->
-                    coalesceBatches(
-                        ConcatenatedSource.of(
-                            sources, source -> joinRow(frame, remainingRows.next(), source)))));
+                sources -> {
+                  RowSource joined =
+                      ConcatenatedSource.of(
+                          sources,
+                          source ->
+                              joinRow(
+                                  frame,
+                                  remainingRows.next(),
+                                  isSerial ? RowWindow.splitBatches(source, 1) : source));
+                  return isSerial ? joined : coalesceBatches(joined);
+                }));
   }
 
   private RowSource joinRow(Frame frame, @Nullable Object[] leftRow, RowSource candidates) {

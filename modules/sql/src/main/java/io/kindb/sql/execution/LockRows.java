@@ -274,6 +274,7 @@ public record LockRows(
         List<@Nullable Object[]> batch, long maxCount) {
       int rowCount = (int) Math.min(maxCount, batch.size());
       unlockedRows = batch.subList(rowCount, batch.size());
+      frame.getExecution().recordLockRequest();
       return locker
           .lockRows(frame, batch.subList(0, rowCount), mode, policy)
           .map(

@@ -3,6 +3,7 @@ package io.kindb.sql.execution;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces each row with the values of {@code expressions}. */
@@ -23,13 +24,27 @@ public record Project(Operator input, List<BoundExpression> expressions) impleme
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    RowSource source = input.openMeasured(frame, rowLimit);
+    return openBelow(frame, rowLimit, List.of());
+  }
+
+  /**
+   * The calls of stacked projections alternate, so {@code outerExpressions} count as this one's.
+   */
+  private RowSource openBelow(Frame frame, long rowLimit, List<BoundExpression> outerExpressions) {
+    List<BoundExpression> rowExpressions =
+        outerExpressions.isEmpty()
+            ? expressions
+            : Stream.concat(expressions.stream(), outerExpressions.stream()).toList();
+    RowSource source =
+        input instanceof Project inner && inner.expressions.stream().anyMatch(frame::hasSideEffects)
+            ? inner.openBelow(frame, rowLimit, rowExpressions)
+            : input.openMeasured(frame, rowLimit);
     if (copiesColumns()) {
       return source.mapRows(row -> frame.evaluateAll(expressions, row));
     }
     // A row beyond the limit must raise no error and have no effect.
     var window =
-        frame.requiresSingleRows(expressions)
+        frame.requiresSingleRows(rowExpressions)
             ? new RowWindow(1, false)
             : new RowWindow(FIRST_WINDOW_ROW_COUNT, true);
     return Limit.truncateSource(source, rowLimit)

@@ -34,6 +34,8 @@ public final class StatementExecution {
   private @Nullable OperatorProfile profile;
   private @Nullable LockRows demandedOperator;
   private @Nullable RowDemand demand;
+  private boolean locksSubqueriesOnDemand;
+  private Runnable lockListener = () -> {};
   private long turnWork;
   private @Nullable Promise<Unit> nextTurn;
   private boolean closed;
@@ -59,6 +61,24 @@ public final class StatementExecution {
   public void setDemand(LockRows operator, RowDemand demand) {
     demandedOperator = operator;
     this.demand = demand;
+  }
+
+  /** {@code lockListener} runs whenever a locking clause requests locks. */
+  public void setLockListener(Runnable lockListener) {
+    this.lockListener = lockListener;
+  }
+
+  void recordLockRequest() {
+    lockListener.run();
+  }
+
+  /** Makes a locking subquery run only for a row that is read. */
+  public void setLocksSubqueriesOnDemand(boolean locksSubqueriesOnDemand) {
+    this.locksSubqueriesOnDemand = locksSubqueriesOnDemand;
+  }
+
+  public boolean locksSubqueriesOnDemand() {
+    return locksSubqueriesOnDemand;
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal operators at two positions of a plan are distinct.

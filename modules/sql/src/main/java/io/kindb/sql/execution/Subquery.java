@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param type the type of the value; for {@link Kind#SET}, that of its elements
  * @param operands the values of the enclosing row that {@code query} reads as its arguments
+ * @param effects those of one run of {@code query}
  */
-public record Subquery(Kind kind, Operator query, SqlType type, List<BoundExpression> operands)
+public record Subquery(
+    Kind kind, Operator query, SqlType type, List<BoundExpression> operands, Effects effects)
     implements Slot.Deferred {
   /** How the value is derived from the first column of the rows. */
   public enum Kind {

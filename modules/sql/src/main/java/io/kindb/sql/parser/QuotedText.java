@@ -83,7 +83,9 @@ final class QuotedText {
     int distance = 0;
     boolean hasLineBreak = false;
     boolean inComment = false;
-    for (int next = cursor.peekCharacter(0); next != SourceCursor.END_OF_INPUT; next = cursor.peekCharacter(++distance)) {
+    for (int next = cursor.peekCharacter(0);
+        next != SourceCursor.END_OF_INPUT;
+        next = cursor.peekCharacter(++distance)) {
       if (next == '\n' || next == '\r') {
         hasLineBreak = true;
         inComment = false;

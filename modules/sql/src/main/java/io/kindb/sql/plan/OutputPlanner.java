@@ -152,6 +152,7 @@ record OutputPlanner(
             node ->
                 node instanceof BoundSlot slot
                     && (context.getSlot(slot).hasSideEffects()
-                        || (limited && context.getSlot(slot) instanceof Subquery)));
+                        || (context.getSlot(slot) instanceof Subquery subquery
+                            && (limited || subquery.effects().locksRows()))));
   }
 }

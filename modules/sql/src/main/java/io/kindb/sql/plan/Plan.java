@@ -3,6 +3,7 @@ package io.kindb.sql.plan;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.sql.copy.CopyFormat;
+import io.kindb.sql.execution.Effects;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.type.SqlType;
@@ -32,7 +33,16 @@ public record Plan(
     List<Slot> slots,
     boolean prefersLiterals,
     boolean usesTables,
-    List<TableSchema> tables) {
+    List<TableSchema> tables,
+    int lockingClauseCount) {
+  /**
+   * Returns whether rows are locked, and only by subqueries that can wait for a client's demand.
+   */
+  public boolean canLockSubqueriesOnDemand() {
+    return lockingClauseCount > 0
+        && Effects.countClausesOnDemand(slots, root) == lockingClauseCount;
+  }
+
   /** Returns whether a run calls a sequence, advisory lock or signal function. */
   public boolean hasSideEffects() {
     return !slots.isEmpty() && slots.stream().anyMatch(Slot::hasSideEffects);

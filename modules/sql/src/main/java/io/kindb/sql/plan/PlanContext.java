@@ -15,9 +15,9 @@ import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ddl.BoundIndex;
 import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.execution.Effects;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.SequenceCall;
-import io.kindb.sql.execution.SleepCall;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.BoundColumn;
@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the planning of one statement reads, and the slots that it defines. */
@@ -70,7 +71,7 @@ final class PlanContext {
   private int effectCount;
   private final Map<List<Integer>, BoundIndex> boundIndexes = new HashMap<>();
   private final Set<TableSchema> resolvedTables = new LinkedHashSet<>();
-  private boolean locksRows;
+  private int lockingClauseCount;
   private boolean prefersLiterals;
   private boolean usesTables;
   private int stackedOperatorCount;
@@ -198,7 +199,7 @@ final class PlanContext {
 
   BoundSlot addSlot(Slot slot, SqlType type, int typeModifier) {
     slots.add(slot);
-    effectCount += slot.hasSideEffects() || slot instanceof SleepCall ? 1 : 0;
+    effectCount += Effects.isCall(slot) ? 1 : 0;
     return new BoundSlot(slots.size() - 1, type, typeModifier);
   }
 
@@ -284,7 +285,7 @@ final class PlanContext {
   }
 
   void recordRowLock() {
-    locksRows = true;
+    lockingClauseCount++;
     effectCount++;
   }
 
@@ -297,7 +298,21 @@ final class PlanContext {
   }
 
   boolean locksRows() {
-    return locksRows;
+    return lockingClauseCount > 0;
+  }
+
+  int getLockingClauseCount() {
+    return lockingClauseCount;
+  }
+
+  /** Returns a supplier of the effects of all that is planned between now and its call. */
+  Supplier<Effects> recordEffects() {
+    int firstSlotIndex = slots.size();
+    int firstClauseIndex = lockingClauseCount;
+    return () ->
+        new Effects(
+            slots.subList(firstSlotIndex, slots.size()).stream().filter(Effects::isCall).toList(),
+            IntStream.range(firstClauseIndex, lockingClauseCount).boxed().toList());
   }
 
   /**

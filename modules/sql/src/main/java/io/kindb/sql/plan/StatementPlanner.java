@@ -219,6 +219,7 @@ final class StatementPlanner {
         context.getSlots(),
         context.prefersLiterals(),
         context.usesTables(),
-        context.listTables());
+        context.listTables(),
+        context.getLockingClauseCount());
   }
 }

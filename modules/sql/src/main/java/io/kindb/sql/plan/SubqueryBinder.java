@@ -5,6 +5,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.execution.Aggregate;
+import io.kindb.sql.execution.Effects;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.SetMembership;
@@ -17,6 +18,7 @@ import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.ComparisonOperator;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Plans one subquery of an expression, and binds the slot through which its value is read. */
 final class SubqueryBinder {
@@ -24,13 +26,16 @@ final class SubqueryBinder {
   private final Query query;
   private final QueryPlan plan;
   private final List<BoundExpression> arguments;
+  private final Effects effects;
 
   SubqueryBinder(ClauseBinder clause, Query query) {
     this.query = query;
     context = clause.getContext();
     Environment nested = Environment.createNested(clause);
+    Supplier<Effects> recordedEffects = context.recordEffects();
     plan = context.planSubquery(nested, query).resolveUnknownTypes(context);
     arguments = nested.getArguments();
+    effects = recordedEffects.get();
   }
 
   BoundExpression bindExists() {
@@ -39,7 +44,9 @@ final class SubqueryBinder {
             ? selectList.input()
             : plan.operator();
     return context.addSlot(
-        new Subquery(Subquery.Kind.EXISTS, rows, SqlType.BOOLEAN, arguments), SqlType.BOOLEAN, -1);
+        new Subquery(Subquery.Kind.EXISTS, rows, SqlType.BOOLEAN, arguments, effects),
+        SqlType.BOOLEAN,
+        -1);
   }
 
   /**
@@ -65,7 +72,7 @@ final class SubqueryBinder {
   BoundExpression bindScalar() {
     BoundExpression column = getOnlyColumn();
     return context.addSlot(
-        new Subquery(Subquery.Kind.SCALAR, plan.operator(), column.type(), arguments),
+        new Subquery(Subquery.Kind.SCALAR, plan.operator(), column.type(), arguments, effects),
         column.type(),
         column.typeModifier());
   }
@@ -90,7 +97,8 @@ final class SubqueryBinder {
       return new BoundArrayComparison(
           operator, all, operands.getFirst(), addArraySlot(elements, listType));
     }
-    var set = new Subquery(Subquery.Kind.SET, elements, operands.getFirst().type(), arguments);
+    var set =
+        new Subquery(Subquery.Kind.SET, elements, operands.getFirst().type(), arguments, effects);
     BoundExpression array = context.addSlot(set, listType, -1);
     BoundExpression contained =
         context.addSlot(new SetMembership(operands.getFirst(), set, array), SqlType.BOOLEAN, -1);
@@ -101,7 +109,7 @@ final class SubqueryBinder {
 
   private BoundExpression addArraySlot(Operator elements, SqlType arrayType) {
     return context.addSlot(
-        new Subquery(Subquery.Kind.ARRAY, elements, arrayType, arguments), arrayType, -1);
+        new Subquery(Subquery.Kind.ARRAY, elements, arrayType, arguments, effects), arrayType, -1);
   }
 
   private BoundExpression getOnlyColumn() {

@@ -249,9 +249,6 @@ final class ClientSession implements Session {
     if ((!syncFollows && !statement.isRefusedInBlock()) || statement.isCopyFrom()) {
       block.beginImplicit();
     }
-    if (portal.isAwaitingExecute()) {
-      portal.setExecuteSavepointNumber(block.getLastSavepointNumber());
-    }
     Promise<Boolean> sent = portal.sendRows(rowLimit, () -> startPortal(portal));
     lastParsed = null;
     return sent;

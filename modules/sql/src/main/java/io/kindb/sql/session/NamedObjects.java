@@ -117,10 +117,9 @@ final class NamedObjects {
     }
   }
 
-  Promise<Unit> holdPortals(MemoryBudget budget, long lastSavepointNumber, Interruption caller) {
+  Promise<Unit> holdPortals(MemoryBudget budget, Interruption caller) {
     return Batches.forEachInTurn(
-        List.copyOf(portals.values()),
-        portal -> portal.holdRows(budget, lastSavepointNumber, caller));
+        List.copyOf(portals.values()), portal -> portal.holdRows(budget, caller));
   }
 
   void closePortals() {
@@ -134,6 +133,7 @@ final class NamedObjects {
         .filter(name -> getPortal(name).getSavepointNumber() >= savepointNumber)
         .toList()
         .forEach(this::closePortal);
+    portals.values().forEach(portal -> portal.recordRollback(savepointNumber));
   }
 
   static void checkCount(int count, int maxCount, String kind) {

@@ -49,6 +49,9 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     /** Reports that the statement locks no row beyond {@link #getRequestedRowCount}. */
     default void recordLockingOnDemand() {}
 
+    /** Reports new locks, which may be those of rows that the client has not yet asked for. */
+    default void recordAdvanceLocks(long lastSavepointNumber) {}
+
     /** Completes when an attempt may run its plan. */
     default Promise<Unit> awaitExecute(RowAccess rows) {
       return Promise.done();
@@ -185,14 +188,19 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
 
   private Promise<Unit> executePlan(Plan plan, Invocation invocation) {
     var execution = new StatementExecution(services, invocation, plan.slots());
-    LockRows locking =
-        getResolver().getRequestedRowCount() == Operator.NO_LIMIT
-                || state.getBlock().isAutocommit()
-                || plan.copyFormat() != null
-            ? null
-            : LockRows.findOutermost(plan.root());
-    if (locking != null) {
+    boolean hasRowLimit =
+        getResolver().getRequestedRowCount() != Operator.NO_LIMIT
+            && !state.getBlock().isAutocommit()
+            && plan.copyFormat() == null;
+    LockRows locking = hasRowLimit ? LockRows.findOutermost(plan.root()) : null;
+    execution.setLocksSubqueriesOnDemand(hasRowLimit && plan.canLockSubqueriesOnDemand());
+    if (locking != null || execution.locksSubqueriesOnDemand()) {
       getResolver().recordLockingOnDemand();
+    } else if (plan.command() == Command.SELECT_FOR_UPDATE) {
+      execution.setLockListener(
+          () -> getResolver().recordAdvanceLocks(state.getBlock().getLastSavepointNumber()));
+    }
+    if (locking != null) {
       locking.recordPartialRead(execution.getRootFrame(), plan.root(), Operator.NO_LIMIT);
       execution.setDemand(
           locking, readsMore -> awaitDemand(plan, execution, invocation.rows(), readsMore));
@@ -201,7 +209,22 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
             () ->
                 plan.root()
                     .open(execution.getRootFrame(), Operator.NO_LIMIT)
-                    .forEachBatch(batch -> acceptBatch(plan, execution, invocation.rows(), batch)))
+                    .forEachBatch(
+                        batch -> {
+                          Promise<Unit> accepted =
+                              acceptBatch(plan, execution, invocation.rows(), batch);
+                          return execution.locksSubqueriesOnDemand()
+                              ? accepted
+                                  .then(
+                                      _ ->
+                                          awaitDemand(
+                                              plan,
+                                              execution,
+                                              invocation.rows(),
+                                              /* readsMore= */ true))
+                                  .map(_ -> Unit.VALUE)
+                              : accepted;
+                        }))
         .andFinally(execution::close);
   }
 

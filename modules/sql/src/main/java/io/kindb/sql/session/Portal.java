@@ -3,6 +3,7 @@ package io.kindb.sql.session;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -49,7 +50,7 @@ final class Portal implements PlanRun.PlanResolver {
   private boolean locksOnDemand;
   private long requestedRowCount;
 
-  /** The number of the last savepoint when unsent rows were locked or had their effects. */
+  /** The number of the last savepoint when unsent rows were locked. */
   private long executeSavepointNumber;
 
   /** The number of the session's last savepoint when the portal was bound or, later, started. */
@@ -105,11 +106,7 @@ final class Portal implements PlanRun.PlanResolver {
   }
 
   long getSavepointNumber() {
-    return Math.max(savepointNumber, executeSavepointNumber);
-  }
-
-  void setExecuteSavepointNumber(long executeSavepointNumber) {
-    this.executeSavepointNumber = executeSavepointNumber;
+    return savepointNumber;
   }
 
   void setSavepointNumber(long savepointNumber) {
@@ -123,11 +120,6 @@ final class Portal implements PlanRun.PlanResolver {
   /** Returns false after a failure, and after the end of a statement that returns no rows. */
   boolean isRunnable() {
     return runnable;
-  }
-
-  /** Returns whether the statement has neither produced rows nor had an effect. */
-  boolean isAwaitingExecute() {
-    return sender == null || snapshotTaken != null;
   }
 
   /** Starts a query before its Execute. Completes when it has taken its snapshot. */
@@ -149,8 +141,23 @@ final class Portal implements PlanRun.PlanResolver {
 
   @Override
   public void recordLockingOnDemand() {
-    executeSavepointNumber = 0;
     locksOnDemand = true;
+  }
+
+  @Override
+  public void recordAdvanceLocks(long lastSavepointNumber) {
+    executeSavepointNumber = lastSavepointNumber;
+  }
+
+  /** Fails the next Execute if the rollback to a savepoint has unlocked unsent rows. */
+  void recordRollback(long rolledBackSavepointNumber) {
+    if (unsentRows != null && executeSavepointNumber >= rolledBackSavepointNumber) {
+      close();
+      sender =
+          Promise.failed(
+              SqlException.createUnsupported(
+                  "resuming a portal whose unsent rows were locked in a rolled-back savepoint"));
+    }
   }
 
   @Override
@@ -227,12 +234,9 @@ final class Portal implements PlanRun.PlanResolver {
    * caller} is cancelled, a failure stays in the portal until its next Execute, which may never
    * come.
    */
-  Promise<Unit> holdRows(MemoryBudget budget, long lastSavepointNumber, Interruption caller) {
+  Promise<Unit> holdRows(MemoryBudget budget, Interruption caller) {
     if (unsentRows == null || locksOnDemand) {
       return Promise.done();
-    }
-    if (getRequestedRowCount() != Operator.NO_LIMIT) {
-      executeSavepointNumber = lastSavepointNumber;
     }
     requestedRowCount = Operator.NO_LIMIT;
     return interruption

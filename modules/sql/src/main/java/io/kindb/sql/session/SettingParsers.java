@@ -24,7 +24,7 @@ final class SettingParsers {
       Pattern.compile(
           "\\s*+(?:(?<integer>[+-]?(?:0[xX]\\p{XDigit}{1,15}+|0[0-7]{0,18}+|[1-9]\\d{0,17}+))(?![.eE])"
               + "|(?=[+-]?(?:0[0-7]*+|[1-9]\\d*+)?[.eE])"
- + "(?<decimal>[+-]?(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?))"
+              + "(?<decimal>[+-]?(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?))"
               + "\\s*+(?<unit>[a-zA-Z]*+)\\s*+");
 
   private static final List<String> MEMORY_UNITS = List.of("B", "kB", "MB", "GB", "TB");
@@ -94,7 +94,8 @@ final class SettingParsers {
       DurationUnit[] units = DurationUnit.values();
       for (int index = 0; index < units.length; index++) {
         if (units[index].getSymbol().equals(getUnit(matcher, "ms"))) {
-          return convertQuantity(matcher, units[index].millis, units[Math.min(index + 1, units.length - 1)].millis);
+          return convertQuantity(
+              matcher, units[index].millis, units[Math.min(index + 1, units.length - 1)].millis);
         }
       }
     }
@@ -110,7 +111,9 @@ final class SettingParsers {
   private static long convertQuantity(Matcher quantity, double unitSize, double smallerUnitSize) {
     String integer = quantity.group("integer");
     double number =
-        integer != null ? Long.decode(integer).doubleValue() : Double.parseDouble(quantity.group("decimal"));
+        integer != null
+            ? Long.decode(integer).doubleValue()
+            : Double.parseDouble(quantity.group("decimal"));
     return (long) Math.rint(Math.rint(number * unitSize / smallerUnitSize) * smallerUnitSize);
   }
 
@@ -134,14 +137,12 @@ final class SettingParsers {
   /** Validates an amount of memory, and prints it in the largest unit that divides it. */
   static String normalizeMemory(String text) {
     Matcher matcher = QUANTITY.matcher(text);
-    int unitIndex =
-        matcher.matches()
-            ? MEMORY_UNITS.indexOf(getUnit(matcher, "kB"))
-            : -1;
+    int unitIndex = matcher.matches() ? MEMORY_UNITS.indexOf(getUnit(matcher, "kB")) : -1;
     long amount =
         unitIndex < 0
             ? 0
-            : convertQuantity(matcher, Math.pow(1024, unitIndex - 1), Math.pow(1024, unitIndex - 2));
+            : convertQuantity(
+                matcher, Math.pow(1024, unitIndex - 1), Math.pow(1024, unitIndex - 2));
     if (amount < MIN_MEMORY_KILOBYTES || amount > Integer.MAX_VALUE) {
       throw new IllegalArgumentException(
           "Give at least 64kB and less than 2TB, with the unit B, kB, MB, GB or TB.");

@@ -79,7 +79,7 @@ final class StatementDispatcher {
     return state
         .getCursors()
         .holdAll(interruption)
-        .then(_ -> objects.holdPortals(budget, block.getLastSavepointNumber(), interruption));
+        .then(_ -> objects.holdPortals(budget, interruption));
   }
 
   private Promise<StatementResult> executeDdl(DdlStatement statement, Interruption interruption) {

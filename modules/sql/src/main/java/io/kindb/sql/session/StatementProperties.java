@@ -33,8 +33,10 @@ record StatementProperties(
             || statement instanceof SessionStatement.RollbackToSavepoint,
         statement instanceof DmlStatement.Insert insert && insert.onConflict() == null,
         statement instanceof Statement.Copy copy && copy.from(),
-        (statement instanceof SessionStatement.Discard discard && discard.target() == SessionStatement.Discard.Target.ALL)
-            || (statement instanceof DdlStatement ddl && ddl.command() instanceof DdlCommand.DatabaseCommand),
+        (statement instanceof SessionStatement.Discard discard
+                && discard.target() == SessionStatement.Discard.Target.ALL)
+            || (statement instanceof DdlStatement ddl
+                && ddl.command() instanceof DdlCommand.DatabaseCommand),
         statement instanceof SessionStatement.Fetch fetch && fetch.returnsRows()
             ? fetch.cursorName()
             : null);

@@ -141,7 +141,9 @@ final class TransactionBlock {
   }
 
   private static IsolationLevel parseIsolationLevel(String level) {
-    return level.equals("repeatable read") ? IsolationLevel.REPEATABLE_READ : IsolationLevel.READ_COMMITTED;
+    return level.equals("repeatable read")
+        ? IsolationLevel.REPEATABLE_READ
+        : IsolationLevel.READ_COMMITTED;
   }
 
   void beginImplicit() {

@@ -1,6 +1,5 @@
 package io.kindb.sql.type;
 
-import java.util.regex.Pattern;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.ByteReader;
@@ -10,6 +9,7 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** The formats of the floating-point types. Output is the shortest text that reads back exactly. */
 record FloatCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec {
@@ -36,7 +36,8 @@ record FloatCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec 
       number += "p0";
     }
     double value = type == SqlType.REAL ? Float.parseFloat(number) : Double.parseDouble(number);
-    if (Double.isInfinite(value) || (value == 0 && hasNonZeroMantissa(number, isHexadecimal ? 'p' : 'e'))) {
+    if (Double.isInfinite(value)
+        || (value == 0 && hasNonZeroMantissa(number, isHexadecimal ? 'p' : 'e'))) {
       throw new SqlException(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
           TypeErrors.quoteInput(text) + " is out of range for type " + type.getSqlName());

@@ -1,11 +1,11 @@
 package io.kindb.transaction.execution;
 
-import io.kindb.transaction.IsolationLevel;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.kvclient.StatementQueue;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.IsolationLevel;
 import io.kindb.transaction.SchemaStaging;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
