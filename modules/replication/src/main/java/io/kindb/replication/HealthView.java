@@ -56,7 +56,8 @@ public record HealthView(
   private int computeRank(int nodeId, Configuration configuration) {
     NodeHealth health = getHealth(nodeId);
     List<Integer> voters = configuration.voters();
-    if (1 + voters.stream().filter(health.linkedNodeIds()::contains).count() <= voters.size() / 2) {
+    if (!configuration.hasQuorum(
+        voterId -> voterId == nodeId || health.linkedNodeIds().contains(voterId))) {
       return UNABLE_TO_LEAD;
     }
     int missingCount =

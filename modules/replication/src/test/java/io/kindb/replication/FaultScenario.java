@@ -2,6 +2,7 @@ package io.kindb.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.runtime.NetworkConditions;
 import io.kindb.simulator.runtime.SimulatedNetwork;
 import io.kindb.simulator.runtime.SimulatedNode;
@@ -44,6 +45,15 @@ final class FaultScenario {
       initialTargets.add(drawTarget());
     }
     targets.addAll(initialTargets);
+  }
+
+  /** Activates the latest cluster version on every node. */
+  FaultScenario upgradeNodes() {
+    for (TestNode node : cluster.nodes) {
+      node.clusterVersion = ClusterVersion.LATEST;
+      node.machine.getProcess().getClusterVersion().observeVersion(node.clusterVersion, "the test");
+    }
+    return this;
   }
 
   /** Returns the hash of the simulation's trace. */

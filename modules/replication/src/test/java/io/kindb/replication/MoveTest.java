@@ -3,6 +3,7 @@ package io.kindb.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import java.util.List;
@@ -148,6 +149,44 @@ final class MoveTest {
       cluster.awaitConvergence();
       assertThat(cluster.getNode(4).getStateMachine(GROUP_ID).getCommandCount()).isEqualTo(101);
     }
+  }
+
+  /** Node 3 is lost first, and its replacement as soon as the leader appends its promotion. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivesTheLossOfAReplacementDuringItsPromotion(boolean restartsSurvivors) {
+    TestCluster cluster = createCluster(7);
+    for (TestNode node : cluster.nodes) {
+      node.machine.kill();
+      node.clusterVersion = ClusterVersion.LATEST;
+      node.start();
+    }
+    cluster.moveGroup(GROUP_ID, List.of(1, 2, 3), 1);
+    cluster.getNode(3).machine.kill();
+    cluster.simulation.runFor(2_000);
+    TestNode leader = cluster.getNode(1);
+    long promotionIndex = leader.getStatus(GROUP_ID).lastLogIndex() + 2;
+    leader.getHost(GROUP_ID).reconfigureGroup(GROUP_ID, 1, List.of(1, 2, 4), 1);
+    cluster.simulation.runUntil(() -> leader.getStatus(GROUP_ID).lastLogIndex() >= promotionIndex);
+
+    cluster.getNode(4).machine.kill();
+    if (restartsSurvivors) {
+      for (TestNode node : cluster.nodes.subList(0, 2)) {
+        cluster.simulation.runUntil(
+            () -> node.getStatus(GROUP_ID).lastLogIndex() >= promotionIndex);
+      }
+      cluster.simulation.getNetwork().isolate(leader.machine);
+      cluster.simulation.runFor(100);
+      cluster.nodes.subList(0, 2).forEach(node -> node.machine.kill());
+      cluster.simulation.getNetwork().heal();
+      cluster.nodes.subList(0, 2).forEach(TestNode::start);
+    }
+    cluster.simulation.runFor(5_000);
+
+    assertThat(cluster.findLeader(GROUP_ID)).isNotNull();
+    cluster.moveGroup(GROUP_ID, List.of(1, 2, 5), 1);
+    cluster.awaitConvergence();
+    assertThat(cluster.getNode(5).getStateMachine(GROUP_ID).getCommandCount()).isEqualTo(101);
   }
 
   @Test

@@ -28,6 +28,12 @@ final class RandomFaultTest {
     new FaultScenario(seed, /* isDiskRestored= */ true).run();
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void keepsOneHistoryWithJointConfigurations(long seed) {
+    new FaultScenario(seed, /* isDiskRestored= */ seed % 2 == 0).upgradeNodes().run();
+  }
+
   @Test
   void repeatsTheSameTraceForOneSeed() {
     assertThat(new FaultScenario(7, true).run()).isEqualTo(new FaultScenario(7, true).run());

@@ -183,7 +183,7 @@ final class Election {
     if (getVoters().contains(nodeId)) {
       grantingNodeIds.add(nodeId);
     }
-    return grantingNodeIds.size() > getVoters().size() / 2;
+    return state.log.getLatestConfiguration().hasQuorum(grantingNodeIds::contains);
   }
 
   /**

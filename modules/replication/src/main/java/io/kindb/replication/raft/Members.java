@@ -1,7 +1,10 @@
 package io.kindb.replication.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.replication.Configuration;
 import java.util.SortedSet;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -14,11 +17,12 @@ final class Members {
   final MemberProgress local;
   private final RaftState state;
   private MemberProgress[] peers = {};
-  private int quorumSize;
+  private Configuration configuration;
 
   Members(RaftState state) {
     this.state = state;
     local = new MemberProgress(state, state.localNodeId, 0);
+    configuration = state.log.getLatestConfiguration();
     updateFromLog();
   }
 
@@ -38,7 +42,7 @@ final class Members {
 
   /** Returns how many peers make a majority of the voters together with the leader. */
   int getRequiredPeerCount() {
-    return local.isVoter ? quorumSize - 1 : quorumSize;
+    return configuration.voters().size() / 2 + (local.isVoter ? 0 : 1);
   }
 
   /** Follows a change of either configuration, and notifies the members that it removed. */
@@ -52,12 +56,11 @@ final class Members {
       }
     }
     peers = nodeIds.stream().map(this::findOrCreatePeer).toArray(MemberProgress[]::new);
-    Configuration configuration = state.log.getLatestConfiguration();
+    configuration = state.log.getLatestConfiguration();
     local.isVoter = configuration.isVoter(local.nodeId);
     for (MemberProgress peer : peers) {
       peer.isVoter = configuration.isVoter(peer.nodeId);
     }
-    quorumSize = configuration.voters().size() / 2 + 1;
   }
 
   /** Probes the learners, which can be sent a snapshot once their addition is committed. */
@@ -117,13 +120,11 @@ final class Members {
     if (candidate <= best) {
       return best;
     }
-    int voterCount = local.isVoter && value.applyAsLong(local) >= candidate ? 1 : 0;
-    for (MemberProgress peer : peers) {
-      if (peer.isVoter && value.applyAsLong(peer) >= candidate) {
-        voterCount++;
-      }
-    }
-    return voterCount >= quorumSize ? candidate : best;
+    IntPredicate hasReached =
+        nodeId ->
+            value.applyAsLong(nodeId == local.nodeId ? local : requireNonNull(findPeer(nodeId)))
+                >= candidate;
+    return configuration.hasQuorum(hasReached) ? candidate : best;
   }
 
   private MemberProgress findOrCreatePeer(int nodeId) {

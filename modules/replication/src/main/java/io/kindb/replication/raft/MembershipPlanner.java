@@ -3,6 +3,7 @@ package io.kindb.replication.raft;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.replication.Configuration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MembershipPlanner {
   private static final int MAX_PROMOTION_LAG = 256;
+  private static final int JOINT_CONFIGURATION_VERSION = 4;
 
   private final RaftState state;
   private final Members members;
@@ -34,7 +36,7 @@ final class MembershipPlanner {
    * that needs no change of members is still recorded, because that invalidates the older targets.
    */
   @Nullable Configuration planNextConfiguration() {
-    Configuration next = planMemberChange();
+    Configuration next = current.isJoint() ? planEndOfReplacement() : planMemberChange();
     return next == null && current.targetVersion() < targetVersion
         ? createConfiguration(current.voters(), current.learners())
         : next;
@@ -45,10 +47,10 @@ final class MembershipPlanner {
       if (!targetVoters.contains(nodeId)) {
         return createConfiguration(current.voters(), removeNode(current.learners(), nodeId));
       }
-      List<Integer> voters = addNode(current.voters(), nodeId);
+      Configuration promotion = createPromotion(nodeId);
       if (requireNonNull(members.findPeer(nodeId)).isCaughtUp(MAX_PROMOTION_LAG)
-          && state.isMajorityReachable(voters)) {
-        return createConfiguration(voters, removeNode(current.learners(), nodeId));
+          && state.isQuorumReachable(promotion)) {
+        return promotion;
       }
     }
     for (int nodeId : targetVoters) {
@@ -56,19 +58,61 @@ final class MembershipPlanner {
         return createConfiguration(current.voters(), addNode(current.learners(), nodeId));
       }
     }
-    return current.learners().isEmpty() ? planVoterRemoval() : null;
+    return current.learners().isEmpty() ? planVoterRemoval(current.voters()) : null;
   }
 
-  private @Nullable Configuration planVoterRemoval() {
-    for (int nodeId : current.voters()) {
-      List<Integer> voters = removeNode(current.voters(), nodeId);
-      if (nodeId != state.localNodeId
-          && !targetVoters.contains(nodeId)
-          && state.isMajorityReachable(voters)) {
-        return createConfiguration(voters, List.of());
-      }
+  /**
+   * A plain majority of four would need the old or the new voter, so the group would not survive
+   * the loss of a node and then of its replacement.
+   */
+  private Configuration createPromotion(int nodeId) {
+    List<Integer> removableIds = listRemovableVoters(current.voters());
+    boolean isJoint =
+        !removableIds.isEmpty()
+            && current.voters().size() % 2 == 1
+            && state.context.getClusterVersion() >= JOINT_CONFIGURATION_VERSION;
+    return createConfiguration(
+        addNode(current.voters(), nodeId),
+        isJoint
+            ? addNode(current.learners(), removableIds.getFirst())
+            : removeNode(current.learners(), nodeId));
+  }
+
+  /**
+   * Removes the old or the new voter, or else keeps both. The quorums of any other successor might
+   * not intersect the joint ones.
+   */
+  private @Nullable Configuration planEndOfReplacement() {
+    Configuration removal = planVoterRemoval(current.learners());
+    if (removal != null) {
+      return removal;
     }
-    return null;
+    Configuration union = createConfiguration(current.voters(), listNonVoters());
+    return state.isQuorumReachable(union) ? union : null;
+  }
+
+  private @Nullable Configuration planVoterRemoval(List<Integer> candidateIds) {
+    return listRemovableVoters(candidateIds).stream()
+        .map(nodeId -> createConfiguration(removeNode(current.voters(), nodeId), listNonVoters()))
+        .filter(state::isQuorumReachable)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the unreachable ones first. */
+  private List<Integer> listRemovableVoters(List<Integer> candidateIds) {
+    return candidateIds.stream()
+        .filter(
+            nodeId ->
+                current.isVoter(nodeId)
+                    && nodeId != state.localNodeId
+                    && !targetVoters.contains(nodeId))
+        .sorted(Comparator.comparing(state.context::isReachable))
+        .toList();
+  }
+
+  private List<Integer> listNonVoters() {
+    return current.learners().stream().filter(nodeId -> !current.isVoter(nodeId)).toList();
   }
 
   private Configuration createConfiguration(List<Integer> voters, List<Integer> learners) {

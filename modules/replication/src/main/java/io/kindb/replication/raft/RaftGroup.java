@@ -335,7 +335,7 @@ public final class RaftGroup {
   }
 
   private void checkQuorum() {
-    if (!state.isMajorityReachable(log.getLatestConfiguration().voters())) {
+    if (!state.isQuorumReachable(log.getLatestConfiguration())) {
       abandonLeader();
     }
   }

@@ -2,9 +2,9 @@ package io.kindb.replication.raft;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
 
+import io.kindb.replication.Configuration;
 import io.kindb.runtime.Network;
 import java.util.Collection;
-import java.util.List;
 
 /** The state that all roles of one replica share. Changes to its durable part go through here. */
 final class RaftState {
@@ -61,8 +61,8 @@ final class RaftState {
     return nodeId == localNodeId || context.isReachable(nodeId);
   }
 
-  boolean isMajorityReachable(List<Integer> voters) {
-    return voters.stream().filter(this::isReachable).count() > voters.size() / 2;
+  boolean isQuorumReachable(Configuration configuration) {
+    return configuration.hasQuorum(this::isReachable);
   }
 
   void sendToPeers(Collection<Integer> nodeIds, RaftMessage message) {
