@@ -6,6 +6,7 @@ import io.kindb.control.placement.PlacementPlanner;
 import io.kindb.control.plan.CatalogDelta;
 import io.kindb.runtime.ClusterVersion;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,8 @@ public record ClusterImage(
     Catalog catalog,
     @Nullable Catalog previousCatalog,
     List<List<Integer>> foundingVoters) {
+  /** Exceeds every history of deltas, so that each node replaces its whole image after a merge. */
+  private static final long MERGE_REVISION_GAP = 1 << 20;
 
   /** Returns revision 1 of a cluster whose nodes, numbered from 1, are {@code founders}. */
   public static ClusterImage createFoundingImage(
@@ -46,6 +49,27 @@ public record ClusterImage(
             ClusterVersion.OLDEST,
             /* hasVersion1Cascades= */ false);
     return new ClusterImage(clusterId, 1, topology, Catalog.INITIAL, null, voters);
+  }
+
+  /**
+   * Returns an image that supersedes this one and {@code other}, with the later catalog and
+   * topology.
+   */
+  public ClusterImage mergeImage(ClusterImage other) {
+    ClusterImage catalogSource = other.catalog.version() > catalog.version() ? other : this;
+    Comparator<Topology> order =
+        Comparator.comparingInt(Topology::clusterVersion)
+            .thenComparingInt(Topology::nextNodeId)
+            .thenComparingLong(
+                candidate ->
+                    candidate.assignments().stream().mapToLong(Assignment::moveCount).sum());
+    return new ClusterImage(
+        clusterId,
+        Math.max(revision, other.revision) + MERGE_REVISION_GAP,
+        order.compare(other.topology, topology) > 0 ? other.topology : topology,
+        catalogSource.catalog,
+        catalogSource.previousCatalog,
+        foundingVoters);
   }
 
   /** Returns the next revision. */

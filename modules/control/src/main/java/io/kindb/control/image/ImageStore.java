@@ -110,7 +110,9 @@ public final class ImageStore {
           case ImageUpdate.Deltas deltas -> applyDeltas(oldImage, deltas);
           case ImageUpdate.Snapshot snapshot -> snapshot.image();
         };
-    if (image.revision() > oldImage.revision()) {
+    // A later revision has an older catalog only until the metadata leader adopts this image.
+    if (image.revision() > oldImage.revision()
+        && image.catalog().version() >= oldImage.catalog().version()) {
       if (update instanceof ImageUpdate.Snapshot) {
         history.clear();
         historyBytes = 0;

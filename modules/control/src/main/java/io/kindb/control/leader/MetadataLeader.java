@@ -36,6 +36,7 @@ public final class MetadataLeader {
   private final JobRunner jobRunner;
   private final BlockService blockService;
   private final CascadeGate cascadeGate;
+  private final ImageAdopter imageAdopter;
 
   /** {@code gateway} is that of loop 0. */
   public MetadataLeader(Gateway gateway, Leadership leadership, ImageStore imageStore) {
@@ -48,6 +49,7 @@ public final class MetadataLeader {
     jobQueue = new JobQueue(gateway.loop(), leadership);
     jobRunner = new JobRunner(gateway, leadership);
     blockService = new BlockService(gateway.loop(), leadership);
+    imageAdopter = new ImageAdopter(messenger, leadership);
     cascadeGate = new CascadeGate(gateway, leadership);
   }
 
@@ -77,7 +79,10 @@ public final class MetadataLeader {
 
   private Promise<MetadataResponse> dispatchRequest(int sourceNodeId, MetadataRequest request) {
     return switch (request) {
-      case MetadataRequest.Watch watch -> watchImage(sourceNodeId, watch);
+      case MetadataRequest.Watch watch ->
+          imageAdopter
+              .adoptNewerImage(sourceNodeId, watch)
+              .then(_ -> watchImage(sourceNodeId, watch));
       case MetadataRequest.AdmitNode(NodeDescriptor node) -> admitNode(sourceNodeId, node);
       case MetadataRequest.ReportMove report -> {
         topologyManager.recordMove(report.groupId(), report.moveCount());
@@ -137,7 +142,7 @@ public final class MetadataLeader {
                         .map(
                             _ ->
                                 new MetadataResponse.Update(
-                                    new ImageUpdate.Snapshot(imageStore.getImage())))
+                                    new ImageUpdate.Snapshot(leadership.getState().image())))
                     : Promise.of(new MetadataResponse.Rejected()));
   }
 

@@ -53,4 +53,9 @@ public sealed interface MetadataCommand {
   @Tag(10)
   @Since(2)
   record ResolveBlock(long jobId, boolean committed) implements MetadataCommand {}
+
+  /** Continues from a node's {@code image}, if that has revisions which the log has lost. */
+  @Tag(11)
+  @Since(4)
+  record AdoptImage(ClusterImage image) implements MetadataCommand {}
 }

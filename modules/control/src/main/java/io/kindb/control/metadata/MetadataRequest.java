@@ -28,6 +28,7 @@ public sealed interface MetadataRequest {
    *
    * @param servesReads whether the sender has pinned snapshots, or replicas that can still pin one
    * @param hasPins whether it has pinned snapshots
+   * @param catalogVersion that of the sender's image, or 0 before cluster version 4
    */
   @Tag(1)
   record Watch(
@@ -35,7 +36,8 @@ public sealed interface MetadataRequest {
       long revision,
       boolean awaitChange,
       @Since(4) boolean servesReads,
-      @Since(4) boolean hasPins)
+      @Since(4) boolean hasPins,
+      @Since(4) long catalogVersion)
       implements MetadataRequest {}
 
   /** Adds a member for a store that has none. Yields {@code Update} with the whole image. */

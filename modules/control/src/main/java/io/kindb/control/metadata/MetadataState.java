@@ -39,10 +39,23 @@ public record MetadataState(ClusterImage image, @Nullable Job job, List<JobResul
         .orElse(null);
   }
 
+  /**
+   * Returns whether an image with these numbers is ahead of this state, and can be adopted now. A
+   * running job ends first, because it may publish the lost catalog versions again.
+   */
+  public boolean canAdoptImage(long revision, long catalogVersion) {
+    return image.topology().clusterVersion() >= 4
+        && (catalogVersion > getCatalogVersion() ? job == null : revision > image.revision());
+  }
+
   Transition applyCommand(MetadataCommand command) {
     var unchanged = new Transition(this, null);
     return switch (command) {
       case MetadataCommand.Found _ -> unchanged;
+      case MetadataCommand.AdoptImage(ClusterImage other) ->
+          canAdoptImage(other.revision(), other.catalog().version())
+              ? new Transition(new MetadataState(image.mergeImage(other), job, recentResults), null)
+              : unchanged;
       case MetadataCommand.ChangeTopology(var change) -> applyDelta(change, job);
       case MetadataCommand.StartJob(JobHeader header, List<Step> steps) ->
           job == null && header.jobId() == getCatalogVersion() + 1

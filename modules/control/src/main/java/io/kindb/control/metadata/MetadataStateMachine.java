@@ -70,6 +70,8 @@ public final class MetadataStateMachine implements StateMachine {
     ImageDelta delta = transition.delta();
     if (delta != null) {
       imageStore.applyUpdate(new ImageUpdate.Deltas(revision, List.of(delta)));
+    } else if (state.image().revision() > revision) {
+      imageStore.applyUpdate(new ImageUpdate.Snapshot(state.image()));
     }
     Leadership currentLeadership = leadership;
     if (currentLeadership != null) {

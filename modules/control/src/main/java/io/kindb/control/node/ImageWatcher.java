@@ -61,7 +61,10 @@ final class ImageWatcher {
                 store.getImage().revision(),
                 connected,
                 servesReads(identity),
-                store.getTopology().clusterVersion() >= 4 && pinCheck.getAsBoolean()))
+                store.getTopology().clusterVersion() >= 4 && pinCheck.getAsBoolean(),
+                store.getTopology().clusterVersion() >= 4
+                    ? store.getImage().catalog().version()
+                    : 0))
         .map(
             response -> {
               connected = response.isPresent();
