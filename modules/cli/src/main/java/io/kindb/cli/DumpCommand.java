@@ -10,6 +10,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,10 +55,14 @@ final class DumpCommand extends SqlClientCommand {
     Path partialFile =
         Files.createTempFile(
             requireNonNull(target.getParent()), target.getFileName() + ".", ".partial");
+    partialFile.toFile().deleteOnExit();
     try (var output = new FileOutputStream(partialFile.toFile())) {
       writeDump(output);
       output.getFD().sync();
       Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
+      try (FileChannel directory = FileChannel.open(requireNonNull(target.getParent()))) {
+        directory.force(true);
+      }
     } finally {
       Files.deleteIfExists(partialFile);
     }

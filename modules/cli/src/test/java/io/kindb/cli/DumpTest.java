@@ -1,11 +1,16 @@
 package io.kindb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.cli.backup.Dump;
+import io.kindb.cli.backup.Restore;
 import java.io.StringWriter;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -300,6 +305,60 @@ class DumpTest {
   }
 
   @Test
+  void removesItsPartialFileAfterSigterm(@TempDir Path outputDirectory) throws Exception {
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Process process =
+          new ProcessBuilder(
+                  System.getProperty("java.home") + "/bin/java",
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  Main.class.getName(),
+                  "dump",
+                  "--host",
+                  "localhost:" + server.getLocalPort(),
+                  "--file",
+                  outputDirectory.resolve("dump.sql").toString())
+              .start();
+      try (Socket _ = server.accept()) {
+        process.destroy();
+        process.waitFor();
+      }
+    }
+    assertThat(outputDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void restoreRepeatsItsCheckAfterASerializationFailure() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("script.sql"),
+            "CREATE TABLE t (a integer);\nALTER TABLE t ADD CHECK (random() > a);\n");
+    var callCount = new AtomicInteger();
+    StatementInterceptor failOnce =
+        (statement, sql, callNumber) -> {
+          if (callNumber == 1) {
+            throw new SQLException("injected failure", "40001");
+          }
+          statement.execute(sql);
+        };
+
+    assertThatThrownBy(
+            () ->
+                Restore.runScript(
+                    () ->
+                        interceptStatements(
+                            Connection.class,
+                            cluster.connect(0),
+                            "CREATE TABLE",
+                            failOnce,
+                            callCount),
+                    file,
+                    1,
+                    _ -> {}))
+        .hasMessageContaining("nothing was restored");
+  }
+
+  @Test
   void readsPasswordFromAPipe() throws Exception {
     assertThat(runDumpProcess("-Duser.language=en", "--password-file <(echo secret)"))
         .contains("Dumped 0 rows");
@@ -367,16 +426,17 @@ class DumpTest {
     statement.execute(beginSql);
   }
 
-  private interface BeginInterceptor {
-    void beginSnapshot(Statement statement, String beginSql, int snapshotNumber)
-        throws SQLException;
+  private interface StatementInterceptor {
+    void runStatement(Statement statement, String beginSql, int snapshotNumber) throws SQLException;
   }
 
-  private static String createInterceptedDump(BeginInterceptor interceptor) throws Exception {
+  private static String createInterceptedDump(StatementInterceptor interceptor) throws Exception {
     var snapshotCount = new AtomicInteger();
     var output = new StringWriter();
     Dump.writeDump(
-        () -> interceptBegin(Connection.class, cluster.connect(0), interceptor, snapshotCount),
+        () ->
+            interceptStatements(
+                Connection.class, cluster.connect(0), "BEGIN", interceptor, snapshotCount),
         output,
         _ -> {});
     return output.toString();
@@ -401,19 +461,31 @@ class DumpTest {
     }
   }
 
-  /** Returns a proxy of a connection or statement whose BEGINs {@code interceptor} runs. */
-  private static <T> T interceptBegin(
-      Class<T> type, T target, BeginInterceptor interceptor, AtomicInteger snapshotCount) {
+  /**
+   * Returns a proxy of a connection or statement that passes SQL with {@code prefix} to {@code
+   * interceptor}.
+   */
+  private static <T> T interceptStatements(
+      Class<T> type,
+      T target,
+      String prefix,
+      StatementInterceptor interceptor,
+      AtomicInteger snapshotCount) {
     InvocationHandler handler =
         (_, method, arguments) -> {
-          if (method.getName().equals("execute") && arguments[0].toString().startsWith("BEGIN")) {
-            interceptor.beginSnapshot(
+          if (method.getName().equals("execute") && arguments[0].toString().startsWith(prefix)) {
+            interceptor.runStatement(
                 (Statement) target, (String) arguments[0], snapshotCount.incrementAndGet());
             return false;
           }
-          Object result = method.invoke(target, arguments);
+          Object result;
+          try {
+            result = method.invoke(target, arguments);
+          } catch (InvocationTargetException exception) {
+            throw exception.getCause();
+          }
           return result instanceof Statement statement
-              ? interceptBegin(Statement.class, statement, interceptor, snapshotCount)
+              ? interceptStatements(Statement.class, statement, prefix, interceptor, snapshotCount)
               : result;
         };
     return type.cast(

@@ -80,7 +80,7 @@ final class SupportCheck {
           script.getLineNumber());
     }
     progress.printStep("Checking %,d definitions", definitions.size());
-    reportProblems(listProblems(target, definitions));
+    reportProblems(Retries.runWithRetries(() -> listProblems(target, definitions)));
   }
 
   private static List<String> listProblems(ConnectionSource target, List<Definition> definitions)
@@ -100,6 +100,9 @@ final class SupportCheck {
         try {
           statement.execute(definition.sql);
         } catch (SQLException exception) {
+          if ("40001".equals(exception.getSQLState())) {
+            throw exception;
+          }
           // Any other error may follow from an earlier one. If not, the restore reports it.
           if (REPORTED_SQL_STATES.contains(String.valueOf(exception.getSQLState()))) {
             problems.add(
