@@ -10,7 +10,7 @@ So did `= ANY ($1)` with 300,000 elements on 512 MB, in a correlated subquery or
 **Fix.** The statement has one set of candidates for each condition, reserved in `scans`. A key is created when it is looked up.
 An array that is computed for one outer row is reserved while its keys are read, and a join opens no further rows ahead once those hold 1 MiB. It has at most about 256 open ranges.
 
-**Cost.** More than about 700,000 distinct candidates are refused on a 512 MB node. The reported query still makes 40 million lookups, but can be cancelled.
+**Cost.** More than about 700,000 distinct candidates are refused on a 512 MB node. At first that included a plain list of ids for a key, so such a list now needs no set. The reported query still makes 40 million lookups, but can be cancelled.
 A scan of each project's members would be faster here and far slower for large projects, and the planner has no statistics to choose.
 
 **Test.** In `OperatorMemoryTest`, `outerRowsShareOneListOfCandidates` and the first two cases of `reservesTheValuesOfAWaitingStatement` failed before the fix.

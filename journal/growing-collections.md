@@ -22,8 +22,9 @@ A class in backticks is one of the [memory budget](../docs/internals/memory.md).
 | Scanned and computed batches, window results | `scans`, `reads` | `WideRowTest`, `ValueMemoryTest` |
 | States of aggregates, keys of hash joins, results of subqueries | `sorts` | `RefusedRowsTest`, `OperatorMemoryTest` |
 | Candidates of `IN` and `= ANY`, and the keys made of them | One set for each condition; `scans` | `OperatorMemoryTest` |
-| Arguments of set-returning calls, nested projections, results of long calls | `scans` | `OperatorMemoryTest` |
+| Arguments of set-returning calls, nested projections, results of long and volatile calls | `scans` | `OperatorMemoryTest` |
 | Sources that a join opens ahead | 64 rows, 256 ranges and 1 MiB | `OperatorMemoryTest`, for the bytes |
+| Search keys and the bounds of ranges | 8 kB for a lookup; `scans` | `OperatorMemoryTest` |
 | Queued long calls | One for each statement | `OperatorMemoryTest` |
 | The arrays of joined rows | 131,072 values in a batch | `OperatorMemoryTest` |
 | Computed operands of a call, padding of an array | The share of `scans` or 33 MiB; 32 MiB | `OperatorMemoryTest` |

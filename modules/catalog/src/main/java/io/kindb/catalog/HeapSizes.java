@@ -12,10 +12,22 @@ public final class HeapSizes {
 
   private HeapSizes() {}
 
+  /** An array that consecutive rows share, as after a join with its elements, is measured once. */
+  @SuppressWarnings("ReferenceEquality")
   public static long estimateBatchBytes(List<@Nullable Object[]> rows) {
     long byteCount = 0;
+    @Nullable Object[] previous = {};
     for (int index = 0; index < rows.size(); index++) {
-      byteCount += estimateRowBytes(rows.get(index));
+      @Nullable Object[] row = rows.get(index);
+      byteCount += ARRAY_BYTES;
+      for (int column = 0; column < row.length; column++) {
+        boolean isShared =
+            column < previous.length
+                && row[column] == previous[column]
+                && row[column] instanceof List<?>;
+        byteCount += isShared ? REFERENCE_BYTES : estimateValueBytes(row[column]);
+      }
+      previous = row;
     }
     return byteCount;
   }

@@ -32,6 +32,29 @@ class ComparisonWorkTest extends TwoSessionTestBase {
     assertThat(countTasks(sql)).isGreaterThan(countTasks(sqlWithSmallValues) + 4);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT body FROM copies",
+        "SELECT count(*) FROM copies GROUP BY body",
+        "SELECT count(DISTINCT body) FROM copies",
+        "SELECT '1' EXCEPT SELECT body FROM copies",
+        "SELECT length(max(text)) FROM copies",
+        "SELECT count(*) FROM (WITH RECURSIVE r AS (SELECT body FROM copies UNION SELECT body FROM r) SELECT FROM r) s",
+      })
+  void yieldsBetweenRowsThatShareALargeValue(String query) {
+    simulation.runFor(10_000);
+    String sql =
+        """
+        WITH copies AS NOT MATERIALIZED (
+          SELECT body, text, generate_series(1, 1500)
+          FROM (SELECT ('["' || repeat('x', 20000) || '"]')::jsonb body, repeat('0123456789', 20000) AS text OFFSET 0) s)
+        """
+            + query;
+
+    assertThat(countTasks(sql)).isGreaterThan(countTasks(sql.replace("20000", "1")) + 30);
+  }
+
   /** The smallest count of several runs excludes the cluster's periodic tasks. */
   private int countTasks(String query) {
     return IntStream.range(0, 3).map(_ -> countTasksOfOneRun(query)).min().orElseThrow();

@@ -2,12 +2,18 @@ package io.kindb.simulator.sql;
 
 import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.sun.management.ThreadMXBean;
+import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.testing.ExpectedFailure;
 import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +63,62 @@ class OperatorMemoryTest extends MemoryTestBase {
   }
 
   @Test
+  void listOfDistinctIdsNeedsNoMemory() {
+    client.executeQuery("INSERT INTO tasks VALUES (1)");
+    client.prepare("", "SELECT id FROM tasks WHERE id = ANY ($1) LIMIT 1");
+
+    client.executePrepared("", true, LongStream.rangeClosed(1, 1_000_000).boxed().toList());
+
+    assertThat(client.rows).containsExactly(List.of("1"));
+  }
+
+  @Test
+  void repeatedIdsAreLookedUpOnce() {
+    client.executeQuery("INSERT INTO tasks VALUES (1)");
+
+    assertThat(
+            client.queryValue(
+                "SELECT count(*) FROM tasks WHERE id IN (%s, 1)".formatted(formatList("%d", 100))))
+        .isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedFailure("the budget does not know that the competing reservations have one owner")
+  void statementThatCompetesOnlyWithItselfIsNotToldToRetry() {
+    client.executeQuery("CREATE TABLE files (id int PRIMARY KEY, body text)");
+    client.executeQuery("INSERT INTO files SELECT generate_series(1, 20), repeat('x', 200000)");
+    String sql =
+        "SELECT sum(length(body)) FROM members JOIN files ON id IN (%s) WHERE project_id < 65"
+            .formatted(formatList("user_id + %d", 20));
+
+    assertThat(
+            Optional.ofNullable(
+                    catchThrowableOfType(SqlException.class, () -> client.executeQuery(sql)))
+                .map(SqlException::getSqlState))
+        .isNotEqualTo(Optional.of(SqlState.SERIALIZATION_FAILURE));
+  }
+
+  @Test
+  void joinMeasuresAnArrayOnceForAllItsElements() {
+    assertThat(
+            measureAllocatedBytes(
+                "SELECT count(*) FROM (SELECT string_to_array(repeat('a,', 10000), ',') tags OFFSET 0) s, unnest(tags)"))
+        .isLessThan(50 << 20);
+  }
+
+  @Test
+  void keysBeyondTheSizeLimitAreNotSent() {
+    client.executeQuery("CREATE TABLE labels (id int, name text, PRIMARY KEY (id, name))");
+    // Encoding the 10 MB of keys allocates five times their size.
+    long encodingBytes = 50_000_000;
+
+    assertThat(
+            measureAllocatedBytes(
+                "SELECT FROM labels WHERE id IN (SELECT generate_series(1, 100)) AND name = repeat('x', 100000)"))
+        .isLessThan(encodingBytes + 10_000_000);
+  }
+
+  @Test
   void lateralJoinOpensLargeSourcesOneAtATime() {
     client.executeQuery(
         "SELECT 1 FROM generate_series(1, 64) g, unnest(ARRAY[repeat('x', 2000000), set_config('app.row', g::text, false)]) LIMIT 1");
@@ -95,6 +157,8 @@ class OperatorMemoryTest extends MemoryTestBase {
       strings = {
         "SELECT cardinality(ARRAY[repeat('a', 20000000), repeat('b', 20000000), 'c'])",
         "SELECT cardinality('{a,b,c,d}'::char(10000000)[])",
+        "SELECT count(*) FROM generate_series(1, 64) g WHERE set_config('app.v', repeat('x', 1000000 + g), true) > pg_sleep(1)::text",
+        "SELECT FROM members WHERE name > repeat('x', 10000000) ORDER BY name LIMIT 1",
         "SELECT length(json_agg(t)::text) FROM (SELECT 1e60 + g, repeat(chr(1), 1000) FROM generate_series(1, 3000) g) t",
       })
   void refusesValuesThatExpandBeyondTheShare(String sql) {

@@ -90,7 +90,7 @@ public record Aggregate(
       int repeatCount) {
     Group group =
         groups.computeIfAbsent(
-            HashKeys.createKey(keys, evaluated.keyValues),
+            HashKeys.createKey(frame.getExecution()::recordWork, keys, evaluated.keyValues),
             _ -> createGroup(frame, evaluated.row, evaluated.keyValues));
     for (int index = 0; index < calls.size(); index++) {
       @Nullable Object[] inputs = evaluated.callInputs[index];

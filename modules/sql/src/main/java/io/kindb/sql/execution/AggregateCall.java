@@ -100,6 +100,8 @@ public record AggregateCall(
     @Override
     @SuppressWarnings("ReferenceEquality") // An unchanged state is the same object.
     public void add(@Nullable Object[] arguments) {
+      // The work of a comparison or an addition is about the size of the state.
+      frame.getExecution().recordWork(reservedBytes);
       Object previousState = delegate.getState();
       delegate.add(arguments);
       Object state = delegate.getState();
@@ -121,7 +123,9 @@ public record AggregateCall(
       implements Accumulator {
     @Override
     public void add(@Nullable Object[] arguments) {
-      if (seenKeys.add(HashKeys.createKey(call.aggregate.arguments(), arguments))) {
+      if (seenKeys.add(
+          HashKeys.createKey(
+              frame.getExecution()::recordWork, call.aggregate.arguments(), arguments))) {
         delegate.add(frame.reserveRow(arguments));
       }
     }

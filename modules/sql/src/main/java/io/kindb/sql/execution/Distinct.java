@@ -27,7 +27,7 @@ public record Distinct(Operator input, List<BoundColumn> columns, boolean isGrou
                 frame.evaluateRows(
                     batch,
                     row -> {
-                      List<@Nullable Object> key = HashKeys.extractKey(columns, row);
+                      List<@Nullable Object> key = HashKeys.extractKey(frame, columns, row);
                       if (isGrouped && !seenKeys.contains(key)) {
                         seenKeys.clear();
                       }

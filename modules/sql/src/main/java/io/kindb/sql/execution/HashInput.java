@@ -81,7 +81,7 @@ public record HashInput(
 
   private static List<@Nullable Object> computeKey(
       Frame frame, List<BoundExpression> keys, @Nullable Object[] row) {
-    return HashKeys.createKey(keys, frame.evaluateAll(keys, row));
+    return HashKeys.createKey(frame.getExecution()::recordWork, keys, frame.evaluateAll(keys, row));
   }
 
   @Override

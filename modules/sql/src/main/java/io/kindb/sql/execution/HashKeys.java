@@ -6,6 +6,7 @@ import io.kindb.sql.type.ValueOrder;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates keys for hash tables of rows. They follow SQL equality, with NULL equal to NULL. */
@@ -59,12 +60,17 @@ final class HashKeys {
 
   /**
    * Returns the key for the first values of {@code values}, which are those of {@code expressions}.
+   * {@code workListener} receives the work of hashing them, in characters.
    */
   static List<@Nullable Object> createKey(
-      List<? extends BoundExpression> expressions, @Nullable Object[] values) {
+      LongConsumer workListener,
+      List<? extends BoundExpression> expressions,
+      @Nullable Object[] values) {
     @Nullable Object[] key = new Object[expressions.size()];
     for (int index = 0; index < key.length; index++) {
       Object value = values[index];
+      workListener.accept(
+          ValueOrder.estimateComparisonWork(expressions.get(index).type(), value, value));
       key[index] =
           value == null ? null : ValueOrder.createHashKey(expressions.get(index).type(), value);
     }
@@ -72,9 +78,10 @@ final class HashKeys {
   }
 
   /** Returns the key for {@code columns} of {@code row}. */
-  static List<@Nullable Object> extractKey(List<BoundColumn> columns, @Nullable Object[] row) {
+  static List<@Nullable Object> extractKey(
+      Frame frame, List<BoundColumn> columns, @Nullable Object[] row) {
     @Nullable Object[] values = new Object[columns.size()];
     Arrays.setAll(values, index -> row[columns.get(index).index()]);
-    return createKey(columns, values);
+    return createKey(frame.getExecution()::recordWork, columns, values);
   }
 }

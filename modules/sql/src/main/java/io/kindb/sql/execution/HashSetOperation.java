@@ -18,7 +18,7 @@ public record HashSetOperation(
     var rightCounts = new HashMap<List<@Nullable Object>, Long>();
     Consumer<@Nullable Object[]> countRow =
         row -> {
-          if (rightCounts.merge(HashKeys.extractKey(columns, row), 1L, Long::sum) == 1) {
+          if (rightCounts.merge(HashKeys.extractKey(frame, columns, row), 1L, Long::sum) == 1) {
             frame.reserveRow(row);
           }
         };
@@ -26,14 +26,14 @@ public record HashSetOperation(
         row -> {
           Long remaining =
               rightCounts.computeIfPresent(
-                  HashKeys.extractKey(columns, row), (_, count) -> count - 1);
+                  HashKeys.extractKey(frame, columns, row), (_, count) -> count - 1);
           boolean matched = remaining != null && remaining >= 0;
           return matched == intersect ? row : null;
         };
     return RowSource.defer(
         right
             .openMeasured(frame, NO_LIMIT)
-            .forEachRow(countRow)
+            .forEachRow(frame, countRow)
             .map(
                 _ ->
                     left.openMeasured(frame, NO_LIMIT)

@@ -1,6 +1,7 @@
 package io.kindb.sql.execution;
 
 import io.kindb.catalog.Column;
+import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.RowProjection;
@@ -117,9 +118,11 @@ public record IndexScan(
               cursorCount,
               prefixes,
               values ->
-                  opener.apply(
+                  openWithKeyMemory(
+                      frame,
                       new ScanRange(
-                          source.table(), index, values, lower, upper, scanOrder, rowCount)));
+                          source.table(), index, values, lower, upper, scanOrder, rowCount),
+                      opener));
       return frame.holdUntilEnd(rows, this, frame.getOperandBytes());
     }
     if (index == null && source.table().getPrimaryKeyCodec().getColumnCount() == 1) {
@@ -169,6 +172,29 @@ public record IndexScan(
         chunk ->
             ConcatenatedSource.of(
                 chunk.stream().map(opener).map(RowSource::prefetch).toList(), Function.identity()));
+  }
+
+  /** The request to each partition carries both ends of {@code range}, which may be long. */
+  private RowSource openWithKeyMemory(
+      Frame frame, ScanRange range, Function<ScanRange, RowSource> opener) {
+    long keyBytes =
+        2 * HeapSizes.estimateRowBytes(range.prefixValues())
+            + estimateBytes(range.lowerBound())
+            + estimateBytes(range.upperBound());
+    if (keyBytes < HeldBatches.MIN_COUNTED_BYTES) {
+      return opener.apply(range);
+    }
+    boolean spansPartitions =
+        range.prefixValues().length == 0
+            || range.prefixValues()[0] == null
+            || (index != null && index.getIndex().kind() == Index.Kind.LOCAL);
+    int requestCount = spansPartitions ? frame.getRowAccess().getSchema().getPartitionCount() : 1;
+    return frame.holdUntilEnd(
+        ConcatenatedSource.of(List.of(range), opener), this, keyBytes * (1 + 2L * requestCount));
+  }
+
+  private static long estimateBytes(ScanRange.@Nullable Bound bound) {
+    return bound == null ? 0 : HeapSizes.estimateValueBytes(bound.value());
   }
 
   private RowSource openRange(Frame frame, ScanRange range) {

@@ -86,12 +86,18 @@ public record RecursiveUnion(
       return source.mapBatches(
           batch -> {
             int start = newRows.size();
-            for (@Nullable Object[] row : batch) {
-              if (columns == null || seenKeys.add(HashKeys.extractKey(columns, row))) {
-                newRows.add(frame.reserveRow(row));
-              }
-            }
-            return frame.emitBatch(new ArrayList<>(newRows.subList(start, newRows.size())));
+            return frame
+                .forEachIndex(
+                    batch.size(),
+                    index -> {
+                      @Nullable Object[] row = batch.get(index);
+                      if (columns == null
+                          || seenKeys.add(HashKeys.extractKey(frame, columns, row))) {
+                        newRows.add(frame.reserveRow(row));
+                      }
+                    })
+                .then(
+                    _ -> frame.emitBatch(new ArrayList<>(newRows.subList(start, newRows.size()))));
           });
     }
   }

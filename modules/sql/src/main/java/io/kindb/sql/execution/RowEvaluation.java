@@ -83,8 +83,8 @@ final class RowEvaluation {
       startedCalls = null;
       awaitedValue = null;
       callResultBytes = 0;
-      frame.holdBatch(this, null, 0);
     }
+    frame.holdBatch(this, null, 0);
     if (valuesBySlotIndex != null) {
       StatementExecution execution = frame.getExecution();
       valuesBySlotIndex
@@ -145,6 +145,7 @@ final class RowEvaluation {
       return Promise.of(
           Optional.ofNullable(frame.applyRestartable(function, row, volatileResults)));
     } catch (Suspension _) {
+      holdCallResults();
       return requireNonNull(awaitedValue).then(_ -> applyUntilComplete(function));
     } finally {
       frame.replaceEvaluation(enclosing);
@@ -205,8 +206,12 @@ final class RowEvaluation {
 
   private Optional<Object> holdCallResult(Optional<Object> result) {
     callResultBytes += HeapSizes.estimateValueBytes(result.orElse(null));
-    frame.holdBatch(this, null, callResultBytes);
+    holdCallResults();
     return result;
+  }
+
+  private void holdCallResults() {
+    frame.holdBatch(this, null, callResultBytes + volatileResults.estimateBytes());
   }
 
   private @Nullable Object getValueOrSuspend(Promise<Optional<Object>> value) {

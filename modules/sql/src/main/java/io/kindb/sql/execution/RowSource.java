@@ -116,6 +116,12 @@ public interface RowSource {
         });
   }
 
+  /** As {@link #forEachRow(Consumer)}, but yields whenever the statement has used up a turn. */
+  default Promise<Unit> forEachRow(Frame frame, Consumer<@Nullable Object[]> consumer) {
+    return forEachBatch(
+        batch -> frame.forEachIndex(batch.size(), index -> consumer.accept(batch.get(index))));
+  }
+
   /** Reads all rows into memory that stays reserved until {@code frame} closes. */
   default Promise<List<@Nullable Object[]>> readAll(Frame frame) {
     var rows = new ArrayList<@Nullable Object[]>();

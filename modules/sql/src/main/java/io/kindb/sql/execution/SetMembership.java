@@ -2,6 +2,7 @@ package io.kindb.sql.execution;
 
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.type.ValueOrder;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,10 @@ public record SetMembership(BoundExpression value, Subquery query, BoundExpressi
 
   @Override
   public Promise<Optional<Object>> computeValue(Frame frame, @Nullable Object[] operandValues) {
+    frame
+        .getExecution()
+        .recordWork(
+            ValueOrder.estimateComparisonWork(value.type(), operandValues[0], operandValues[0]));
     return query
         .computeValue(frame, Frame.EMPTY_ROW)
         .map(values -> testMembership((ValueSet) values.orElseThrow(), operandValues[0]));

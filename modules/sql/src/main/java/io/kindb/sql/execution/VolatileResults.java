@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.HeapSizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -13,6 +14,10 @@ final class VolatileResults {
   /** Starts a repetition, which makes the same calls in the same order. */
   void rewind() {
     position = 0;
+  }
+
+  long estimateBytes() {
+    return results.isEmpty() ? 0 : HeapSizes.estimateValueBytes(results);
   }
 
   int getPosition() {

@@ -1,15 +1,20 @@
 package io.kindb.sql.expression;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.HeapSizes;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.ValueOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +42,15 @@ public final class CandidateCache {
   /** Returns {@code values} without nulls and duplicates. Calls with one list share the result. */
   public List<Object> listDistinctValues(
       Object predicate, SqlType type, List<?> values, EvaluationContext context) {
+    if (values.size() >= MIN_CANDIDATE_COUNT
+        && !isCached(predicate, values)
+        && areDistinctIntegers(values)) {
+      // A list of ids is its own result, which takes no memory.
+      ValueLimits.recordOperands(values.size(), context);
+      sizeListener.accept(predicate, 0);
+      candidatesByPredicate.put(
+          predicate, new Candidates(values, Set.of(), Collections.unmodifiableList(values), false));
+    }
     return getCandidates(predicate, type, values, () -> values, false, context).distinctValues;
   }
 
@@ -62,7 +76,23 @@ public final class CandidateCache {
     return candidates.hasNull ? null : false;
   }
 
+  private static boolean areDistinctIntegers(List<?> values) {
+    if (!values.stream().allMatch(Long.class::isInstance)) {
+      return false;
+    }
+    long[] numbers = values.stream().mapToLong(Long.class::cast).toArray();
+    Arrays.sort(numbers);
+    return IntStream.range(1, numbers.length)
+        .noneMatch(index -> numbers[index - 1] == numbers[index]);
+  }
+
   @SuppressWarnings("ReferenceEquality") // Comparing the contents would cost as much as a search.
+  private boolean isCached(Object predicate, Object source) {
+    Candidates candidates = candidatesByPredicate.get(predicate);
+    return candidates != null && candidates.source == source;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Most values are their own hash keys.
   private Candidates getCandidates(
       Object predicate,
       SqlType type,
@@ -70,9 +100,8 @@ public final class CandidateCache {
       Supplier<Iterable<?>> fetchCandidates,
       boolean computed,
       EvaluationContext context) {
-    if (candidatesByPredicate.containsKey(predicate)
-        && candidatesByPredicate.get(predicate).source == source) {
-      return candidatesByPredicate.get(predicate);
+    if (isCached(predicate, source)) {
+      return requireNonNull(candidatesByPredicate.get(predicate));
     }
     candidatesByPredicate.remove(predicate);
     var hashKeys = new HashSet<Object>();

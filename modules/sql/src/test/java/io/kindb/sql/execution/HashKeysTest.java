@@ -37,6 +37,7 @@ class HashKeysTest {
     for (int number = 0; number < 10_000; number++) {
       keys.add(
           HashKeys.createKey(
+              _ -> {},
               List.of(new BoundConstant(null, SqlType.BIGINT)),
               new Object[] {new CollidingValue(number % 5_000, comparisonCount)}));
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowPatch;
 import io.kindb.catalog.RowProjection;
@@ -133,7 +134,10 @@ final class BodyAttempt implements RowAccess {
       TableSchema table, List<@Nullable Object[]> keyValues) {
     var rowKeys = new ArrayList<byte @Nullable []>(keyValues.size());
     for (@Nullable Object[] values : keyValues) {
-      rowKeys.add(table.getPrimaryKeyCodec().encodePrefix(values));
+      byte[] key = table.getPrimaryKeyCodec().encodePrefix(values);
+      // No row has a longer key, and the requests would carry it without a reservation.
+      rowKeys.add(
+          key == null || key.length > Keys.HEADER_LENGTH + Keys.MAX_COLUMNS_LENGTH ? null : key);
     }
     return prepareRead(table)
         .then(
