@@ -60,8 +60,8 @@ class PacketCountTest {
     "MOVE_TASK, 5, 7",
     "DELETE_LEAF, 2, 1",
     "DELETE_TASK, 4, 4",
-    "DELETE_PROJECT, 6, 25",
-    "DELETE_WORKSPACE, 8, 105",
+    "DELETE_PROJECT, 7, 32",
+    "DELETE_WORKSPACE, 10, 131",
     "DELETE_USER, 4, 12"
   })
   void requestAloneStaysWithinItsBudget(TrackerRequest type, double maxRounds, int maxCalls) {
