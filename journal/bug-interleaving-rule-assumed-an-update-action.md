@@ -6,6 +6,7 @@ references, finds none, and succeeds. No row dangles and no update is lost; [the
 
 `CHECK_OF_NEWEST_ROWS` did not excuse it. The rule excludes a key change that may write the other transaction's rows, and it assumed that of every
 table with an ON DELETE action. The SET NULL tables have no ON UPDATE action, so the rule now treats their key changes like those of NO ACTION.
+The rule also took a third session's `INSERT ... ON CONFLICT DO NOTHING` for a write of the parent, although that never changes an existing row.
 Its experiment on PostgreSQL is unchanged, and so is the database.
 
 Test: `WaitClassifierTest.keyChangeMayPassAfterDeletedChildrenUnlessItCascades`, which failed before. It also shows that the same trace stays

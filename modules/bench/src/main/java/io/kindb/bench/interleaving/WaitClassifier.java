@@ -234,7 +234,7 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
 
   /** A write to a parent may also write its children, by an action. */
   private boolean mayWriteSameRow(Step keyChange, Step other) {
-    if (!other.sql().matches("(INSERT|UPDATE|DELETE).*")) {
+    if (!other.sql().matches("(INSERT|UPDATE|DELETE).*") || other.sql().contains("DO NOTHING")) {
       return false;
     }
     boolean writesChildren = writesChildren(keyChange);

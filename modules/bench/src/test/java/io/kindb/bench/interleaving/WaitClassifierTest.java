@@ -209,6 +209,9 @@ class WaitClassifierTest {
     var steps =
         List.of(
             SNAPSHOT,
+            createWrite(
+                3,
+                "INSERT INTO " + tables.getParents() + " VALUES (0, 0, 5) ON CONFLICT DO NOTHING"),
             createWrite(0, "DELETE FROM " + tables.getChildren() + " WHERE parent_id = 0"),
             createWrite(2, "UPDATE " + tables.getParents() + " SET id = 5 WHERE id = 0"),
             createCommit(0));
