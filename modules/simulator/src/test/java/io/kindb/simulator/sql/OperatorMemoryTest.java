@@ -109,13 +109,11 @@ class OperatorMemoryTest extends MemoryTestBase {
   @Test
   void keysBeyondTheSizeLimitAreNotSent() {
     client.executeQuery("CREATE TABLE labels (id int, name text, PRIMARY KEY (id, name))");
-    // Encoding the 10 MB of keys allocates five times their size.
-    long encodingBytes = 50_000_000;
 
     assertThat(
             measureAllocatedBytes(
                 "SELECT FROM labels WHERE id IN (SELECT generate_series(1, 100)) AND name = repeat('x', 100000)"))
-        .isLessThan(encodingBytes + 10_000_000);
+        .isLessThan(5 << 20);
   }
 
   @Test

@@ -15,7 +15,7 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
   }
 
   private RowSource openForRow(Frame frame, @Nullable Object[] row) {
-    List<@Nullable Object[]> keys = key.evaluatePrefixes(frame, row);
+    List<@Nullable Object[]> keys = key.evaluateKeys(frame, row);
     if (keys.size() != 1 || key.hasMultipleValues()) {
       return frame.holdUntilEnd(openKeys(frame, this, source, keys), this, frame.getOperandBytes());
     }
@@ -66,7 +66,7 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
       return frame.openSources(outerRows, row -> openForRow(frame, row));
     }
     return frame
-        .evaluateRows(outerRows, row -> key.evaluatePrefixes(frame, row))
+        .evaluateRows(outerRows, row -> key.evaluateKeys(frame, row))
         .then(keyLists -> readTogether(frame, keyLists));
   }
 

@@ -1,6 +1,12 @@
 package io.kindb.sql.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Column;
+import io.kindb.catalog.HeapSizes;
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.ValueCodec;
+import io.kindb.runtime.ByteWriter;
 import io.kindb.sql.type.SqlType;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -58,6 +64,28 @@ public record KeyPrefix(List<Column> columns, List<KeyValues> values) {
       }
     }
     return prefixes;
+  }
+
+  /** As {@link #evaluatePrefixes}, for a whole primary key, which no row has if it is too long. */
+  List<@Nullable Object[]> evaluateKeys(Frame frame, @Nullable Object[] row) {
+    List<@Nullable Object[]> keys = evaluatePrefixes(frame, row);
+    for (int index = 0; index < values.size() && !keys.isEmpty(); index++) {
+      if (values.get(index) instanceof KeyValues.Single
+          && exceedsKeyLimit(frame, columns.get(index), requireNonNull(keys.getFirst()[index]))) {
+        return List.of();
+      }
+    }
+    return keys;
+  }
+
+  private static boolean exceedsKeyLimit(Frame frame, Column column, Object value) {
+    if (HeapSizes.estimateValueBytes(value) <= Keys.MAX_COLUMNS_LENGTH) {
+      return false;
+    }
+    var writer = new ByteWriter();
+    ValueCodec.writeKey(writer, column.type().dataType(), value);
+    frame.recordWork(writer.getSize());
+    return writer.getSize() > Keys.MAX_COLUMNS_LENGTH;
   }
 
   private static List<@Nullable Object[]> expandPrefixes(
