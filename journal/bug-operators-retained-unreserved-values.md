@@ -9,7 +9,7 @@
 | Exit: a lateral `unnest` of a computed array | 64 rows held their arguments | Arguments are reserved. Above 1 MiB, later rows are opened on demand | `lateralJoinOpensLargeSourcesOneAtATime` |
 | Exit: the same with `jsonb_array_elements` | The list of elements had 40 times the size of the text | Elements are parsed on demand | `jsonElementsAreReadOnDemand` |
 | Exit: a pattern match on computed 5 MB strings, beside a subquery | 64 queued long calls held their arguments | No row starts during a long call of its statement. Results are reserved | `rowsComputeNoArgumentsDuringALongCall` |
-| Exit: `set_config` of 5 MB beside `pg_sleep` | Waiting rows held the results of their volatile calls | They are reserved | `refusesValuesThatExpandBeyondTheShare` |
+| Exit: `set_config` of 5 MB beside `pg_sleep` | Waiting rows held the results of their volatile calls | They are reserved | `reservesTheValuesOfAWaitingStatement` |
 | Exit: 20 nested projections of 5 MB values | Only the last computed batch was counted | Each is reserved until it has been consumed | `reservesTheValuesOfAWaitingStatement` |
 | Exit: a join of 40 tables of 1,500 columns | A batch was limited in rows | Also in values, to 131,072 | `joinOfWideTablesReadsFewRowsAtATime` |
 | Exit: 40 constants of `char(10000000)` | Folding put them into the plan | Casts are folded until they have added 64 kB | `planHoldsNoPaddedConstants` |

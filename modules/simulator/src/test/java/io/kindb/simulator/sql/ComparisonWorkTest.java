@@ -40,6 +40,7 @@ class ComparisonWorkTest extends TwoSessionTestBase {
         "SELECT count(DISTINCT body) FROM copies",
         "SELECT '1' EXCEPT SELECT body FROM copies",
         "SELECT length(max(text)) FROM copies",
+        "SELECT '1'::jsonb IN (SELECT body FROM copies)",
         "SELECT count(*) FROM (WITH RECURSIVE r AS (SELECT body FROM copies UNION SELECT body FROM r) SELECT FROM r) s",
       })
   void yieldsBetweenRowsThatShareALargeValue(String query) {

@@ -50,6 +50,7 @@ class OperatorMemoryTest extends MemoryTestBase {
         "SELECT pg_sleep(1) FROM members WHERE user_id + 0 = ANY (string_to_array(repeat('1,', 200000) || project_id, ',')::int[]) AND project_id = 1",
         "SELECT pg_sleep(1) FROM members WHERE name = ANY (string_to_array(repeat('1,', 100000), ','))",
         "SELECT pg_sleep(1) FROM unnest(ARRAY[repeat('x', 5000000)])",
+        "SELECT length(set_config('app.v', repeat('x', 5000000), true)), set_config('app.v', '', true), pg_sleep(1)",
         "SELECT length(body), pg_sleep(1) FROM (SELECT repeat('x', 5000000 + g) body FROM generate_series(1, 1) g OFFSET 0) s",
         "SELECT length(regexp_replace(repeat('x', 5000000), '(x|y)+z', '')), pg_sleep(1)",
       })
@@ -155,7 +156,6 @@ class OperatorMemoryTest extends MemoryTestBase {
       strings = {
         "SELECT cardinality(ARRAY[repeat('a', 20000000), repeat('b', 20000000), 'c'])",
         "SELECT cardinality('{a,b,c,d}'::char(10000000)[])",
-        "SELECT count(*) FROM generate_series(1, 64) g WHERE set_config('app.v', repeat('x', 1000000 + g), true) > pg_sleep(1)::text",
         "SELECT FROM members WHERE name > repeat('x', 10000000) ORDER BY name LIMIT 1",
         "SELECT length(json_agg(t)::text) FROM (SELECT 1e60 + g, repeat(chr(1), 1000) FROM generate_series(1, 3000) g) t",
       })

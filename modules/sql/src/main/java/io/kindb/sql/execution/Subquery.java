@@ -5,6 +5,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.ValueOrder;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,11 @@ public record Subquery(
         yield query
             .openMeasured(frame, Operator.NO_LIMIT)
             .forEachRow(
+                frame,
                 row -> {
+                  frame
+                      .getExecution()
+                      .recordWork(ValueOrder.estimateComparisonWork(type, row[0], row[0]));
                   if (values.addValue(row[0])) {
                     frame.reserveRow(row);
                   }
