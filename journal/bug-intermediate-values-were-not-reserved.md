@@ -13,6 +13,7 @@
 
 Reserving the largest input of `max` would have been simpler, but refuses groups whose extremum is small.
 
-**Cost.** A subquery in the argument of a set-returning call no longer runs for several rows at once.
+**Regression.** An independent model tester found `unnest((subquery))` five times slower with one row at a time. Since arguments are now reserved, such rows run concurrently again
+unless they have effects or a limit. `OperatorMemoryTest.subqueriesOfASetCallRunConcurrently` failed before that.
 
 **Test.** In `RefusedRowsTest`, the last two cases of `refusesRetainedValuesBeyondTheShare`, `setCallsAreEvaluatedForOneRowAtATime` and `waitingRowsCountTheResultsOfTheirSubqueries` failed before the fix.

@@ -3,6 +3,7 @@ package io.kindb.simulator.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -54,6 +55,20 @@ class ComparisonWorkTest extends TwoSessionTestBase {
             + query;
 
     assertThat(countTasks(sql)).isGreaterThan(countTasks(sql.replace("20000", "1")) + 30);
+  }
+
+  @Test
+  void yieldsBetweenTheDdlStatementsOfABlock() {
+    client.executeQuery("BEGIN; CREATE TABLE t0 (id int)");
+    client.clearResults("");
+    var result =
+        client.session.executeQuery(
+            "CREATE TABLE t1 (id int); CREATE TABLE t2 (id int); CREATE TABLE t3 (id int)");
+
+    simulation.runUntil(() -> !client.commandTags.isEmpty());
+
+    assertThat(client.commandTags).hasSize(1);
+    simulation.await(result);
   }
 
   /** The smallest count of several runs excludes the cluster's periodic tasks. */

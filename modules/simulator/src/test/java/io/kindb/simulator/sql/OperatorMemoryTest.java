@@ -118,6 +118,15 @@ class OperatorMemoryTest extends MemoryTestBase {
   }
 
   @Test
+  void subqueriesOfASetCallRunConcurrently() {
+    String sql =
+        "SELECT %s((SELECT ARRAY[name] FROM members WHERE project_id = g AND user_id = 1)) FROM generate_series(1, 2000) g";
+
+    assertThat(measureSimulatedMillis(sql.formatted("unnest")))
+        .isLessThan(3 * measureSimulatedMillis(sql.formatted("cardinality")));
+  }
+
+  @Test
   void lateralJoinOpensLargeSourcesOneAtATime() {
     client.executeQuery(
         "SELECT 1 FROM generate_series(1, 64) g, unnest(ARRAY[repeat('x', 2000000), set_config('app.row', g::text, false)]) LIMIT 1");
@@ -221,6 +230,17 @@ class OperatorMemoryTest extends MemoryTestBase {
             IntStream.rangeClosed(1, 7400)
                 .mapToObj(id -> String.valueOf(order.endsWith("DESC") ? 7401 - id : id))
                 .collect(Collectors.joining(",")));
+  }
+
+  private long measureSimulatedMillis(String sql) {
+    client.clearResults("");
+    var result = client.session.executeQuery(sql);
+    long elapsedMillis = 0;
+    for (; !result.isDone(); elapsedMillis++) {
+      simulation.runFor(1);
+    }
+    simulation.await(result);
+    return elapsedMillis;
   }
 
   /** The simulator runs all nodes on the calling thread. */

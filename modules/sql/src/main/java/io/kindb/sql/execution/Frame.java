@@ -498,6 +498,11 @@ public final class Frame extends SessionEvaluation {
     }
   }
 
+  /** Returns the size of the current row's subquery results, which are reserved until it ends. */
+  long getSubqueryBytes() {
+    return evaluation == null ? 0 : evaluation.getSubqueryBytes();
+  }
+
   long getOperandBytes() {
     return operandBytes;
   }

@@ -2,6 +2,7 @@ package io.kindb.sql.execution;
 
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSetCall;
+import io.kindb.sql.expression.BoundSlot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -26,23 +27,42 @@ public record ProjectSet(
     implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    // The arguments of a call can be large, so only one row's are evaluated at a time.
-    return input
-        .openMeasured(frame, NO_LIMIT)
-        .flatMapBatches(batch -> ConcatenatedSource.of(batch, row -> openExpansion(frame, row)));
+    RowSource source = input.openMeasured(frame, NO_LIMIT);
+    if (rowLimit != NO_LIMIT || !allowsConcurrentRows(frame)) {
+      return source.flatMapBatches(
+          batch -> ConcatenatedSource.of(batch, row -> openExpansion(frame, row)));
+    }
+    // The arguments of a call can be large, so the window starts with one row.
+    var window = new RowWindow(1, true);
+    return source.flatMapBatches(
+        batch -> window.processRows(batch, rows -> openRepetitions(frame, rows)));
+  }
+
+  /** Returns whether the arguments may wait for a subquery, and have no effect. */
+  private boolean allowsConcurrentRows(Frame frame) {
+    List<BoundExpression> arguments =
+        calls.stream().flatMap(call -> call.arguments().stream()).toList();
+    return discardedValues.isEmpty()
+        && arguments.stream()
+            .anyMatch(argument -> argument.containsMatch(BoundSlot.class::isInstance))
+        && arguments.stream().noneMatch(frame::hasSideEffects);
+  }
+
+  private RowSource openRepetitions(Frame frame, List<@Nullable Object[]> rows) {
+    return RowSource.defer(
+        frame
+            .evaluateRows(
+                rows,
+                row -> {
+                  RowSource source = frame.createSource(expandRow(frame, row));
+                  return frame.holdUntilEnd(
+                      source, null, frame.getOperandBytes() + frame.getSubqueryBytes());
+                })
+            .map(sources -> ConcatenatedSource.of(sources, source -> source)));
   }
 
   private RowSource openExpansion(Frame frame, @Nullable Object[] row) {
-    RowSource repetitions =
-        RowSource.defer(
-            frame
-                .evaluateRows(
-                    Collections.singletonList(row),
-                    _ -> {
-                      RowSource source = frame.createSource(expandRow(frame, row));
-                      return frame.holdUntilEnd(source, null, frame.getOperandBytes());
-                    })
-                .map(List::getFirst));
+    RowSource repetitions = openRepetitions(frame, Collections.singletonList(row));
     if (discardedValues.isEmpty()) {
       return repetitions;
     }

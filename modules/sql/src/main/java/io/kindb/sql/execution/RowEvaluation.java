@@ -73,6 +73,10 @@ final class RowEvaluation {
     return result.andFinally(this::releaseResults);
   }
 
+  long getSubqueryBytes() {
+    return subqueryBytes;
+  }
+
   /** Returns whether a correlated subquery of this row has exceeded a limit. */
   boolean hasRefusedSubquery() {
     return hasRefusedSubquery;

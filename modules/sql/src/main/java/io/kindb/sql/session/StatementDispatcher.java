@@ -59,7 +59,9 @@ final class StatementDispatcher {
         switch (statement) {
           case SessionStatement command -> commands.execute(command, interruption);
           case DdlStatement ddl ->
-              holdOpenResults(interruption).then(_ -> executeDdl(ddl, interruption));
+              holdOpenResults(interruption)
+                  .then(_ -> executeDdl(ddl, interruption))
+                  .then(this::deliverInNextTurn);
           case Statement.DeclareCursor cursor ->
               state
                   .getCursors()
@@ -80,6 +82,13 @@ final class StatementDispatcher {
         .getCursors()
         .holdAll(interruption)
         .then(_ -> objects.holdPortals(budget, interruption));
+  }
+
+  /** DDL in a block waits for nothing, and takes time in proportion to the catalog. */
+  private Promise<StatementResult> deliverInNextTurn(StatementResult result) {
+    var delivered = new Promise<StatementResult>();
+    engine.getServices().loop().executeNextTurn(() -> delivered.complete(result));
+    return delivered;
   }
 
   private Promise<StatementResult> executeDdl(DdlStatement statement, Interruption interruption) {
