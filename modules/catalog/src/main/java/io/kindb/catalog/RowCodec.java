@@ -48,7 +48,7 @@ public final class RowCodec {
       dataTypes[column.id()] = dataType;
       dropped[column.id()] = column.state() == ElementState.DROPPED;
       if (missingValue != null) {
-        missingValues[column.id()] = ValueCodec.readValue(new ByteReader(missingValue), dataType);
+        missingValues[column.id()] = SharedArrays.decodeValue(missingValue, dataType);
         missingSuffixLengths[column.id()] = dropped[column.id()] ? 0 : missingValue.length;
       }
     }
