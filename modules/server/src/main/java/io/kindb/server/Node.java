@@ -21,6 +21,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.ddl.BoundIndex;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.storage.Storage;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ public final class Node implements AutoCloseable {
     record InvalidStore(String reason) implements Exit {}
   }
 
+  /** Holds the id under which the store has served, as text. */
+  public static final String NODE_ID_FILE_NAME = "node-id";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
   private static final long HAND_OVER_TIMEOUT_MILLIS = 2_000;
@@ -51,6 +55,7 @@ public final class Node implements AutoCloseable {
   private final NodeOptions options;
   private final EventLoop controlLoop;
   private final ControlNode control;
+  private final boolean startedWithoutImage;
   private final SqlLayer sql;
   private final List<Gateway> gateways = new ArrayList<>();
   private final List<PartitionHost> partitionHosts = new ArrayList<>();
@@ -66,6 +71,7 @@ public final class Node implements AutoCloseable {
     var schemas = new SchemaRegistry(BoundIndex::compileKey);
     controlLoop = runtime.getEventLoop(0);
     control = new ControlNode(runtime, options.control(), schemas);
+    startedWithoutImage = schemas.findLatestSchema() == null;
     control.getRemoval().onValue(_ -> exit.complete(new Exit.Removed()));
     sql = new SqlLayer(runtime, schemas, control);
     var followedTerms = new FollowedTerms();
@@ -161,6 +167,9 @@ public final class Node implements AutoCloseable {
 
   /** Blocks loop 0, whose storage session the recovery uses. The node serves nothing yet. */
   private ReplicationNode openReplication(int nodeId) {
+    if (startedWithoutImage) {
+      checkNodeId(nodeId);
+    }
     LOGGER.info("recovering the replicas of nodeId={}", nodeId);
     return ReplicationNode.open(
         runtime,
@@ -168,6 +177,16 @@ public final class Node implements AutoCloseable {
         options.replication(),
         this::createStateMachine,
         this::reportInvalidStore);
+  }
+
+  /** A removed node that has lost its image is admitted under a new id, despite its replicas. */
+  private void checkNodeId(int nodeId) {
+    byte[] content = runtime.getDisk().readFile(NODE_ID_FILE_NAME);
+    String storedId = content == null ? null : new String(content, StandardCharsets.UTF_8).strip();
+    if (storedId != null && !storedId.equals(Integer.toString(nodeId))) {
+      throw new InvalidStoreException(
+          "the store of node %s was admitted as nodeId=%d".formatted(storedId, nodeId));
+    }
   }
 
   private Promise<Unit> startControl(ReplicationNode opened) {

@@ -6,9 +6,13 @@ import io.kindb.runtime.Disk;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Unit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A small file that holds one value, with a version and a checksum. Its methods block. */
 public record RecordFile<T>(Disk disk, String name, SealedCodec<T> codec) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecordFile.class);
+
   public RecordFile(NodeRuntime runtime, String name, Class<T> type) {
     this(runtime.getDisk(), name, new SealedCodec<>(type, runtime.getClusterVersion()));
   }
@@ -26,7 +30,8 @@ public record RecordFile<T>(Disk disk, String name, SealedCodec<T> codec) {
   public @Nullable T readCachedValue() {
     try {
       return readValue();
-    } catch (InvalidStoreException _) {
+    } catch (InvalidStoreException exception) {
+      LOGGER.warn("Ignoring a cached file: {}", exception.getMessage());
       return null;
     }
   }

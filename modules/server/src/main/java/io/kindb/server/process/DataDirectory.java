@@ -2,6 +2,7 @@ package io.kindb.server.process;
 
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.netty.FileSystemDisk;
+import io.kindb.server.Node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -24,7 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 final class DataDirectory implements AutoCloseable {
   static final String REMOVED_FILE_NAME = "removed";
-  static final String NODE_ID_FILE_NAME = "node-id";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String FORMAT_FILE_NAME = "format";
@@ -109,9 +109,9 @@ final class DataDirectory implements AutoCloseable {
     return root.resolve(STORAGE_DIRECTORY_NAME);
   }
 
-  /** The file is for operators and their commands. The node itself never reads it. */
+  /** The file is for operators and their commands, and for a start without an image. */
   void publishNodeId(int nodeId) {
-    disk.replaceFile(NODE_ID_FILE_NAME, (nodeId + "\n").getBytes(StandardCharsets.UTF_8));
+    disk.replaceFile(Node.NODE_ID_FILE_NAME, (nodeId + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
   void markRemoved() {

@@ -63,7 +63,7 @@ public final class NodeProcess {
 
   /** Returns the id of the node of {@code dataDirectory}, unless it has never served SQL. */
   public static Optional<Integer> findNodeId(Path dataDirectory) {
-    Path file = dataDirectory.resolve(DataDirectory.NODE_ID_FILE_NAME);
+    Path file = dataDirectory.resolve(Node.NODE_ID_FILE_NAME);
     try {
       return Files.exists(file)
           ? Optional.of(Integer.valueOf(Files.readString(file).strip()))
