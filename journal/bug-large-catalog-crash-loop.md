@@ -21,7 +21,8 @@ allocates what it is meant to refuse.
 **A cluster that is already in the loop.** A start failed while it encoded an image of 80 MB, beside several decoded copies. Equal large defaults are now one array, and an image or checkpoint
 is encoded with one copy. Three 1 GB nodes that the previous release had left in the loop then served with the same memory, and dropped the large tables. One node still exited three times
 before that, since the storage batch copied a checkpoint up to three times more. A value of 1 MiB or more now goes to RocksDB without a batch, after the earlier writes of its group. Three such nodes then started, wrote,
-were killed, started again and dropped the tables without an exit.
+were killed, started again and dropped the tables without an exit. Copies of them, which exchange whole images, had three exits until schema versions shared a decoded default (`LargeDefaultTest`),
+and none in one run afterwards. An image is still sent as one message, so a catalog that is larger still may need one start with more `--memory`.
 
 **Tests.** All cases of `CatalogSizeTest` failed before the fix. `ImageStoreTest.historyOfLargeChangesIsShort` covers the deltas, and `SealedCodecTest` the encoding.
 `GroupBatchesTest` allocated 25 MB for a value of 8 MiB before its fix.
