@@ -9,5 +9,7 @@ table with an ON DELETE action. The SET NULL tables have no ON UPDATE action, so
 The rule also took a third session's `INSERT ... ON CONFLICT DO NOTHING` for a write of the parent, although that never changes an existing row.
 Its experiment on PostgreSQL is unchanged, and so is the database.
 
-Test: `WaitClassifierTest.keyChangeMayPassAfterDeletedChildrenUnlessItCascades`, which failed before. It also shows that the same trace stays
-unexplained under ON UPDATE CASCADE.
+Seed 722284 shows the same with a cascading DELETE, which waits for a child's delete and then succeeds. PostgreSQL gives 40001 only because it has waited: it succeeds
+too if the DELETE arrives just after that commit. The new rule `DELETED_CHILD` requires that experiment, under REPEATABLE READ, so it excuses no cascade over an updated child.
+
+Tests: `WaitClassifierTest.keyChangeMayPassAfterDeletedChildren`, which failed before, and `cascadeMayPassADeletedChildButNotAnUpdatedOne`.

@@ -1,5 +1,6 @@
 package io.kindb.bench.interleaving;
 
+import java.util.function.Predicate;
 import io.kindb.bench.comparison.Outcome;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -78,8 +79,13 @@ record RestartSearch(ReferenceSystem reference, Trace trace) {
     if (index == trace.entries().size() - 1 && isGrantedSharedLock(trace.entries().get(index))) {
       orders.putIfAbsent(waiters, WaitExplanation.QUEUED_SHARED_LOCK);
     }
-    if (commitsKeyChange(index)) {
+    if (commitsStep(index, Step::changesKey)) {
       orders.putIfAbsent(waiters, WaitExplanation.ROW_IDENTITY);
+    }
+    if (commitsChildDelete(index)) {
+      orders.putIfAbsent(
+          waiters.stream().filter(session -> trace.isRepeatableRead(session) && getWaitingEntry(session, index).step().freesKey()).toList(),
+          WaitExplanation.DELETED_CHILD);
     }
     orders.remove(List.of());
     return orders;
@@ -90,11 +96,15 @@ record RestartSearch(ReferenceSystem reference, Trace trace) {
         && entry.subject().responses().get(entry.step().session()) instanceof Outcome.Rows;
   }
 
-  private boolean commitsKeyChange(int index) {
+  private boolean commitsChildDelete(int index) {
+    return commitsStep(index, step -> step.sql().startsWith("DELETE FROM " + trace.tables().getChildren()));
+  }
+
+  private boolean commitsStep(int index, Predicate<Step> condition) {
     Step step = trace.entries().get(index).step();
     return step.sql().equals("COMMIT")
         && trace.listTransaction(step.session(), index).stream()
-            .anyMatch(earlier -> earlier.step().changesKey());
+            .anyMatch(earlier -> condition.test(earlier.step()));
   }
 
   /** Returns the sessions that wait before the step at {@code index}. */

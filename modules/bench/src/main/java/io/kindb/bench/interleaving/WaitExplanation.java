@@ -68,6 +68,12 @@ public enum WaitExplanation {
   ROW_IDENTITY,
 
   /**
+   * Under REPEATABLE READ, PostgreSQL's action gives 40001 for a deleted child only if it has waited for it.
+   * It gives exactly the subject's trace when the statement restarts after that commit, at the same snapshot.
+   */
+  DELETED_CHILD,
+
+  /**
    * The subject does not wait in an autocommit write that violates a constraint or changes no row.
    * PostgreSQL gives the same response once the other sessions have rolled back.
    */

@@ -198,10 +198,24 @@ class WaitClassifierTest {
   }
 
   @Test
-  void keyChangeMayPassAfterDeletedChildrenUnlessItCascades() throws Exception {
+  void keyChangeMayPassAfterDeletedChildren() throws Exception {
     assertThat(classifyKeyChangeAfterChildDelete(SET_NULL_TABLES))
         .contains(WaitExplanation.CHECK_OF_NEWEST_ROWS);
-    assertThat(classifyKeyChangeAfterChildDelete(CASCADE_TABLES)).isEmpty();
+    assertThat(classifyKeyChangeAfterChildDelete(CASCADE_TABLES)).contains(WaitExplanation.DELETED_CHILD);
+  }
+
+  @Test
+  void cascadeMayPassADeletedChildButNotAnUpdatedOne() throws Exception {
+    String children = CASCADE_TABLES.getChildren();
+    Step childDelete = createWrite(0, "DELETE FROM " + children + " WHERE id = 0");
+    Step childUpdate = createWrite(0, "UPDATE " + children + " SET amount = 1 WHERE id = 1");
+    Step cascade = createWrite(2, "DELETE FROM " + CASCADE_TABLES.getParents() + " WHERE id = 0");
+    Map<Integer, Outcome> responses = Map.of(0, DONE, 2, WRITTEN);
+
+    assertThat(classifyLastStep(CASCADE_TABLES, List.of(SNAPSHOT, childDelete, cascade, createCommit(0)), responses))
+        .contains(WaitExplanation.DELETED_CHILD);
+    assertThat(classifyLastStep(CASCADE_TABLES, List.of(SNAPSHOT, childDelete, childUpdate, cascade, createCommit(0)), responses))
+        .isEmpty();
   }
 
   private static Optional<WaitExplanation> classifyKeyChangeAfterChildDelete(TablePair tables)
