@@ -13,3 +13,10 @@ Seed 722284 shows the same with a cascading DELETE, which waits for a child's de
 too if the DELETE arrives just after that commit. The new rule `DELETED_CHILD` requires that experiment, under REPEATABLE READ, so it excuses no cascade over an updated child.
 
 Tests: `WaitClassifierTest.keyChangeMayPassAfterDeletedChildren`, which failed before, and `cascadeMayPassADeletedChildButNotAnUpdatedOne`.
+
+## A replaced parent
+
+In seeds 722887 and 725202, a READ COMMITTED insert of a child waits for a transaction that deletes the parent and inserts its key again. PostgreSQL reports that the key is
+not present, although every committed state has it, and accepts the insert if it arrives just after that commit. KinDB locks the key and accepts it. On real nodes, the old
+parent's cascade left the new child alone. Giving PostgreSQL's error would need a read of each parent before its lock, so it was not attempted. `REPLACED_PARENT` requires
+the experiment; `waitingReferenceMayPassOnlyIfItsParentIsInsertedAgain` shows that it excuses no dangling row.

@@ -82,10 +82,16 @@ record RestartSearch(ReferenceSystem reference, Trace trace) {
     if (commitsStep(index, Step::changesKey)) {
       orders.putIfAbsent(waiters, WaitExplanation.ROW_IDENTITY);
     }
-    if (commitsChildDelete(index)) {
+    if (commitsDelete(index, trace.tables().getChildren())) {
       orders.putIfAbsent(
           waiters.stream().filter(session -> trace.isRepeatableRead(session) && getWaitingEntry(session, index).step().freesKey()).toList(),
           WaitExplanation.DELETED_CHILD);
+    }
+    if (commitsDelete(index, trace.tables().getParents())) {
+      Observation expected = trace.entries().get(index).reference();
+      orders.putIfAbsent(
+          waiters.stream().filter(session -> expected.getStatus(session).equals("23503")).toList(),
+          WaitExplanation.REPLACED_PARENT);
     }
     orders.remove(List.of());
     return orders;
@@ -96,8 +102,8 @@ record RestartSearch(ReferenceSystem reference, Trace trace) {
         && entry.subject().responses().get(entry.step().session()) instanceof Outcome.Rows;
   }
 
-  private boolean commitsChildDelete(int index) {
-    return commitsStep(index, step -> step.sql().startsWith("DELETE FROM " + trace.tables().getChildren()));
+  private boolean commitsDelete(int index, String tableName) {
+    return commitsStep(index, step -> step.sql().startsWith("DELETE FROM " + tableName));
   }
 
   private boolean commitsStep(int index, Predicate<Step> condition) {

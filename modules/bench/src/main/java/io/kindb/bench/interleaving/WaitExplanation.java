@@ -74,6 +74,12 @@ public enum WaitExplanation {
   DELETED_CHILD,
 
   /**
+   * PostgreSQL gives 23503 to a reference that has waited for a parent which was deleted and inserted again.
+   * It gives exactly the subject's trace when the statement restarts after that commit.
+   */
+  REPLACED_PARENT,
+
+  /**
    * The subject does not wait in an autocommit write that violates a constraint or changes no row.
    * PostgreSQL gives the same response once the other sessions have rolled back.
    */

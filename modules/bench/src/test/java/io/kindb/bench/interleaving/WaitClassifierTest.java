@@ -233,6 +233,18 @@ class WaitClassifierTest {
   }
 
   @Test
+  void waitingReferenceMayPassOnlyIfItsParentIsInsertedAgain() throws Exception {
+    Step delete = createWrite(0, "DELETE FROM %s WHERE id = 2");
+    Step insert = createWrite(0, "INSERT INTO %s VALUES (2, 2, 0)");
+    Step reference = createWrite(1, "INSERT INTO %2$s VALUES (9, 2, 0)");
+    Map<Integer, Outcome> responses = Map.of(0, DONE, 1, WRITTEN);
+
+    assertThat(classifyLastStep(List.of(delete, reference, insert, createCommit(0)), responses))
+        .contains(WaitExplanation.REPLACED_PARENT);
+    assertThat(classifyLastStep(List.of(delete, reference, createCommit(0)), responses)).isEmpty();
+  }
+
+  @Test
   void referenceMayNotPassUnderAReplacedParent() throws Exception {
     var steps =
         List.of(
