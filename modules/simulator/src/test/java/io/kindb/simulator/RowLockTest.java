@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -363,6 +365,31 @@ class RowLockTest extends RowLockTestBase {
 
     simulation.await(Promise.all(waiters)).forEach(SqlResult::requireSuccess);
     assertThat(countRows("projects WHERE counter = 12345")).isOne();
+  }
+
+  @Test
+  @ExpectedFailure("the waiters of a moved row race to the leader of its new key")
+  void waitersKeepTheirOrderAtANewPrimaryKey() {
+    List<SimulatedConnection> connections =
+        IntStream.range(0, 5).mapToObj(index -> cluster.connect(index % 3)).toList();
+    for (int round = 0; round < 5; round++) {
+      client.query("BEGIN; UPDATE projects SET id = id + 10, counter = 0 WHERE code = 20");
+      List<Promise<SqlResult>> waiters =
+          IntStream.rangeClosed(1, 5)
+              .mapToObj(
+                  digit ->
+                      startBlocked(
+                          connections.get(digit - 1),
+                          "BEGIN; UPDATE projects SET counter = 10 * counter + %d WHERE code = 20; COMMIT"
+                              .formatted(digit)))
+              .toList();
+
+      client.query("COMMIT");
+
+      simulation.await(Promise.all(waiters)).forEach(SqlResult::requireSuccess);
+      assertThat(format(client.awaitResult("SELECT counter FROM projects WHERE code = 20")))
+          .isEqualTo("[[12345]]");
+    }
   }
 
   @Test

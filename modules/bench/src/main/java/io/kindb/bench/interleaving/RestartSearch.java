@@ -1,6 +1,5 @@
 package io.kindb.bench.interleaving;
 
-import java.util.function.Predicate;
 import io.kindb.bench.comparison.Outcome;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -84,7 +84,12 @@ record RestartSearch(ReferenceSystem reference, Trace trace) {
     }
     if (commitsDelete(index, trace.tables().getChildren())) {
       orders.putIfAbsent(
-          waiters.stream().filter(session -> trace.isRepeatableRead(session) && getWaitingEntry(session, index).step().freesKey()).toList(),
+          waiters.stream()
+              .filter(
+                  session ->
+                      trace.isRepeatableRead(session)
+                          && getWaitingEntry(session, index).step().freesKey())
+              .toList(),
           WaitExplanation.DELETED_CHILD);
     }
     if (commitsDelete(index, trace.tables().getParents())) {

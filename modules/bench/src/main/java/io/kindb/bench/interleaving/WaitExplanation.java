@@ -68,14 +68,16 @@ public enum WaitExplanation {
   ROW_IDENTITY,
 
   /**
-   * Under REPEATABLE READ, PostgreSQL's action gives 40001 for a deleted child only if it has waited for it.
-   * It gives exactly the subject's trace when the statement restarts after that commit, at the same snapshot.
+   * Under REPEATABLE READ, PostgreSQL's action gives 40001 for a deleted child only if it has
+   * waited for it. It gives exactly the subject's trace when the statement restarts after that
+   * commit, at the same snapshot.
    */
   DELETED_CHILD,
 
   /**
-   * PostgreSQL gives 23503 to a reference that has waited for a parent which was deleted and inserted again.
-   * It gives exactly the subject's trace when the statement restarts after that commit.
+   * PostgreSQL gives 23503 to a reference that has waited for a parent which was deleted and
+   * inserted again. It gives exactly the subject's trace when the statement restarts after that
+   * commit.
    */
   REPLACED_PARENT,
 

@@ -201,7 +201,8 @@ class WaitClassifierTest {
   void keyChangeMayPassAfterDeletedChildren() throws Exception {
     assertThat(classifyKeyChangeAfterChildDelete(SET_NULL_TABLES))
         .contains(WaitExplanation.CHECK_OF_NEWEST_ROWS);
-    assertThat(classifyKeyChangeAfterChildDelete(CASCADE_TABLES)).contains(WaitExplanation.DELETED_CHILD);
+    assertThat(classifyKeyChangeAfterChildDelete(CASCADE_TABLES))
+        .contains(WaitExplanation.DELETED_CHILD);
   }
 
   @Test
@@ -212,9 +213,17 @@ class WaitClassifierTest {
     Step cascade = createWrite(2, "DELETE FROM " + CASCADE_TABLES.getParents() + " WHERE id = 0");
     Map<Integer, Outcome> responses = Map.of(0, DONE, 2, WRITTEN);
 
-    assertThat(classifyLastStep(CASCADE_TABLES, List.of(SNAPSHOT, childDelete, cascade, createCommit(0)), responses))
+    assertThat(
+            classifyLastStep(
+                CASCADE_TABLES,
+                List.of(SNAPSHOT, childDelete, cascade, createCommit(0)),
+                responses))
         .contains(WaitExplanation.DELETED_CHILD);
-    assertThat(classifyLastStep(CASCADE_TABLES, List.of(SNAPSHOT, childDelete, childUpdate, cascade, createCommit(0)), responses))
+    assertThat(
+            classifyLastStep(
+                CASCADE_TABLES,
+                List.of(SNAPSHOT, childDelete, childUpdate, cascade, createCommit(0)),
+                responses))
         .isEmpty();
   }
 
