@@ -40,6 +40,11 @@ public final class CascadeDriver implements CascadeExecutor {
   }
 
   @Override
+  public long getMinBudgetBytes() {
+    return gateway.cluster().getMinMemoryBudgetBytes();
+  }
+
+  @Override
   public Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys) {
     return gateway
         .router()

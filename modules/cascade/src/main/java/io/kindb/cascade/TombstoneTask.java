@@ -164,7 +164,14 @@ final class TombstoneTask {
         .send(
             Keys.getPartitionId(startKey),
             new PartitionRequest.ScanEntries(
-                tag, ReadTime.LATEST, startKey, endKey, false, limit, 0))
+                tag,
+                ReadTime.LATEST,
+                startKey,
+                endKey,
+                false,
+                limit,
+                0,
+                limit * Keys.MAX_SHORT_KEY_LENGTH))
         .handle(
             response ->
                 switch (response) {

@@ -26,6 +26,9 @@ public final class Keys {
   /** The limit on the encoded columns of a primary key or an index. */
   public static final int MAX_COLUMNS_LENGTH = 8192;
 
+  /** A limit of n keys allows n times this many bytes, and so fewer keys if they are longer. */
+  public static final int MAX_SHORT_KEY_LENGTH = 256;
+
   private static final int ENTRY_TRAILER_LENGTH = 12;
 
   private static final Hasher64 HASHER = Hashing.komihash5_0();

@@ -19,7 +19,13 @@ public final class Parallel {
    * order, or the failure of the first item that failed. No operation is running afterwards.
    */
   public static <T, R> Promise<List<R>> map(List<T> items, Function<T, Promise<R>> operation) {
-    if (items.size() <= WINDOW) {
+    return map(items, WINDOW, operation);
+  }
+
+  /** As {@link #map(List, Function)}, {@code windowSize} at a time. */
+  public static <T, R> Promise<List<R>> map(
+      List<T> items, int windowSize, Function<T, Promise<R>> operation) {
+    if (items.size() <= windowSize) {
       var promises = new ArrayList<Promise<R>>(items.size());
       for (T item : items) {
         promises.add(Promise.start(() -> operation.apply(item)));
@@ -29,8 +35,8 @@ public final class Parallel {
     var results = new ArrayList<R>(items.size());
     return Promise.repeatWhile(
             () -> {
-              int end = Math.min(items.size(), results.size() + WINDOW);
-              return map(items.subList(results.size(), end), operation)
+              int end = Math.min(items.size(), results.size() + windowSize);
+              return map(items.subList(results.size(), end), windowSize, operation)
                   .map(
                       windowResults -> {
                         results.addAll(windowResults);

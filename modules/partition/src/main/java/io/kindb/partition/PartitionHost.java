@@ -28,6 +28,7 @@ import io.kindb.partition.read.PinRegistry;
 import io.kindb.partition.read.ReadAdmission;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionState;
+import io.kindb.partition.state.StaleEntryStore;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
 import io.kindb.runtime.EventLoop;
@@ -69,18 +70,23 @@ public final class PartitionHost implements StateMachine.Factory {
    * @param tombstoneCount the spilled tombstones of one cascade and replica count as one
    */
   public record Backlog(
-      int preparedCount, int tombstoneCount, int outcomeCount, int staleEntryCount) {}
+      int preparedCount,
+      int tombstoneCount,
+      int outcomeCount,
+      int staleEntryCount,
+      long staleEntryHeapBytes) {}
 
   private static final long TICK_MILLIS = 100;
   private static final long HISTORY_RETENTION_MILLIS = 3_000;
-  private static final int STALE_ENTRY_BYTES = 80;
   private static final int CASCADE_MEMORY_DIVISOR = 8;
+  private static final int STALE_ENTRY_MEMORY_DIVISOR = 16;
 
   private final LoopContext context;
   private final FollowedTerms followedTerms;
   private final HolderMonitor holderMonitor;
   private final long startTimestamp;
   private final FollowerBacklog followerBacklog;
+  private final StaleEntryStore.Budget staleEntryBudget;
   private final Int2ObjectMap<PartitionReplica> replicasById = new Int2ObjectLinkedOpenHashMap<>();
   private Consumer<Effect> effectListener = _ -> {};
 
@@ -115,16 +121,16 @@ public final class PartitionHost implements StateMachine.Factory {
             new CascadeLockWaits(loop::getMonotonicMillis),
             services.deleteBudget,
             new TombstoneBudget(loop, loopThresholds),
-            new StaleEntryCollector(
-                loop,
-                services.cascadeExecutor,
-                this::listStaleEntryQueues,
-                historyBytes / STALE_ENTRY_BYTES),
+            new StaleEntryCollector(loop, services.cascadeExecutor, this::listStaleEntryQueues),
             new OutcomeHorizon(),
             new LongAdder());
     startTimestamp = runtime.getClock().nextTimestamp();
     followedTerms = services.followedTerms;
     followerBacklog = new FollowerBacklog(loop);
+    staleEntryBudget =
+        new StaleEntryStore.Budget(
+            runtime.getClusterVersion(),
+            computeStaleEntryLimit(runtime.getMemoryBudget().getCapacityBytes()));
     holderMonitor = new HolderMonitor(loop, this::listRowLockTables);
     loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);
     loop.getMessenger().serve(ReadBatch.SERVICE, this::handleBatch);
@@ -157,7 +163,8 @@ public final class PartitionHost implements StateMachine.Factory {
                 state -> state.getTombstones().size() + state.getSpillStore().getCascades().size())
             .sum(),
         states.stream().mapToInt(state -> state.getOutcomes().getCount()).sum(),
-        states.stream().mapToInt(state -> state.getStaleEntryKeys().size()).sum());
+        states.stream().mapToInt(state -> state.getStaleEntries().getElements().size()).sum(),
+        states.stream().mapToLong(state -> state.getStaleEntries().getHeapBytes()).sum());
   }
 
   /** Returns the requests that a fence has refused for their catalog version (I13). */
@@ -193,6 +200,10 @@ public final class PartitionHost implements StateMachine.Factory {
 
   FollowerBacklog getFollowerBacklog() {
     return followerBacklog;
+  }
+
+  StaleEntryStore.Budget getStaleEntryBudget() {
+    return staleEntryBudget;
   }
 
   long getStartTimestamp() {
@@ -297,11 +308,20 @@ public final class PartitionHost implements StateMachine.Factory {
     context.cascadeAdmission().handleTick();
     context.cascadeLockWaits().handleTick();
     context.tombstoneBudget().handleTick();
-    context.staleEntryCollector().handleTick(listStaleEntryQueues());
+    // The smallest node may be a follower of all partitions that this loop leads.
+    long minBudgetBytes =
+        Math.min(
+            loop.getMemoryBudget().getCapacityBytes(),
+            context.cascadeExecutor().getMinBudgetBytes());
+    context.staleEntryCollector().handleTick(computeStaleEntryLimit(minBudgetBytes));
     visitLeaders(PartitionLeader::handleTick);
     holderMonitor.handleTick();
     followerBacklog.handleTick();
     loop.schedule(TICK_MILLIS, this::handleTick);
+  }
+
+  private long computeStaleEntryLimit(long budgetBytes) {
+    return budgetBytes / STALE_ENTRY_MEMORY_DIVISOR / context.runtime().getEventLoops().size();
   }
 
   private List<StaleEntryQueue> listStaleEntryQueues() {

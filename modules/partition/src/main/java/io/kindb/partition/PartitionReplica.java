@@ -40,7 +40,11 @@ final class PartitionReplica implements StateMachine {
     clusterVersion = host.getContext().runtime().getClusterVersion();
     state =
         new PartitionState(
-            replica.getGroupId(), replica.getStorage(), clusterVersion, serializedState);
+            replica.getGroupId(),
+            replica.getStorage(),
+            clusterVersion,
+            host.getStaleEntryBudget(),
+            serializedState);
     preparedBudget = host.getContext().preparedBudget();
     preparedBudget.resetReplica(state);
   }
@@ -111,9 +115,8 @@ final class PartitionReplica implements StateMachine {
     // While the log is replayed after a restart, storage may be ahead of the entry.
     if (effect instanceof Effect.ComputeChecksum(long checksumId, int formatVersion)
         && checksumId > host.getStartTimestamp()) {
-      checksum =
-          ReplicaChecksum.start(
-              checksumId, replica, state.serialize(ClusterVersion.createFixed(formatVersion)));
+      byte[] image = state.serializeForChecksum(formatVersion);
+      checksum = image == null ? null : ReplicaChecksum.start(checksumId, replica, image);
     }
   }
 
@@ -159,6 +162,7 @@ final class PartitionReplica implements StateMachine {
     clearDeferredCommands();
     onLeadershipLost();
     preparedBudget.removeReplica(state);
+    state.getStaleEntries().releaseMemory();
     host.removeReplica(replica.getGroupId(), this);
   }
 }

@@ -3,6 +3,7 @@ package io.kindb.partition;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kindb.catalog.Keys;
+import io.kindb.partition.state.StaleEntryStore;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.Promise;
 import io.kindb.storage.StorageSnapshot;
@@ -29,7 +30,9 @@ record ReplicaChecksum(long id, Promise<Long> value) {
         Keys.createRelationPrefix(partitionId + 1, 0),
         false,
         (key, value) -> {
-          hash.putByteArray(key).putByteArray(value);
+          if (!StaleEntryStore.isSpillKey(key)) {
+            hash.putByteArray(key).putByteArray(value);
+          }
           return true;
         });
     return hash.getAsLong();

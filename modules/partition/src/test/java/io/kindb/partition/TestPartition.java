@@ -277,6 +277,11 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   }
 
   @Override
+  public long getMinBudgetBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   public void driveTombstone(TombstoneHandle handle) {
     tombstones.add(handle);
   }

@@ -34,6 +34,14 @@ public final class Bytes {
     LONG.set(bytes, offset, value);
   }
 
+  public static long sumLengths(Iterable<byte[]> arrays) {
+    long byteCount = 0;
+    for (byte[] array : arrays) {
+      byteCount += array.length;
+    }
+    return byteCount;
+  }
+
   /** Returns the smallest array that is greater than {@code key}. */
   public static byte[] computeSuccessor(byte[] key) {
     return Arrays.copyOf(key, key.length + 1);

@@ -40,7 +40,7 @@ class WideTransactionTest {
     }
     simulation.runFor(60_000);
 
-    assertThat(cluster.listBacklogs()).containsOnly(new PartitionHost.Backlog(0, 0, 0, 0));
+    assertThat(cluster.listBacklogs()).containsOnly(new PartitionHost.Backlog(0, 0, 0, 0, 0));
     for (int batch = 0; batch < BATCH_COUNT; batch++) {
       int rowCount = cluster.connect(0).query("SELECT id FROM items WHERE batch = " + batch).size();
       assertThat(rowCount).as("rows of batch %d", batch).isIn(0, ROWS_PER_BATCH);

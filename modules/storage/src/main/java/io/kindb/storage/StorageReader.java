@@ -26,12 +26,20 @@ public interface StorageReader {
    * Returns the first keys of {@code [startKey, endKey)}, at most {@code limit}, which is not 0.
    */
   default List<byte[]> scanKeys(byte[] startKey, byte[] endKey, int limit) {
+    return scanKeys(startKey, endKey, limit, Long.MAX_VALUE);
+  }
+
+  /** Also ends with the key at which the result reaches {@code maxBytes}. */
+  default List<byte[]> scanKeys(byte[] startKey, byte[] endKey, int limit, long maxBytes) {
     var keys = new ArrayList<byte[]>();
     var collector =
         new Visitor() {
+          private long byteCount;
+
           @Override
           public boolean visit(byte[] key, byte[] value) {
-            return keys.add(key) && keys.size() < limit;
+            byteCount += key.length;
+            return keys.add(key) && keys.size() < limit && byteCount < maxBytes;
           }
 
           @Override

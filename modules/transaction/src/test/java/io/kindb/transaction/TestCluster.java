@@ -249,6 +249,11 @@ final class TestCluster {
       }
 
       @Override
+      public long getMinBudgetBytes() {
+        return Long.MAX_VALUE;
+      }
+
+      @Override
       public boolean isLeaderMissing(int partitionId) {
         return driver.isLeaderMissing(partitionId);
       }

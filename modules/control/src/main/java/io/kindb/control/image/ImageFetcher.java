@@ -104,6 +104,9 @@ public final class ImageFetcher implements ClusterView {
 
   @Override
   public long getMinMemoryBudgetBytes() {
+    if (store.findImage() == null) {
+      return Long.MAX_VALUE;
+    }
     return store.getTopology().members().values().stream()
         .mapToLong(member -> member.descriptor().memoryBudgetBytes())
         .filter(byteCount -> byteCount > 0)

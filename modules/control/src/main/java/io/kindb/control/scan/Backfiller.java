@@ -33,6 +33,9 @@ final class Backfiller implements PageProcessor {
   /** The rows of {@code [startKey, endKey)} yielded the buffer's page {@code pageIndex}. */
   private record ScannedRange(byte[] startKey, byte[] endKey, int pageIndex) {}
 
+  /** The entries of the first {@code rowCount} rows of a page. */
+  private record PageEntries(List<byte[]> keys, int rowCount) {}
+
   private final PartitionAccess access;
   private final TableSchema table;
   private final List<IndexSchema> indexes;
@@ -51,15 +54,15 @@ final class Backfiller implements PageProcessor {
         .scanRows(table.getId(), cursor)
         .map(
             page -> {
-              List<byte[]> entryKeys = computeEntryKeys(page);
-              if (!entryKeys.isEmpty()) {
+              PageEntries entries = computeEntries(page);
+              if (!entries.keys().isEmpty()) {
                 ranges.add(
                     new ScannedRange(
                         page.keys().getFirst(),
-                        Bytes.computeSuccessor(page.keys().getLast()),
-                        buffer.addPage(entryKeys)));
+                        Bytes.computeSuccessor(page.keys().get(entries.rowCount() - 1)),
+                        buffer.addPage(entries.keys())));
               }
-              return PartitionAccess.findNextCursor(page);
+              return access.advanceCursor(page, entries.rowCount());
             });
   }
 
@@ -78,9 +81,12 @@ final class Backfiller implements PageProcessor {
             _ -> Tasks.runForEach(ranges, PartitionAccess.REQUEST_CONCURRENCY, this::recheckRange));
   }
 
-  private List<byte[]> computeEntryKeys(Page page) {
+  private PageEntries computeEntries(Page page) {
     var entryKeys = new ArrayList<byte[]>(page.keys().size() * indexes.size());
-    for (int rowIndex = 0; rowIndex < page.keys().size(); rowIndex++) {
+    int rowIndex = 0;
+    for (long byteCount = 0;
+        rowIndex < page.keys().size() && byteCount < PartitionAccess.MAX_OUTPUT_BYTES;
+        rowIndex++) {
       Row row =
           table
               .getRowCodec()
@@ -91,12 +97,13 @@ final class Backfiller implements PageProcessor {
           checkEntrySize(index, entryKey);
           index.checkSizeAfterSetNull(row.values());
           entryKeys.add(entryKey);
+          byteCount += entryKey.length;
         } else if (!index.getIndex().isPlain()) {
           index.checkValues(row.values()); // An expression that fails gives no entry either.
         }
       }
     }
-    return entryKeys;
+    return new PageEntries(entryKeys, rowIndex);
   }
 
   private static void checkEntrySize(IndexSchema index, byte[] entryKey) {
@@ -122,7 +129,7 @@ final class Backfiller implements PageProcessor {
         .scanRows(range.startKey(), range.endKey())
         .then(
             page -> {
-              List<byte[]> currentKeys = computeEntryKeys(page);
+              List<byte[]> currentKeys = computeEntries(page).keys();
               List<byte[]> writtenKeys = buffer.readPage(range.pageIndex());
               if (Arrays.deepEquals(currentKeys.toArray(), writtenKeys.toArray())) {
                 return Promise.done();

@@ -49,6 +49,9 @@ final class PartitionAccess {
   /** The keys of one request. A partition's event loop handles that many in about a millisecond. */
   static final int PAGE_SIZE = 256;
 
+  /** A page or a batch ends early once the keys and rows that it yields have this size. */
+  static final int MAX_OUTPUT_BYTES = 256 << 10;
+
   static final int REQUEST_CONCURRENCY = 32;
   private static final int MAX_ATTEMPT_COUNT = 40;
   private static final long RETRY_DELAY_MILLIS = 25;
@@ -63,6 +66,9 @@ final class PartitionAccess {
 
   /** The estimated size of the next page. It is small while the partitions hold few keys. */
   private int lastPageSize = PAGE_SIZE;
+
+  /** The rows of the next page of a cursor. They are few while pages end early. */
+  private int pageRowLimit = PAGE_SIZE;
 
   /** The limit on the rows of a response. It grows once a response has reached it. */
   private int responseBytes = MemoryReservation.UNRESERVED_BYTES;
@@ -81,6 +87,13 @@ final class PartitionAccess {
         : Optional.empty();
   }
 
+  /** Returns the cursor after the first {@code rowCount} rows of {@code page}, if any remain. */
+  Optional<Cursor> advanceCursor(Page page, int rowCount) {
+    boolean endsEarly = rowCount < page.keys().size();
+    pageRowLimit = endsEarly ? rowCount : Math.min(PAGE_SIZE, 2 * pageRowLimit);
+    return endsEarly ? Optional.of(createCursor(page.keys().get(rowCount))) : findNextCursor(page);
+  }
+
   static Cursor createCursor(byte[] startKey) {
     return new Cursor(Keys.getPartitionId(startKey), startKey);
   }
@@ -94,12 +107,18 @@ final class PartitionAccess {
     sorted.sort(Comparator.comparing(keyGetter, Bytes.ORDER));
     var batches = new ArrayList<List<T>>();
     int batchPartitionId = -1;
+    int keyBytes = 0;
     for (T element : sorted) {
-      int partitionId = Keys.getPartitionId(keyGetter.apply(element));
-      if (partitionId != batchPartitionId || batches.getLast().size() == PAGE_SIZE) {
+      byte[] key = keyGetter.apply(element);
+      int partitionId = Keys.getPartitionId(key);
+      if (partitionId != batchPartitionId
+          || batches.getLast().size() == PAGE_SIZE
+          || keyBytes >= MAX_OUTPUT_BYTES) {
         batches.add(new ArrayList<>());
         batchPartitionId = partitionId;
+        keyBytes = 0;
       }
+      keyBytes += key.length;
       batches.getLast().add(element);
     }
     return Tasks.runForEach(batches, REQUEST_CONCURRENCY, task);
@@ -112,28 +131,30 @@ final class PartitionAccess {
 
   Promise<Page> scanRows(int tableId, Cursor cursor) {
     byte[] prefix = Keys.createRelationPrefix(cursor.partitionId(), tableId);
-    return scanRows(getStartKey(cursor, prefix), Bytes.computePrefixEnd(prefix));
+    return scanRows(
+        getStartKey(cursor, prefix), Bytes.computePrefixEnd(prefix), pageRowLimit, responseBytes);
   }
 
   Promise<Page> scanRows(byte[] startKey, byte[] endKey) {
-    return scanRows(startKey, endKey, responseBytes);
+    return scanRows(startKey, endKey, PAGE_SIZE, responseBytes);
   }
 
-  private Promise<Page> scanRows(byte[] startKey, byte[] endKey, int maxBytes) {
+  private Promise<Page> scanRows(byte[] startKey, byte[] endKey, int limit, int maxBytes) {
     var request =
         new PartitionRequest.ScanRows(
-            tag, ReadTime.LATEST, startKey, endKey, false, PAGE_SIZE, maxBytes);
+            tag, ReadTime.LATEST, startKey, endKey, false, limit, maxBytes);
     return readWithMemory(maxBytes, () -> readPage(Keys.getPartitionId(startKey), request))
         .then(
             page -> {
               boolean lacksRows = !page.keys().isEmpty() && page.values().getFirst() == null;
-              if (lacksRows || (page.hasMore() && page.keys().size() < PAGE_SIZE)) {
+              if (lacksRows || (page.hasMore() && page.keys().size() < limit)) {
                 responseBytes = LARGE_PAGE_BYTES;
               }
               return lacksRows
                   ? scanRows(
                       startKey,
                       endKey,
+                      limit,
                       maxBytes < LARGE_PAGE_BYTES
                           ? LARGE_PAGE_BYTES
                           : Math.max(MAX_ROW_BYTES, 2 * maxBytes))

@@ -44,9 +44,6 @@ final class RowCopier implements PageProcessor {
   /** The buffer is sorted in one turn of the event loop. */
   private static final int MAX_BUFFER_BYTES = 4 << 20;
 
-  /** A page is cut short if its rows grow beyond this size in the conversion. */
-  private static final int MAX_CONVERTED_PAGE_BYTES = 2 << 20;
-
   private final PartitionAccess access;
   private final Work.CopyRows work;
   private final TableSchema source;
@@ -92,10 +89,7 @@ final class RowCopier implements PageProcessor {
                     .map(
                         copies -> {
                           copies.forEach(this::bufferCopy);
-                          return copies.size() == page.keys().size()
-                              ? PartitionAccess.findNextCursor(page)
-                              : Optional.of(
-                                  PartitionAccess.createCursor(page.keys().get(copies.size())));
+                          return access.advanceCursor(page, copies.size());
                         }));
   }
 
@@ -126,12 +120,12 @@ final class RowCopier implements PageProcessor {
   private List<PutRow> convertRows(Page page, List<List<Long>> sequenceValues) {
     var copies = new ArrayList<PutRow>();
     long sizeBytes = 0;
-    while (copies.size() < page.keys().size() && sizeBytes < MAX_CONVERTED_PAGE_BYTES) {
+    while (copies.size() < page.keys().size() && sizeBytes < PartitionAccess.MAX_OUTPUT_BYTES) {
       int index = copies.size();
       byte[] key = page.keys().get(index);
       Row row = source.getRowCodec().decodeRow(key, requireNonNull(page.values().get(index)));
       copies.add(createCopy(key, converter.convertRow(row.values(), sequenceValues.get(index))));
-      sizeBytes += copies.getLast().payload().length;
+      sizeBytes += copies.getLast().key().length + copies.getLast().payload().length;
     }
     return copies;
   }

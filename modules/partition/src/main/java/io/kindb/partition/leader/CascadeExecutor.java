@@ -58,6 +58,9 @@ public interface CascadeExecutor {
   /** Returns whether this event loop's last request to {@code partitionId} found no leader. */
   boolean isLeaderMissing(int partitionId);
 
+  /** Returns the memory budget of the smallest node of the cluster. */
+  long getMinBudgetBytes();
+
   /** Removes stale entries of one partition. Completes when that is durable, and may fail. */
   Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys);
 }

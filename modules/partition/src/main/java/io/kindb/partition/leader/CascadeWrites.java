@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * however many edges lead to it. It is used, and finished, within one task of the event loop.
  */
 final class CascadeWrites {
+  /** A mutation takes no further step once its keys have this size. */
+  private static final int MAX_KEY_BYTES = 512 << 10;
+
   private final Leadership leadership;
   private final PendingMutation pending;
   private final ChildRangeReader childRanges;
@@ -32,6 +35,7 @@ final class CascadeWrites {
   private final Map<byte[], List<Write>> setNullWritesByRowKey = KeyMap.createMap();
   private final List<RowLock> addedLocks = new ArrayList<>(0);
   private long derivedBytes;
+  private long keyBytes;
 
   CascadeWrites(Leadership leadership, PendingMutation pending) {
     this.leadership = leadership;
@@ -91,13 +95,29 @@ final class CascadeWrites {
     setNullWritesByRowKey.remove(rowKey);
     removedKeys.add(rowKey);
     writes.add(new Write.RemoveRow(rowKey));
+    keyBytes += rowKey.length;
   }
 
   void removeEntry(byte[] entryKey) {
     if (!leadership.isLocal(entryKey) || removedKeys.add(entryKey)) {
       writes.add(new Write.RemoveEntry(entryKey));
+      keyBytes += entryKey.length;
       derivedBytes += DeleteBudget.estimateBytes(entryKey);
     }
+  }
+
+  /** Counts a tombstone that may be added once the local steps of its ancestors are done. */
+  void countKeys(Tombstone tombstone) {
+    keyBytes += tombstone.computeKeyBytes();
+  }
+
+  /** Returns the length of the keys that have been computed for the rows so far. */
+  long getKeyBytes() {
+    return keyBytes;
+  }
+
+  boolean isFull() {
+    return keyBytes >= MAX_KEY_BYTES;
   }
 
   void addTombstone(Tombstone tombstone) {
@@ -118,6 +138,7 @@ final class CascadeWrites {
   boolean tryClearReference(Edge edge, Row row) {
     long stamp = Row.generateStamp(leadership.context.loop().getRandom());
     List<Write> setNullWrites = SetNullWrites.computeWrites(edge, row, stamp);
+    setNullWrites.forEach(write -> keyBytes += write.key().length);
     for (Write write : setNullWrites) {
       if (!(write instanceof Write.RemoveEntry) && !leadership.isLocal(write.key())) {
         return false;

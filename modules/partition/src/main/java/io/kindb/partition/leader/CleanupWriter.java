@@ -1,5 +1,6 @@
 package io.kindb.partition.leader;
 
+import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Bytes;
@@ -17,7 +18,9 @@ final class CleanupWriter {
   private Effect.Cleanup batch = Effect.Cleanup.createEmpty();
   private Promise<Unit> batchApplied = new Promise<>();
   private boolean flushScheduled;
+  private long batchBytes;
   private int proposedKeyCount;
+  private long proposedBytes;
 
   CleanupWriter(Leadership leadership) {
     this.leadership = leadership;
@@ -25,6 +28,7 @@ final class CleanupWriter {
 
   void addEntries(List<byte[]> entryKeys) {
     batch.keys().addAll(entryKeys);
+    batchBytes += Bytes.sumLengths(entryKeys);
   }
 
   void addRange(byte[] startKey, byte[] endKey) {
@@ -33,12 +37,14 @@ final class CleanupWriter {
 
   /** Returns whether {@link #flushLater} would not wait for more. */
   boolean isFull() {
-    return batch.keys().size() >= MAX_BATCH_KEY_COUNT;
+    return batch.keys().size() >= MAX_BATCH_KEY_COUNT
+        || batchBytes >= MAX_BATCH_KEY_COUNT * Keys.MAX_SHORT_KEY_LENGTH;
   }
 
   /** Returns whether removals are added faster than they are replicated or collected. */
   boolean isBacklogged() {
     return proposedKeyCount > MAX_PROPOSED_KEY_COUNT
+        || proposedBytes > MAX_PROPOSED_KEY_COUNT * Keys.MAX_SHORT_KEY_LENGTH
         || leadership.context.staleEntryCollector().isFull();
   }
 
@@ -78,6 +84,8 @@ final class CleanupWriter {
   Promise<Unit> flushWithNextEntry() {
     Effect.Cleanup cleanup = batch;
     Promise<Unit> applied = batchApplied;
+    proposedBytes += batchBytes;
+    batchBytes = 0;
     batch = Effect.Cleanup.createEmpty();
     batchApplied = new Promise<>();
     if (cleanup.isEmpty()) {
@@ -92,6 +100,7 @@ final class CleanupWriter {
 
   private void finishCleanup(Effect.Cleanup cleanup, Promise<Unit> applied) {
     proposedKeyCount -= cleanup.keys().size();
+    proposedBytes -= Bytes.sumLengths(cleanup.keys());
     long timestamp = leadership.nextTimestamp();
     for (byte[] entryKey : cleanup.keys()) {
       leadership.recordEntryRemoval(entryKey, timestamp);

@@ -1,5 +1,7 @@
 package io.kindb.partition.leader;
 
+import io.kindb.catalog.Keys;
+import io.kindb.runtime.Bytes;
 import io.kindb.storage.StorageReader;
 import java.util.List;
 
@@ -11,8 +13,10 @@ import java.util.List;
 public record EntryPage(List<byte[]> entryKeys, boolean hasMore) {
   public static final EntryPage UNREAD = new EntryPage(List.of(), true);
 
+  /** Reads up to {@code limit} entries, and fewer if they are long. */
   static EntryPage read(StorageReader storage, byte[] startKey, byte[] endKey, int limit) {
-    List<byte[]> keys = storage.scanKeys(startKey, endKey, limit);
-    return new EntryPage(keys, keys.size() == limit);
+    long maxBytes = (long) limit * Keys.MAX_SHORT_KEY_LENGTH;
+    List<byte[]> keys = storage.scanKeys(startKey, endKey, limit, maxBytes);
+    return new EntryPage(keys, keys.size() == limit || Bytes.sumLengths(keys) >= maxBytes);
   }
 }

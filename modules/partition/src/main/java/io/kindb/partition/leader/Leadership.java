@@ -222,7 +222,10 @@ final class Leadership {
         proposal.index);
     for (int position = 0; position < proposal.effects.size(); position++) {
       tombstoneHistory.recordEffect(proposal.effects.get(position));
+      long staleBytes = state.getStaleEntries().getHeapBytes();
       applier.accept(proposal.effects.get(position));
+      long addedBytes = Math.max(0, state.getStaleEntries().getHeapBytes() - staleBytes);
+      context.staleEntryCollector().addBacklogBytes(addedBytes);
       if (active) {
         runGuarded(proposal.callbacks.get(position));
       }

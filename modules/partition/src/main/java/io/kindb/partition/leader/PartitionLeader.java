@@ -122,6 +122,7 @@ public final class PartitionLeader {
     leadership.cascadePermits.handleTick();
     sweeper.sweepIfDue();
     staleEntries.forgetIfDue();
+    steps.resumePausedTasks();
     leadership.flushProposals();
   }
 
@@ -227,11 +228,7 @@ public final class PartitionLeader {
         .storage
         .readWithoutBlocking(
             storage -> storage.scanKeys(request.startKey(), request.endKey(), request.limit()))
-        .map(
-            keys ->
-                new PartitionResponse.EntrySample(
-                    keys.size(),
-                    PartitionRequest.SampleEntries.selectSample(keys, request.sampleSize())));
+        .map(keys -> new PartitionResponse.EntrySample(keys.size(), request.selectKeys(keys)));
   }
 
   private Promise<PartitionResponse> prepareBetweenBarriers(
@@ -323,10 +320,10 @@ public final class PartitionLeader {
     var drop = Effect.Cleanup.createEmpty();
     for (int relationId : relationIds) {
       Effect.KeySpan range = computeRelationRange(relationId);
-      List<byte[]> keys =
-          storage.scanKeys(range.startKey(), range.endKey(), MAX_POINT_DELETE_COUNT);
-      if (keys.size() < MAX_POINT_DELETE_COUNT) {
-        drop.keys().addAll(keys);
+      EntryPage page =
+          EntryPage.read(storage, range.startKey(), range.endKey(), MAX_POINT_DELETE_COUNT);
+      if (!page.hasMore()) {
+        drop.keys().addAll(page.entryKeys());
       } else {
         drop.ranges().add(range);
       }

@@ -201,6 +201,7 @@ final class RowDeleter {
               cascade.rootPartitionId(),
               List.of(),
               /* permitAge= */ null));
+      writes.countKeys(newTombstones.getLast());
     }
     return firstPages;
   }
@@ -304,7 +305,7 @@ final class RowDeleter {
   }
 
   private boolean hasBudget() {
-    return localCost < leadership.context.thresholds().maxLocalCost();
+    return localCost < leadership.context.thresholds().maxLocalCost() && !writes.isFull();
   }
 
   private static byte[] encodePrimaryKey(TableSchema table, Row row) {

@@ -14,66 +14,77 @@ import java.util.function.Supplier;
  * entries change no answer (I1), so they are collected in rounds, which puts many in one log entry.
  */
 public final class StaleEntryCollector {
+  /** One partition's part of a round. */
+  private record Batch(StaleEntryQueue queue, List<byte[]> elements) {}
+
   private static final long ROUND_INTERVAL_MILLIS = 300;
-  private static final int MAX_ROUND_SIZE = 16_384;
+  private static final int MAX_ROUND_BYTES = 3 << 19;
 
   private final EventLoop loop;
   private final CascadeExecutor executor;
   private final Supplier<List<StaleEntryQueue>> queues;
-  private final long maxBacklogCount;
-  private long backlogCount;
+  private long backlogBytes;
+  private long maxBacklogBytes;
 
   /** {@code queues} lists the partitions that the loop leads. */
   public StaleEntryCollector(
-      EventLoop loop,
-      CascadeExecutor executor,
-      Supplier<List<StaleEntryQueue>> queues,
-      long maxBacklogCount) {
+      EventLoop loop, CascadeExecutor executor, Supplier<List<StaleEntryQueue>> queues) {
     this.loop = loop;
     this.executor = executor;
     this.queues = queues;
-    this.maxBacklogCount = maxBacklogCount;
     loop.schedule(ROUND_INTERVAL_MILLIS, this::runRound);
   }
 
   /** Measures the backlog, which a round that waits for an unavailable partition does not. */
-  public void handleTick(List<StaleEntryQueue> currentQueues) {
-    backlogCount = currentQueues.stream().mapToLong(StaleEntryQueue::getUnremovedCount).sum();
+  public void handleTick(long limitBytes) {
+    maxBacklogBytes = limitBytes;
+    backlogBytes = queues.get().stream().mapToLong(StaleEntryQueue::getUnremovedBytes).sum();
+  }
+
+  /** Counts the elements that a leader has queued since the last tick. */
+  void addBacklogBytes(long byteCount) {
+    backlogBytes += byteCount;
   }
 
   /** Returns whether further deletes would exceed the memory for stale entries. */
   boolean isFull() {
-    return backlogCount > maxBacklogCount;
+    return backlogBytes > maxBacklogBytes;
   }
 
   private void runRound() {
     List<StaleEntryQueue> pendingQueues =
-        queues.get().stream().filter(queue -> queue.getUnremovedCount() > 0).toList();
+        queues.get().stream().filter(queue -> queue.getUnremovedBytes() > 0).toList();
+    int batchBytes = Math.ceilDiv(MAX_ROUND_BYTES, Math.max(1, pendingQueues.size()));
+    List<Batch> batches =
+        pendingQueues.stream()
+            .map(queue -> new Batch(queue, queue.peekElements(batchBytes)))
+            .toList();
+    Promise.all(batches.stream().map(batch -> batch.queue.readEntryKeys(batch.elements)).toList())
+        .then(this::removeEntries)
+        .reportDefect(loop, "the removal of stale entries")
+        .onComplete(
+            (_, failure) -> {
+              boolean busy = false;
+              if (failure == null) {
+                batches.forEach(batch -> batch.queue.markRemoved(batch.elements));
+                busy = pendingQueues.stream().anyMatch(queue -> queue.exceedsBytes(batchBytes));
+              }
+              loop.schedule(busy ? 0 : ROUND_INTERVAL_MILLIS, this::runRound);
+            });
+  }
+
+  private Promise<List<Unit>> removeEntries(List<List<byte[]>> entryKeyLists) {
     var keysByPartitionId = new TreeMap<Integer, List<byte[]>>();
-    int[] counts = new int[pendingQueues.size()];
-    for (int index = 0; index < counts.length; index++) {
-      List<byte[]> entryKeys =
-          pendingQueues.get(index).peekEntries(Math.ceilDiv(MAX_ROUND_SIZE, counts.length));
-      counts[index] = entryKeys.size();
-      entryKeys.forEach(
-          key ->
-              keysByPartitionId
-                  .computeIfAbsent(Keys.getPartitionId(key), _ -> new ArrayList<>())
-                  .add(key));
+    for (List<byte[]> entryKeys : entryKeyLists) {
+      for (byte[] key : entryKeys) {
+        keysByPartitionId
+            .computeIfAbsent(Keys.getPartitionId(key), _ -> new ArrayList<>())
+            .add(key);
+      }
     }
     var removals = new ArrayList<Promise<Unit>>();
     keysByPartitionId.forEach(
         (partitionId, keys) -> removals.add(executor.removeEntries(partitionId, keys)));
-    Promise.all(removals)
-        .onComplete(
-            (_, failure) -> {
-              boolean busy = false;
-              for (int index = 0; failure == null && index < counts.length; index++) {
-                pendingQueues.get(index).markRemoved(counts[index]);
-                busy |=
-                    pendingQueues.get(index).getUnremovedCount() >= MAX_ROUND_SIZE / counts.length;
-              }
-              loop.schedule(busy ? 0 : ROUND_INTERVAL_MILLIS, this::runRound);
-            });
+    return Promise.all(removals);
   }
 }

@@ -2,6 +2,7 @@ package io.kindb.partition.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Keys;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.CascadePriority;
 import io.kindb.partition.protocol.FenceTag;
@@ -33,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * delete does not wait until that is applied, but builds on the proposed row.
  *
  * <p>The size of the rows is known only once they are read. So a batch evaluates the steps of its
- * first megabyte of rows, when it has their memory, and passes the others on.
+ * first megabyte of rows, when it has their memory, and passes the others on. The size of their
+ * index entries is known only once they are evaluated, and is bounded and reserved then.
  */
 final class StepBatch {
   /** A delete comes first among the steps of a row, since it makes the others unnecessary. */
@@ -42,6 +44,9 @@ final class StepBatch {
         int order = Arrays.compareUnsigned(first.rowKey, second.rowKey);
         return order != 0 ? order : Boolean.compare(second.deletesRow(), first.deletesRow());
       };
+
+  /** The keys of a full batch of rows with a few short entries need no reservation. */
+  private static final int UNRESERVED_KEY_BYTES = 48 << 10;
 
   private record Failure(RowStep step, RuntimeException exception) {}
 
@@ -55,6 +60,11 @@ final class StepBatch {
   private final List<byte[]> rowKeys;
   private final Promise<Unit> applied = new Promise<>();
   private int localCost;
+
+  /** The most key bytes that an evaluation has needed to reserve. The next one starts with them. */
+  private long reservedKeyBytes;
+
+  private boolean lacksKeyMemory;
 
   /**
    * {@code steps} is not empty, and has one catalog version. {@code remainderConsumer} receives
@@ -153,7 +163,7 @@ final class StepBatch {
       byte[] clearedRow = step.deletesRow() ? null : pending.readRow(step.rowKey);
       writtenBytes += clearedRow == null ? 0 : step.estimateWrittenLength(clearedRow);
     }
-    pending.addWrittenBytes(writtenBytes);
+    pending.addWrittenBytes(writtenBytes + reservedKeyBytes);
     localCost =
         (int) (Math.max(pending.getRowBytes(), writtenBytes) / RowDeleter.ROW_BYTES_PER_COST);
     if (!pending.tryReserveMemory()) {
@@ -161,9 +171,7 @@ final class StepBatch {
       return;
     }
     if (stepCount < steps.size()) {
-      List<RowStep> laterSteps = steps.subList(stepCount, steps.size());
-      remainderConsumer.accept(new ArrayList<>(laterSteps));
-      laterSteps.clear();
+      deferSteps(steps.subList(stepCount, steps.size()));
     }
     var remainingSteps = new ArrayList<>(steps);
     if (tryEvaluateSteps(remainingSteps, pending, RowDeleter.RangeAccess.LOCAL_STEPS) != null) {
@@ -176,15 +184,26 @@ final class StepBatch {
         failure.step.run.setFailure(failure.exception);
       }
     }
-    if (pending.hasMisses()) {
+    if (pending.hasMisses() || lacksKeyMemory) {
       steps.forEach(RowStep::resetResult);
-      evaluateAfter(pending.loadMisses(), owner, pending);
+      evaluateAfter(lacksKeyMemory ? pending.awaitMemory() : pending.loadMisses(), owner, pending);
       return;
     }
     replicateMutation(owner, pending);
   }
 
-  /** Fills {@code pending} and returns null, or leaves it empty and returns the first failure. */
+  /** Moves the steps of the view {@code laterSteps} out of their list and out of this batch. */
+  private void deferSteps(List<RowStep> laterSteps) {
+    var deferredSteps = new ArrayList<>(laterSteps);
+    laterSteps.clear();
+    steps.removeAll(deferredSteps);
+    remainderConsumer.accept(deferredSteps);
+  }
+
+  /**
+   * Fills {@code pending}, unless it {@link #lacksKeyMemory}, and returns null; or leaves it empty
+   * and returns the first failure.
+   */
   private @Nullable Failure tryEvaluateSteps(
       List<RowStep> evaluatedSteps, PendingMutation pending, RowDeleter.RangeAccess rangeAccess) {
     var writes = new CascadeWrites(leadership, pending);
@@ -202,6 +221,10 @@ final class StepBatch {
         }
         continue;
       }
+      if (writes.isFull()) {
+        deferSteps(evaluatedSteps.subList(evaluatedSteps.indexOf(step), evaluatedSteps.size()));
+        break;
+      }
       try {
         evaluateStep(step, writes, deleter);
       } catch (RuntimeException exception) {
@@ -213,13 +236,30 @@ final class StepBatch {
       }
       writer = step.changedRow ? step : null;
     }
-    writes.finishMutation();
+    lacksKeyMemory = !pending.hasMisses() && !tryReserveKeys(writes.getKeyBytes(), pending);
+    if (lacksKeyMemory) {
+      writes.discardWrites();
+    } else {
+      writes.finishMutation();
+    }
     localCost += deleter.getLocalCost();
     return null;
   }
 
+  private boolean tryReserveKeys(long keyBytes, PendingMutation pending) {
+    long addedBytes = keyBytes - UNRESERVED_KEY_BYTES - reservedKeyBytes;
+    if (addedBytes <= 0) {
+      return true;
+    }
+    reservedKeyBytes += addedBytes;
+    localCost += (int) (addedBytes / RowDeleter.ROW_BYTES_PER_COST);
+    pending.addWrittenBytes(addedBytes);
+    return pending.tryReserveMemory();
+  }
+
   private void evaluateStep(RowStep step, CascadeWrites writes, RowDeleter deleter) {
     int previousRowCount = deleter.getLocalRowCount();
+    long previousKeyBytes = writes.getKeyBytes();
     RowDeleter.StepResult result =
         deleter.applyStep(step.edge, step.rowKey, step.referenceId, firstRequest.depth());
     step.changedRow = result.changedRow();
@@ -227,8 +267,12 @@ final class StepBatch {
     step.localRowCount = deleter.getLocalRowCount() - previousRowCount;
     if (result.needsTransaction()) {
       step.status = PartitionResponse.StepStatus.NEEDS_TRANSACTION;
+      // The sender's overhead for each row covers short keys.
+      long longKeyBytes =
+          Math.max(0, writes.getKeyBytes() - previousKeyBytes - Keys.MAX_SHORT_KEY_LENGTH);
       step.run.recordTransactionRow(
-          step.estimateWrittenLength(requireNonNull(writes.readRow(step.rowKey))));
+          Math.toIntExact(longKeyBytes)
+              + step.estimateWrittenLength(requireNonNull(writes.readRow(step.rowKey))));
     }
   }
 

@@ -43,6 +43,9 @@ final class StepHandler {
   /** The rows of the batches that have been waiting for a whole poll, with the batch of each. */
   private final Map<byte[], StepBatch> stalledBatchesByRowKey = KeyMap.createLookupMap();
 
+  /** The tasks that wait until the stale entries are below their limit. */
+  private final ArrayDeque<Runnable> pausedSubmissions = new ArrayDeque<>(0);
+
   StepHandler(
       Leadership leadership,
       FenceKeeper fence,
@@ -71,22 +74,25 @@ final class StepHandler {
         .context
         .cascadeLockWaits()
         .recordWait(request.cascade().id(), request.lockWaitMillis());
-    long pollMillis = POLL_MILLIS;
-    if (!leadership.context.staleEntryCollector().isFull()) {
-      pollMillis += request.getExtraWaitMillis();
-      var id = new QueueId(request.cascade().id(), request.catalogVersion(), request.depth());
-      ArrayDeque<StepRun> queue = queuesById.computeIfAbsent(id, _ -> new ArrayDeque<>(2));
-      queue.add(run);
-      if (queue.size() == 1) {
-        submitQueue(id, queue);
-      }
-      // A queue that more urgent work starves would keep every repetition of its requests.
-      while (queue.size() > 1 && queue.getFirst().response.isDone()) {
-        queue.remove();
-      }
+    var id = new QueueId(request.cascade().id(), request.catalogVersion(), request.depth());
+    ArrayDeque<StepRun> queue = queuesById.computeIfAbsent(id, _ -> new ArrayDeque<>(2));
+    queue.add(run);
+    if (queue.size() == 1) {
+      submitQueue(id, queue);
     }
+    // A queue that more urgent work starves would keep every repetition of its requests.
+    while (queue.size() > 1 && queue.getFirst().response.isDone()) {
+      queue.remove();
+    }
+    long pollMillis = POLL_MILLIS + request.getExtraWaitMillis();
     EventLoop.Timer timer = leadership.context.loop().schedule(pollMillis, run::respond);
     return run.response.andFinally(timer::cancel);
+  }
+
+  void resumePausedTasks() {
+    while (!pausedSubmissions.isEmpty() && !leadership.context.staleEntryCollector().isFull()) {
+      pausedSubmissions.remove().run();
+    }
   }
 
   Promise<PartitionResponse> removeEntries(List<byte[]> entryKeys) {
@@ -142,7 +148,15 @@ final class StepHandler {
 
   private void submitTask(PartitionRequest.ApplySteps request, WorkScheduler.Task task) {
     WorkPriority priority = leadership.computePriority(request.cascade().id(), request.width());
-    leadership.submitTask(priority, task);
+    leadership.submitTask(
+        priority,
+        () -> {
+          if (leadership.context.staleEntryCollector().isFull()) {
+            pausedSubmissions.add(() -> submitTask(request, task));
+            return 0;
+          }
+          return task.run();
+        });
   }
 
   private int startSteps(List<RowStep> steps) {

@@ -69,15 +69,9 @@ public final class TombstoneBudget {
   }
 
   static long estimateBytes(Tombstone tombstone) {
-    long byteCount =
-        OVERHEAD_BYTES + tombstone.rowKey().length + (long) tombstone.creatorEntryKey().length;
-    for (Tombstone.ChildRange range : tombstone.childRanges()) {
-      byteCount += OVERHEAD_BYTES_PER_RANGE + range.prefix().length;
-    }
-    for (byte[] entryKey : tombstone.keptEntryKeys()) {
-      byteCount += entryKey.length;
-    }
-    return byteCount;
+    return OVERHEAD_BYTES
+        + (long) OVERHEAD_BYTES_PER_RANGE * tombstone.childRanges().size()
+        + tombstone.computeKeyBytes();
   }
 
   static long estimateBytes(List<Tombstone> tombstones) {

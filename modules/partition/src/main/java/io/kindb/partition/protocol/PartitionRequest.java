@@ -3,6 +3,7 @@ package io.kindb.partition.protocol;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Sequence;
+import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Deferrable;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Relayable;
@@ -426,6 +427,16 @@ public sealed interface PartitionRequest {
   @Since(4)
   record SampleEntries(byte[] startKey, byte[] endKey, int limit, int sampleSize)
       implements PartitionRequest {
+    /** Returns the sample of {@code keys}, which is smaller if they are long. */
+    public List<byte[]> selectKeys(List<byte[]> keys) {
+      long fittingCount =
+          (long) sampleSize
+              * Keys.MAX_SHORT_KEY_LENGTH
+              * keys.size()
+              / Math.max(1, Bytes.sumLengths(keys));
+      return selectSample(keys, Math.clamp(fittingCount, 1, sampleSize));
+    }
+
     /**
      * Returns up to {@code sampleSize} evenly spaced elements of {@code items}, with the last one.
      */

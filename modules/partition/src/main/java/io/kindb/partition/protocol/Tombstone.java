@@ -3,6 +3,7 @@ package io.kindb.partition.protocol;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Since;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -82,5 +83,14 @@ public record Tombstone(
             columnId ->
                 ValueCodec.readValue(reader, table.columns().get(columnId).type().dataType()))
         .toList();
+  }
+
+  /** Returns the total length of the tombstone's keys and prefixes. */
+  public long computeKeyBytes() {
+    long byteCount = Bytes.sumLengths(keptEntryKeys) + rowKey.length + creatorEntryKey.length;
+    for (ChildRange range : childRanges) {
+      byteCount += range.prefix().length;
+    }
+    return byteCount;
   }
 }

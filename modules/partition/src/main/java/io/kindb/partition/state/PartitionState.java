@@ -15,7 +15,6 @@ import io.kindb.runtime.Codec;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Since;
 import io.kindb.storage.StorageSession;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,8 +64,7 @@ public final class PartitionState {
   private final OutcomeTable outcomes;
   private final Map<Integer, LastExclusiveWrites> exclusiveWritesByBucket = new TreeMap<>();
 
-  /** Entries in other partitions that this partition's rows no longer hold, oldest first. */
-  private final ArrayList<byte[]> staleEntryKeys;
+  private final StaleEntryStore staleEntries;
 
   private Fence fence;
   private List<HeldLocks> handedOverLocks;
@@ -76,6 +74,7 @@ public final class PartitionState {
       int partitionId,
       StorageSession storage,
       ClusterVersion version,
+      StaleEntryStore.Budget staleEntryBudget,
       byte @Nullable [] serializedState) {
     this.partitionId = partitionId;
     this.storage = storage;
@@ -86,7 +85,8 @@ public final class PartitionState {
     fence = image.fence;
     handedOverLocks = image.handedOverLocks;
     image.exclusiveWrites.forEach(this::addExclusiveWrites);
-    staleEntryKeys = new ArrayList<>(image.staleEntryKeys);
+    staleEntries = new StaleEntryStore(partitionId, storage, staleEntryBudget);
+    image.staleEntryKeys.forEach(staleEntries::addElement);
     spillStore = new SpillStore(partitionId, storage, image.spilledCascades);
     outcomes = new OutcomeTable(image.outcomes);
     image.prepared.forEach(prepare -> preparedById.put(prepare.id(), prepare));
@@ -94,6 +94,19 @@ public final class PartitionState {
   }
 
   public byte[] serialize(ClusterVersion version) {
+    return encodeImage(version, staleEntries.getElements());
+  }
+
+  /** Returns bytes that are equal on all replicas, or null if {@code formatVersion} has none. */
+  public byte @Nullable [] serializeForChecksum(int formatVersion) {
+    ClusterVersion version = ClusterVersion.createFixed(formatVersion);
+    if (formatVersion >= SpillStore.MIN_CLUSTER_VERSION) {
+      return encodeImage(version, staleEntries.listCanonicalElements());
+    }
+    return staleEntries.hasSpilledKey() ? null : serialize(version);
+  }
+
+  private byte[] encodeImage(ClusterVersion version, List<byte[]> staleEntryKeys) {
     return version.encode(
         IMAGE_CODEC,
         new Image(
@@ -128,8 +141,8 @@ public final class PartitionState {
     return tombstonesByRowKey.values();
   }
 
-  public List<byte[]> getStaleEntryKeys() {
-    return staleEntryKeys;
+  public StaleEntryStore getStaleEntries() {
+    return staleEntries;
   }
 
   public Collection<LastExclusiveWrites> getLastExclusiveWrites() {
@@ -182,7 +195,7 @@ public final class PartitionState {
         cleanup.keys().forEach(this::removeKey);
         cleanup.ranges().forEach(range -> storage.deleteRange(range.startKey(), range.endKey()));
       }
-      case Effect.ForgetStaleEntries(int count) -> staleEntryKeys.subList(0, count).clear();
+      case Effect.ForgetStaleEntries(int count) -> staleEntries.removeFirstElements(count);
       case Effect.AdvanceFence advance -> fence = fence.advanceTo(advance.fence());
       case Effect.ForgetOutcomes forget -> outcomes.forgetOutcomes(forget);
       case Effect.HandOverLocks handover -> handedOverLocks = handover.holders();
@@ -245,7 +258,7 @@ public final class PartitionState {
     if (Keys.getPartitionId(key) == partitionId) {
       storage.delete(key);
     } else {
-      staleEntryKeys.add(key);
+      staleEntries.addElement(key);
     }
   }
 

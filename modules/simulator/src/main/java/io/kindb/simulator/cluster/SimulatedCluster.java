@@ -200,6 +200,15 @@ public final class SimulatedCluster {
 
   /** Returns the dropped or rolled-back relations of which a running node still stores a key. */
   public SortedSet<Integer> listAbandonedRelationIds() {
+    SortedSet<Integer> relationIds = listStoredRelationIds();
+    relationIds.removeAll(getLatestSchema().getCatalog().collectRelationIds());
+    // Spilled tombstones and stale entries have negative relation ids.
+    relationIds.subSet(0, Catalog.INITIAL.nextId()).clear();
+    return relationIds;
+  }
+
+  /** Returns the relations of which a running node stores a key. */
+  public SortedSet<Integer> listStoredRelationIds() {
     Schema schema = getLatestSchema();
     var relationIds = new TreeSet<Integer>();
     for (RunningNode running : runningNodes.values()) {
@@ -216,9 +225,6 @@ public final class SimulatedCluster {
                 return true;
               });
     }
-    relationIds.removeAll(schema.getCatalog().collectRelationIds());
-    // Spilled tombstones have negative relation ids.
-    relationIds.subSet(0, Catalog.INITIAL.nextId()).clear();
     return relationIds;
   }
 

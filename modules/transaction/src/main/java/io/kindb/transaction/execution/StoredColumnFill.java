@@ -1,7 +1,9 @@
 package io.kindb.transaction.execution;
 
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.KeyCodec;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
@@ -46,6 +48,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoredColumnFill implements ColumnFill {
   private static final int BATCH_ROW_COUNT = 128;
+
+  // The concurrent batches fit the write buffers of the smallest supported node together.
+  private static final int MAX_BATCH_BYTES = 512 << 10;
+  private static final int CONCURRENT_BATCH_COUNT = ROUND_ROW_COUNT / BATCH_ROW_COUNT;
+
   private static final long CASCADE_WAIT_MILLIS = 60_000;
   private static final LockSettings LOCK_SETTINGS = new LockSettings(0, 2_000, 1_000);
 
@@ -98,18 +105,36 @@ final class StoredColumnFill implements ColumnFill {
     }
     getSources().getHistory(table.getId()).recordFill();
     stored.sort(Comparator.comparing(assignment -> assignment.row.key(), Bytes.ORDER));
-    var batches = new ArrayList<List<Assignment>>();
-    for (int start = 0; start < stored.size(); start += BATCH_ROW_COUNT) {
-      batches.add(stored.subList(start, Math.min(stored.size(), start + BATCH_ROW_COUNT)));
-    }
+    List<List<Assignment>> batches = splitIntoBatches(stored);
     return (readsMore ? statement.beginStreaming(List.of()) : statement.disableRetry())
-        .then(_ -> Parallel.map(batches, batch -> commitBatch(batch, false)))
+        .then(
+            _ -> Parallel.map(batches, CONCURRENT_BATCH_COUNT, batch -> commitBatch(batch, false)))
         .map(
             remainders -> {
               remainders.forEach(
                   remainder -> remainder.forEach(assignment -> declined.set(assignment.index)));
               return declined;
             });
+  }
+
+  private List<List<Assignment>> splitIntoBatches(List<Assignment> assignments) {
+    var batches = new ArrayList<List<Assignment>>();
+    for (int end = 0; end < assignments.size(); ) {
+      int start = end;
+      int maxEnd = Math.min(assignments.size(), start + BATCH_ROW_COUNT);
+      for (long byteCount = 0; end < maxEnd && byteCount < MAX_BATCH_BYTES; end++) {
+        byteCount += estimateWrittenBytes(assignments.get(end));
+      }
+      batches.add(assignments.subList(start, end));
+    }
+    return batches;
+  }
+
+  /** Assumes that each index has an entry as long as the row, or as the limit allows. */
+  private long estimateWrittenBytes(Assignment assignment) {
+    long rowBytes = HeapSizes.estimateRowBytes(assignment.values);
+    long entryBytes = assignment.row.key().length + Math.min(rowBytes, Keys.MAX_COLUMNS_LENGTH);
+    return rowBytes + table.getIndexes().size() * entryBytes;
   }
 
   private boolean isHeldByBlock(Row row) {
