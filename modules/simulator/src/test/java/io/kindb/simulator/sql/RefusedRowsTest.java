@@ -42,7 +42,8 @@ class RefusedRowsTest extends MemoryTestBase {
     client.clearResults("");
     var query =
         client.session.executeQuery(
-            "SELECT length((SELECT repeat('x', 1000000 + g))), pg_sleep(1) FROM generate_series(1, 4) g");
+            "SELECT %s, pg_sleep(1) FROM generate_series(1, 4) g"
+                .formatted(formatList("length((SELECT repeat('%d', 1000000 + g)))", 4)));
     simulation.runFor(500);
 
     assertThat(getReservedBytes()).isGreaterThan(4_000_000);
