@@ -18,3 +18,4 @@ Checksums treat every long key as spilled. Dropping the excess would have been s
 If 0.2.0 takes over that state, through a snapshot or a downgrade, it leaves those stale entries in storage, and its checksum differs until it is upgraded.
 
 **Test.** `LongKeyTest.staleEntriesFitTheHeapOfEachReplicaAndSurviveRestarts` and `queuedStepsPauseAtTheLimitOfStaleEntries`.
+The stores that 0.2.0 left in both loops opened with 512 MB, finished their cascades without an exit, and passed `kindb check`.

@@ -11,6 +11,7 @@ A class in backticks is one of the [memory budget](../docs/internals/memory.md).
 | Unsent results | `client_output`; a limit on one row | `ClientTimeoutTest`, `ValueMemoryTest` |
 | Prepared statements | 10,000; `sessions` | `SessionMemoryTest` |
 | Settings, savepoints | 256 and 100,000; `sessions` | `SessionMemoryTest` |
+| Stale entries; the keys of steps, backfills, fills and read locks | [Bytes](bug-batches-did-not-count-long-keys.md); `cascades`, `write_buffers` | `LongKeyTest` |
 | Portals, cursors, results of grouped inserts | 1,000, 1,000 and 256; `scans`, `sorts` | `SessionMemoryTest`, `PortalTest` |
 | Syntax trees and plans | 4 to 32 MiB on each loop, and two catalogs; evicts | `SessionMemoryTest` |
 | Rows of `VALUES` | The limit on tokens | `ValueMemoryTest`, `LimitsTest` |

@@ -3,6 +3,7 @@ package io.kindb.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.SqlState;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.Write;
@@ -11,9 +12,11 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -143,6 +146,27 @@ class LongKeyTest {
     connection.query("COMMIT");
 
     assertThat(connection.query("SELECT FROM links WHERE url IS NULL")).isEmpty();
+  }
+
+  @Test
+  void lockingReadCountsLongPrimaryKeys() {
+    startCluster(ClusterVersion.LATEST, 1);
+    createLinks("CASCADE", 600);
+    addDefaultAndIndexes("", 0);
+    connection.query("ALTER TABLE links DROP CONSTRAINT links_pkey, ADD PRIMARY KEY (id, url)");
+    restartWithBudget(SMALL_BUDGET_BYTES);
+
+    connection.query("BEGIN");
+    List<SqlResult> results =
+        IntStream.range(0, 6)
+            .mapToObj(
+                group ->
+                    connection.awaitResult(
+                        "SELECT FROM links WHERE id %% 6 = %d FOR UPDATE".formatted(group)))
+            .toList();
+
+    results.subList(0, 3).forEach(SqlResult::requireSuccess);
+    assertThat(results).anyMatch(result -> result.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 
   private void startCluster(int clusterVersion, int partitionCount) {

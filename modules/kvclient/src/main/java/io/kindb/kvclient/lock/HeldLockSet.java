@@ -44,6 +44,7 @@ final class HeldLockSet {
   private final Int2LongMap tokensByPartitionId = new Int2LongLinkedOpenHashMap(2);
   private final Int2IntMap lockCountsByPartitionId = new Int2IntOpenHashMap(2);
   private int readLockCount;
+  private long readLockKeyBytes;
 
   int getSize() {
     return locks.size();
@@ -51,6 +52,17 @@ final class HeldLockSet {
 
   int getReadLockCount() {
     return readLockCount;
+  }
+
+  long getReadLockKeyBytes() {
+    return readLockKeyBytes;
+  }
+
+  /**
+   * Returns the heap of a lock on {@code key} beyond that of a short key, at gateway and leader.
+   */
+  static long estimateKeyBytes(byte[] key) {
+    return 2L * Math.max(0, key.length - Keys.MAX_SHORT_KEY_LENGTH);
   }
 
   /** Returns the ids of the tables and indexes in which locks are held. */
@@ -90,7 +102,7 @@ final class HeldLockSet {
     int partitionId = Keys.getPartitionId(request.key());
     var lock = new Lock(request, result, lastLocksByKey.get(request.key()));
     locks.add(lock);
-    readLockCount += request.mode().isReadLock() ? 1 : 0;
+    countReadLock(request, 1);
     lastLocksByKey.put(request.key(), lock);
     tokensByPartitionId.put(partitionId, token);
     lockCountsByPartitionId.put(partitionId, lockCountsByPartitionId.get(partitionId) + 1);
@@ -101,7 +113,7 @@ final class HeldLockSet {
     var partitionIds = new IntLinkedOpenHashSet(2);
     while (!locks.isEmpty() && locks.getLast().request.number() >= startNumber) {
       Lock lock = locks.removeLast();
-      readLockCount -= lock.request.mode().isReadLock() ? 1 : 0;
+      countReadLock(lock.request, -1);
       int partitionId = Keys.getPartitionId(lock.request.key());
       partitionIds.add(partitionId);
       if (lock.earlier == null) {
@@ -131,7 +143,7 @@ final class HeldLockSet {
       if (request.mode().getReadMode() != request.mode() && !isWritten.test(request.key())) {
         lock.request =
             new LockRequest(request.number(), request.key(), request.mode().getReadMode());
-        readLockCount++;
+        countReadLock(lock.request, 1);
         requests.add(lock.request);
       }
     }
@@ -157,5 +169,12 @@ final class HeldLockSet {
       }
     }
     return removed;
+  }
+
+  private void countReadLock(LockRequest request, int delta) {
+    if (request.mode().isReadLock()) {
+      readLockCount += delta;
+      readLockKeyBytes += delta * estimateKeyBytes(request.key());
+    }
   }
 }

@@ -106,6 +106,12 @@ public final class TransactionLocks {
     return held.getReadLockCount();
   }
 
+  /** Returns the heap that long keys add to those locks and to locks on {@code targets}. */
+  public long estimateReadLockKeyBytes(List<LockTarget> targets) {
+    return held.getReadLockKeyBytes()
+        + targets.stream().mapToLong(target -> HeldLockSet.estimateKeyBytes(target.key())).sum();
+  }
+
   /** Returns the ids of the tables and indexes in which locks are held. */
   public IntSet listRelationIds() {
     return held.listRelationIds();

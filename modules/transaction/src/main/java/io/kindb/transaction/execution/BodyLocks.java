@@ -262,7 +262,10 @@ final class BodyLocks {
     if (!rows.isEmpty() && rows.getFirst().mode().isReadLock()) {
       state
           .getBuffer()
-          .checkCapacity((long) state.getLocks().getReadLockCount() + targets.size(), 0);
+          .checkCapacity(
+              (long) state.getLocks().getReadLockCount() + targets.size(),
+              0,
+              state.getLocks().estimateReadLockKeyBytes(targets));
     }
     if (tentativeLock != null
         && !targets.isEmpty()
