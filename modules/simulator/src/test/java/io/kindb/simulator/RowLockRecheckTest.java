@@ -2,6 +2,8 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.ReadBatch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -272,15 +274,149 @@ class RowLockRecheckTest extends RowLockTestBase {
     assertThat(format(simulation.await(update))).isEqualTo("UPDATE 1");
   }
 
-  @Test
-  void waiterBehindAMigrationUpdatesItsNewRow() {
-    cluster.waitUntilLatestVersionIsActive();
-    client.query(
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void waiterBehindAMigrationUpdatesItsNewRow(int clusterVersion) {
+    RowLockTestBase fixture = createFixture(clusterVersion);
+    fixture.client.query(
         "BEGIN; ALTER TABLE tasks ADD extra int; UPDATE tasks SET state = 1; INSERT INTO tasks VALUES (14)");
-    var update = startBlocked(otherClient, "UPDATE tasks SET state = 2");
+    var update = fixture.startBlocked(fixture.otherClient, "UPDATE tasks SET state = 2");
+    fixture.client.query("COMMIT");
+
+    assertThat(format(fixture.simulation.await(update))).isEqualTo("UPDATE 4");
+  }
+
+  /** The second holder commits what release 0.2.0 commits for the first. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    SELECT 1 | UPDATE 1
+    DELETE FROM projects WHERE id = 4; INSERT INTO projects VALUES (4, 30, 0) | 40001
+    """)
+  void waiterInFormatVersion3UpdatesAMovedRowButNoCopy(String laterWrites, String expectedResult) {
+    RowLockTestBase fixture = createFixture(3);
+    fixture.client.query("BEGIN; UPDATE projects SET id = 4 WHERE id = 3; " + laterWrites);
+    var update =
+        fixture.startBlocked(
+            fixture.otherClient, "UPDATE projects SET counter = 1 WHERE code = 30");
+    fixture.client.query("COMMIT");
+
+    assertThat(format(fixture.awaitUnblocked(update))).isEqualTo(expectedResult);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    project_id IN (SELECT id FROM projects) | 2
+    project_id = ANY (SELECT id FROM projects LIMIT 5) | 2
+    project_id IN (SELECT id FROM projects FOR SHARE) | 2
+    project_id IN (VALUES (1), (2)) | 2
+    EXISTS (SELECT FROM projects p WHERE p.id = project_id) | 2
+    EXISTS (SELECT 1 FROM projects p WHERE project_id * 10 = code AND counter = 0) | 2
+    id IN (SELECT id FROM tasks) | 3
+    project_id / 5 IN (SELECT counter FROM projects) | 3
+    project_id IN (SELECT id FROM projects) OR state = 7 | 3
+    project_id IN (SELECT id FROM projects WHERE counter <= state) | 3
+    project_id NOT IN (SELECT code FROM projects) | 3
+    EXISTS (SELECT FROM projects p WHERE p.id = project_id OFFSET 0) | 3
+    EXISTS (SELECT count(*) FROM projects p WHERE p.id = project_id) | 3
+    EXISTS (SELECT FROM projects p WHERE code > project_id) | 3
+    """)
+  void semiJoinIsRecheckedWithTheRowThatMatched(String condition, int expectedRowCount) {
+    for (String statementFormat :
+        List.of(
+            "UPDATE tasks SET state = 1 WHERE %s",
+            "DELETE FROM tasks WHERE %s", "SELECT id FROM tasks WHERE %s FOR UPDATE")) {
+      client.query("UPDATE tasks SET project_id = 1");
+      client.query("BEGIN; UPDATE tasks SET project_id = 2 WHERE id = 11");
+      var waiter = startBlocked(otherClient, "BEGIN; " + statementFormat.formatted(condition));
+      client.query("COMMIT");
+
+      assertThat(awaitUnblocked(waiter).commandTag()).endsWith(" " + expectedRowCount);
+      otherClient.query("ROLLBACK");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE tasks SET state = 1", "DELETE FROM tasks"})
+  void queueConsumerPassesFinishedJobsInBatches(String finishJobs) {
+    cluster.waitUntilLatestVersionIsActive();
+    client.query("INSERT INTO tasks SELECT generate_series(14, 3000), NULL, 0");
+    client.query("BEGIN; SELECT FROM tasks WHERE id = 11 FOR UPDATE");
+    var consumer =
+        startBlocked(
+            otherClient, "SELECT id FROM tasks WHERE state = 0 ORDER BY id LIMIT 1 FOR UPDATE");
+    thirdClient.query(finishJobs + " WHERE id BETWEEN 12 AND 2900");
+    client.query(finishJobs + " WHERE id = 11; COMMIT");
+
+    assertThat(format(awaitUnblocked(consumer))).isEqualTo("[[2901]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    UPDATE tasks SET state = 1 FROM generate_series(1, 300) g WHERE id = 11 + g % 3 | UPDATE 2
+    SELECT FROM tasks, generate_series(1, 300) g WHERE id = 11 + g % 3 FOR UPDATE OF tasks | SELECT 200
+    """)
+  void joinLocksARepeatedRowOnce(String statement, String expectedTag) {
+    cluster.waitUntilLatestVersionIsActive();
+    client.query("BEGIN; DELETE FROM tasks WHERE id = 11; INSERT INTO tasks VALUES (11)");
+    int[] lockCount = {0};
+    simulation.addCallObserver(
+        (_, _, request, _) -> {
+          if (request instanceof PartitionRequest.Envelope envelope
+              && envelope.request() instanceof PartitionRequest.AcquireLocks acquisition) {
+            lockCount[0] += acquisition.locks().size();
+          }
+        });
+    var waiter = startBlocked(otherClient, statement);
     client.query("COMMIT");
 
-    assertThat(format(simulation.await(update))).isEqualTo("UPDATE 4");
+    assertThat(awaitUnblocked(waiter).commandTag()).isEqualTo(expectedTag);
+    assertThat(lockCount[0]).isBetween(3, 30);
+  }
+
+  @Test
+  void joinSharesTheLookupsOfARepeatedUniqueValue() {
+    int[] readCount = {0};
+    simulation.addCallObserver(
+        (_, _, request, _) -> {
+          if (request instanceof PartitionRequest.Envelope envelope
+              && envelope.request() instanceof PartitionRequest.Read) {
+            readCount[0]++;
+          } else if (request instanceof ReadBatch batch) {
+            readCount[0] += batch.items().size();
+          }
+        });
+
+    assertThat(
+            format(
+                client.awaitResult(
+                    "UPDATE projects SET counter = 1 FROM generate_series(1, 4000) g WHERE code = 10 + g % 2 * 10")))
+        .isEqualTo("UPDATE 2");
+    assertThat(readCount[0]).isBetween(2, 400);
+  }
+
+  @Test
+  void queueConsumerWaitsForAnUncommittedJobAmongFinishedOnes() {
+    client.query("INSERT INTO tasks SELECT generate_series(14, 100), NULL, 0");
+    client.query("BEGIN; UPDATE tasks SET state = 1 WHERE id = 11");
+    var consumer =
+        startBlocked(
+            otherClient, "SELECT id FROM tasks WHERE state = 0 ORDER BY id LIMIT 1 FOR UPDATE");
+    thirdClient.query("UPDATE tasks SET state = 1 WHERE id BETWEEN 12 AND 90 AND id <> 70");
+    thirdClient.query("BEGIN; UPDATE tasks SET state = 1 WHERE id = 70");
+    client.query("COMMIT");
+    simulation.runFor(300);
+    thirdClient.query("ROLLBACK");
+
+    assertThat(format(awaitUnblocked(consumer))).isEqualTo("[[70]]");
   }
 
   /** Returns the result of {@code statement}, during whose wait a column is added. */

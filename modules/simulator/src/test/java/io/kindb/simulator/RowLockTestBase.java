@@ -2,7 +2,9 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import org.junit.jupiter.api.BeforeEach;
@@ -12,6 +14,23 @@ abstract class RowLockTestBase extends TwoClientTestBase {
   static final String LOCK_PROJECT = "SELECT id FROM projects WHERE id = 1 FOR ";
 
   final SimulatedConnection thirdClient = cluster.connect(2);
+
+  RowLockTestBase() {}
+
+  private RowLockTestBase(SimulatedCluster cluster) {
+    super(cluster);
+  }
+
+  /** Returns the same sessions and tables on a new cluster that stays in {@code clusterVersion}. */
+  static RowLockTestBase createFixture(int clusterVersion) {
+    RowLockTestBase fixture =
+        new RowLockTestBase(SimulatedCluster.startInVersion(1, 3, 8, clusterVersion)) {};
+    if (clusterVersion == ClusterVersion.LATEST) {
+      fixture.cluster.waitUntilLatestVersionIsActive();
+    }
+    fixture.createTracker();
+    return fixture;
+  }
 
   @BeforeEach
   void createTracker() {

@@ -145,6 +145,52 @@ class WaiterSnapshotTest extends RowLockTestBase {
     assertThat(format(awaitUnblocked(waiter))).isEqualTo(expectedResult);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"code > 10", "EXISTS (SELECT FROM tasks WHERE project_id * 10 = code)"})
+  void waiterKeepsItsSnapshotWhenAMovedRowIsDeleted(String condition) {
+    client.query("UPDATE tasks SET project_id = 2 + id % 2");
+    client.query(
+        """
+        BEGIN; DELETE FROM tasks; UPDATE projects SET id = 0 WHERE id = 3;
+        UPDATE projects SET id = 3 WHERE id = 2; UPDATE projects SET id = 2 WHERE id = 0;
+        DELETE FROM projects WHERE id = 2""");
+    var update =
+        startBlocked(
+            otherClient,
+            "UPDATE projects SET counter = 1 WHERE " + condition + " RETURNING id, code");
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(update))).isEqualTo("[[3, 20]]");
+  }
+
+  /**
+   * The waiter's snapshot precedes the migration's writes, and it runs again after their commit.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    ADD kind int; UPDATE tasks SET kind = 5; ALTER TABLE tasks ALTER kind SET NOT NULL | UPDATE tasks SET state = 1 WHERE id > %s | UPDATE 3
+    ADD kind int DEFAULT 0; UPDATE tasks SET kind = 5; ALTER TABLE tasks ADD CHECK (5 / kind = 1) | UPDATE tasks SET state = 1 WHERE id > %s | UPDATE 3
+    ADD kind int; UPDATE tasks SET state = 5; ALTER TABLE tasks ADD CHECK (state > 4) | UPDATE tasks SET state = state + 1 WHERE id = 8 + %s RETURNING state | [[6]]
+    ADD kind int; UPDATE tasks SET kind = 5 | UPDATE projects p SET counter = %s FROM tasks t WHERE p.id = 2 AND t.id = 11 RETURNING t.* | [[11, 1, 0, 5]]
+    ADD kind int; UPDATE tasks SET kind = state; ALTER TABLE tasks DROP state; ALTER TABLE tasks RENAME kind TO state | UPDATE projects p SET counter = %s FROM tasks WHERE p.id = 2 AND state = 0 | UPDATE 1
+    """)
+  void waiterUsesNoValueThatAMigrationHasFilled(
+      String migration, String statementFormat, String expectedResult) {
+    client.query("BEGIN; SELECT FROM projects WHERE id = 3 FOR UPDATE");
+    var waiter =
+        startBlocked(
+            otherClient,
+            statementFormat.formatted("(SELECT id FROM projects WHERE id = 3 FOR UPDATE)"));
+    thirdClient.query("BEGIN; ALTER TABLE tasks " + migration + "; COMMIT");
+    thirdClient.query("ALTER TABLE projects ADD extra int");
+    client.query("COMMIT");
+
+    assertThat(format(simulation.await(waiter))).isEqualTo(expectedResult);
+  }
+
   /**
    * Returns the codes that {@code statement} writes. The holder applies {@code assignment} to its
    * target, inserts a matching row and makes another row match.

@@ -111,7 +111,13 @@ public interface RowAccess {
    * Declares, before its first read, that the statement is an UPDATE or DELETE. After a wait for a
    * row lock, it then writes only rows that qualified at the snapshot which preceded the wait.
    */
-  void beginModification();
+  void beginModification(UnlockedReads unlockedReads);
+
+  /**
+   * Returns whether the attempt reads a snapshot of an earlier catalog version. Only the newest
+   * versions of its rows are then certain to satisfy the constraints.
+   */
+  boolean readsEarlierCatalog();
 
   /** Ends the attempt, which then waits, if another session's block has locked {@code table}. */
   void checkWritable(TableSchema table);
@@ -132,6 +138,12 @@ public interface RowAccess {
    * LOCKED. It takes no lock, and one round trip for all rows.
    */
   Promise<List<Boolean>> findSkippedRows(List<RowToLock> rows);
+
+  /**
+   * Yields for each of {@code rows} its newest committed version, null if it was deleted, or the
+   * same object if it is unchanged or only {@link #lockRows} can tell. It takes no lock.
+   */
+  Promise<List<@Nullable Row>> readUnlockedVersions(List<RowToLock> rows);
 
   /**
    * As {@link #getRows} for one key, whose row is probably passed to {@link #lockRows} in {@code

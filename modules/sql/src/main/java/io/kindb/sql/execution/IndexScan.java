@@ -12,6 +12,9 @@ import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.ComparisonOperator;
 import io.kindb.transaction.RowCursor;
 import io.kindb.transaction.ScanRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -75,9 +78,41 @@ public record IndexScan(
     // An anti join abandons the cursors of its previous rows.
     frame.releaseBatches(this);
     int cursorCount = Math.ceilDiv(MAX_JOIN_CURSOR_COUNT, outerRows.size());
+    Function<ScanRange, RowSource> opener =
+        looksUpUniqueValue() ? createSharingOpener(frame) : range -> openRange(frame, range);
     return frame.openSources(
-        outerRows,
-        row -> openRanges(frame, row, NO_LIMIT, cursorCount, range -> openRange(frame, range)));
+        outerRows, row -> openRanges(frame, row, NO_LIMIT, cursorCount, opener));
+  }
+
+  private boolean looksUpUniqueValue() {
+    return index != null
+        && index.isUnique()
+        && prefix.values().size() >= index.getKeyColumns().size()
+        && !prefix.values().contains(new KeyValues.Null())
+        && !prefix.hasMultipleValues()
+        && lowerBound == null
+        && upperBound == null;
+  }
+
+  /** Returns an opener that reads each UNIQUE value once, however many outer rows have it. */
+  private Function<ScanRange, RowSource> createSharingOpener(Frame frame) {
+    var rowsByPrefix = new HashMap<List<@Nullable Object>, Promise<List<@Nullable Object[]>>>();
+    return range ->
+        RowSource.ofBatch(
+            rowsByPrefix
+                .computeIfAbsent(Arrays.asList(range.prefixValues()), _ -> readRange(frame, range))
+                .map(ArrayList::new));
+  }
+
+  private Promise<List<@Nullable Object[]>> readRange(Frame frame, ScanRange range) {
+    var rows = new ArrayList<@Nullable Object[]>(1);
+    return openRange(frame, range)
+        .forEachRow(rows::add)
+        .map(
+            _ -> {
+              frame.holdBatch(range, this, HeapSizes.estimateBatchBytes(rows));
+              return rows;
+            });
   }
 
   private RowSource openForRow(Frame frame, @Nullable Object[] row, long rowLimit) {

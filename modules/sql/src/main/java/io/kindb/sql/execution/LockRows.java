@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Under SKIP LOCKED, other sessions usually hold the first rows. Once a row has been skipped,
  * the following ones are therefore probed together, and only a free one costs a round trip of its
- * own.
+ * own. So are those of a query that waits, once its snapshot has fallen behind other sessions. It
+ * would otherwise never reach the head of their queue.
  *
  * @param ordered whether the query has an ORDER BY
  */
@@ -33,6 +34,11 @@ public record LockRows(
 
   /** How many rows SKIP LOCKED reads beyond its limit, and how many it probes at once. */
   private static final int EXPECTED_SKIPPED_ROW_COUNT = 32;
+
+  /** After this many consecutive rows have failed their recheck, later ones are probed together. */
+  private static final int MAX_SINGLE_RECHECK_COUNT = 4;
+
+  private static final int OUTDATED_PROBE_ROW_COUNT = 256;
 
   /** What one execution knows about the operators that consume the locked rows. */
   private static final class Consumption {
@@ -133,8 +139,7 @@ public record LockRows(
       return locker.openInput(
           frame, input, mode, rowLimit + (skipsRows ? EXPECTED_SKIPPED_ROW_COUNT : 0));
     }
-    if (frame.getExecution().getSlots().stream().anyMatch(Slot::hasSideEffects)
-        && mayHaveSideEffects(frame, input)) {
+    if (mayInputHaveSideEffects(frame)) {
       return input.open(frame, NO_LIMIT);
     }
     long keptCount = rowLimit + SPARE_SORTED_ROW_COUNT;
@@ -154,6 +159,11 @@ public record LockRows(
                 ? RowSource.EMPTY
                 : removeRows(input.open(frame, NO_LIMIT), readKeys);
     return ConcatenatedSource.of(List.of(firstRows, otherRows), Supplier::get);
+  }
+
+  private boolean mayInputHaveSideEffects(Frame frame) {
+    return frame.getExecution().getSlots().stream().anyMatch(Slot::hasSideEffects)
+        && mayHaveSideEffects(frame, input);
   }
 
   /**
@@ -222,7 +232,10 @@ public record LockRows(
     private long expectedCount;
     private boolean hasSkippedRow;
 
-    /** How many of the first {@code unlockedRows} were free when they were probed. */
+    /** How many rows have failed their recheck since the last qualifying row. */
+    private int failedRecheckCount;
+
+    /** How many of the first {@code unlockedRows} have passed a probe. */
     private int probedCount;
 
     Run(Frame frame, RowSource source, long rowLimit, Supplier<Promise<Long>> demand) {
@@ -249,21 +262,34 @@ public record LockRows(
                         demandedCount -> {
                           long maxCount =
                               Math.clamp(expectedCount, 1, Math.min(remainingCount, demandedCount));
-                          return hasSkippedRow && probedCount == 0 && batch.size() > maxCount
+                          return needsProbe() && probedCount == 0 && batch.size() > maxCount
                               ? probeFirstRows(batch, maxCount)
                               : lockFirstRows(batch, maxCount);
                         });
               });
     }
 
+    /** A probe for outdated rows evaluates their conditions once more. */
+    private boolean needsProbe() {
+      return hasSkippedRow
+          || (failedRecheckCount >= MAX_SINGLE_RECHECK_COUNT
+              && !locker.condition().isVolatile()
+              && locker.tables().size() == 1
+              && !mayInputHaveSideEffects(frame));
+    }
+
     private Promise<Optional<RowSource>> probeFirstRows(
         List<@Nullable Object[]> batch, long maxCount) {
-      int rowCount = (int) Math.min(maxCount + EXPECTED_SKIPPED_ROW_COUNT, batch.size());
-      return locker
-          .removeSkippedRows(frame, batch.subList(0, rowCount), mode)
+      int spareCount = hasSkippedRow ? EXPECTED_SKIPPED_ROW_COUNT : OUTDATED_PROBE_ROW_COUNT;
+      int rowCount = (int) Math.min(maxCount + spareCount, batch.size());
+      List<@Nullable Object[]> rows = batch.subList(0, rowCount);
+      return (hasSkippedRow
+              ? locker.removeSkippedRows(frame, rows, mode)
+              : locker.removeOutdatedRows(frame, rows, mode))
           .map(
               freeRows -> {
-                probedCount = freeRows.size();
+                // A wait for the first rows outdates the probe of the others.
+                probedCount = hasSkippedRow ? freeRows.size() : Math.min(1, freeRows.size());
                 unlockedRows = new ArrayList<>(freeRows);
                 unlockedRows.addAll(batch.subList(rowCount, batch.size()));
                 return Optional.of(RowSource.EMPTY);
@@ -282,6 +308,7 @@ public record LockRows(
                 remainingCount -= rows.size();
                 expectedCount -= rows.size();
                 probedCount = Math.max(0, probedCount - rowCount);
+                failedRecheckCount = rows.isEmpty() ? failedRecheckCount + rowCount : 0;
                 hasSkippedRow |= policy == WaitPolicy.SKIP_LOCKED && rows.size() < rowCount;
                 return Optional.of(frame.createSource(rows.iterator()));
               });

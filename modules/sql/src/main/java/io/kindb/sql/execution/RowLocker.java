@@ -9,15 +9,18 @@ import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.ComparisonOperator;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.TargetFilter;
 import io.kindb.transaction.WaitPolicy;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +34,14 @@ import org.jspecify.annotations.Nullable;
  * @param tables the locked tables. The last column of each range is the row's handle.
  * @param outerJoins the LEFT joins whose preserved side has a locked table, from the inside out
  * @param condition the WHERE clause, with the conditions of the inner joins above the locked tables
+ * @param semiJoinKeys the values that an IN or EXISTS conjunct equates with those of a subquery's
+ *     row. That row stays as it was too, so a change of such a value fails the condition.
  */
 public record RowLocker(
-    List<LockedTable> tables, List<OuterJoin> outerJoins, BoundExpression condition) {
+    List<LockedTable> tables,
+    List<OuterJoin> outerJoins,
+    BoundExpression condition,
+    List<BoundExpression> semiJoinKeys) {
   /** Larger inputs are locked in several ordered runs, so that memory stays bounded. */
   private static final int MAX_ORDERED_ROW_COUNT = 16_384;
 
@@ -50,7 +58,7 @@ public record RowLocker(
   public RowLocker addConditions(List<BoundExpression> predicates) {
     var conjuncts = new ArrayList<>(BoundAnd.splitConjuncts(condition));
     conjuncts.addAll(predicates);
-    return new RowLocker(tables, outerJoins, BoundAnd.combine(conjuncts));
+    return new RowLocker(tables, outerJoins, BoundAnd.combine(conjuncts), semiJoinKeys);
   }
 
   /**
@@ -150,11 +158,15 @@ public record RowLocker(
    */
   Promise<List<@Nullable Object[]>> lockRows(
       Frame frame, List<@Nullable Object[]> rows, RowLockMode mode, WaitPolicy policy) {
+    return lockTargets(frame, rows, listTargets(rows, mode), policy);
+  }
+
+  private List<RowToLock> listTargets(List<@Nullable Object[]> rows, RowLockMode mode) {
     var targets = new ArrayList<RowToLock>(rows.size() * tables.size());
     for (@Nullable Object[] row : rows) {
       tables.forEach(table -> targets.add(new RowToLock(table.table, table.getHandle(row), mode)));
     }
-    return lockTargets(frame, rows, targets, policy);
+    return targets;
   }
 
   /** Yields {@code rows} without those that SKIP LOCKED would now leave out. Takes no lock. */
@@ -179,33 +191,104 @@ public record RowLocker(
    * As {@link #lockRows}, with a target for each table of each row. A row whose stored rows are
    * unchanged is yielded as the same array.
    */
-  @SuppressWarnings("ReferenceEquality") // An unchanged row is returned as the same object.
   Promise<List<@Nullable Object[]>> lockTargets(
       Frame frame, List<@Nullable Object[]> rows, List<RowToLock> targets, WaitPolicy policy) {
+    return lockDistinctTargets(frame, targets, policy)
+        .then(versions -> recheckRows(frame, rows, versions, (_, newest) -> newest));
+  }
+
+  /** Yields the version of each of {@code targets}, with one lock for those that a join repeats. */
+  @SuppressWarnings("ReferenceEquality") // An unchanged row is returned as the same object.
+  private static Promise<List<@Nullable Row>> lockDistinctTargets(
+      Frame frame, List<RowToLock> targets, WaitPolicy policy) {
+    record TargetId(ByteBuffer key, long creationStamp, RowLockMode mode) {}
+    var distinctTargets = new ArrayList<RowToLock>();
+    var indexesById = new HashMap<TargetId, Integer>();
+    int[] distinctIndexes = new int[targets.size()];
+    for (int index = 0; index < targets.size(); index++) {
+      RowToLock target = targets.get(index);
+      var id =
+          new TargetId(
+              ByteBuffer.wrap(target.row().key()), target.row().creationStamp(), target.mode());
+      distinctIndexes[index] = indexesById.computeIfAbsent(id, _ -> distinctTargets.size());
+      if (distinctIndexes[index] == distinctTargets.size()) {
+        distinctTargets.add(target);
+      }
+    }
     return frame
         .getRowAccess()
-        .lockRows(targets, policy)
-        .then(
-            versions -> {
-              var lockedRows = new ArrayList<@Nullable Object[]>(rows.size());
-              Set<@Nullable Object[]> changedRows =
-                  Collections.newSetFromMap(new IdentityHashMap<>());
-              for (int index = 0; index < rows.size(); index++) {
-                List<@Nullable Row> rowVersions =
-                    versions.subList(index * tables.size(), (index + 1) * tables.size());
-                @Nullable Object[] row = replaceVersions(rows.get(index), rowVersions);
-                if (row != null) {
-                  lockedRows.add(row);
-                }
-                if (row != null && row != rows.get(index)) {
-                  changedRows.add(row);
-                }
+        .lockRows(distinctTargets, policy)
+        .map(
+            distinctVersions -> {
+              var versions = new ArrayList<@Nullable Row>(targets.size());
+              for (int index = 0; index < targets.size(); index++) {
+                Row version = distinctVersions.get(distinctIndexes[index]);
+                boolean isUnchanged = version == distinctTargets.get(distinctIndexes[index]).row();
+                versions.add(isUnchanged ? targets.get(index).row() : version);
               }
-              return changedRows.isEmpty()
-                  ? Promise.of(lockedRows)
-                  : frame.evaluateRows(
-                      lockedRows, row -> changedRows.contains(row) ? recheckRow(frame, row) : row);
+              return versions;
             });
+  }
+
+  /** Yields {@code rows} without those that a commit has deleted or disqualified. Takes no lock. */
+  Promise<List<@Nullable Object[]>> removeOutdatedRows(
+      Frame frame, List<@Nullable Object[]> rows, RowLockMode mode) {
+    return frame
+        .getRowAccess()
+        .readUnlockedVersions(listTargets(rows, mode))
+        .then(versions -> recheckRows(frame, rows, versions, (original, _) -> original));
+  }
+
+  /**
+   * Yields a result for each of {@code rows} that qualifies with its {@code versions}. {@code
+   * selector} chooses it from the row's original and newest forms.
+   */
+  @SuppressWarnings("ReferenceEquality") // An unchanged row is returned as the same object.
+  private Promise<List<@Nullable Object[]>> recheckRows(
+      Frame frame,
+      List<@Nullable Object[]> rows,
+      List<@Nullable Row> versions,
+      BinaryOperator<@Nullable Object[]> selector) {
+    var newestRows = new ArrayList<@Nullable Object[]>(rows.size());
+    var originalsByChangedRow = new IdentityHashMap<@Nullable Object[], @Nullable Object[]>();
+    for (int index = 0; index < rows.size(); index++) {
+      List<@Nullable Row> rowVersions =
+          versions.subList(index * tables.size(), (index + 1) * tables.size());
+      @Nullable Object[] row = replaceVersions(rows.get(index), rowVersions);
+      if (row != null) {
+        newestRows.add(row);
+      }
+      if (row != null && row != rows.get(index)) {
+        originalsByChangedRow.put(row, rows.get(index));
+      }
+    }
+    return originalsByChangedRow.isEmpty()
+        ? Promise.of(newestRows)
+        : frame.evaluateRows(
+            newestRows,
+            row -> {
+              @Nullable Object[] original = originalsByChangedRow.get(row);
+              if (original == null) {
+                return row;
+              }
+              @Nullable Object[] newest = recheckRow(frame, row);
+              return newest != null && hasSameSemiJoinKeys(frame, original, newest)
+                  ? selector.apply(original, newest)
+                  : null;
+            });
+  }
+
+  private boolean hasSameSemiJoinKeys(
+      Frame frame, @Nullable Object[] original, @Nullable Object[] newest) {
+    return semiJoinKeys.stream()
+        .allMatch(
+            key ->
+                Boolean.TRUE.equals(
+                    ComparisonOperator.EQUAL.apply(
+                        key.type(),
+                        key.evaluate(original, frame),
+                        key.evaluate(newest, frame),
+                        frame)));
   }
 
   /** Returns {@code row} itself if no version is newer, and null if one is missing. */

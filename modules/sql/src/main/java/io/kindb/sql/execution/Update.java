@@ -46,7 +46,7 @@ public record Update(
           locker,
           RowLockMode.UPDATE,
           rows ->
-              RowWindow.splitForCalls(frame, newValues, RowSource.ofBatch(Promise.of(rows)))
+              RowWindow.splitForCalls(frame, newValues, RowSource.ofBatch(refreshRows(frame, rows)))
                   .mapBatches(batch -> lockAndUpdate(frame, batch)));
     }
     RowSource source =
@@ -58,6 +58,16 @@ public record Update(
                 batch ->
                     frame.evaluateRows(
                         batch, row -> updateRow(frame, row, computeValues(frame, row))));
+  }
+
+  /**
+   * Locks {@code rows} before their values are computed, if they may precede a migration's writes.
+   */
+  private Promise<List<@Nullable Object[]>> refreshRows(
+      Frame frame, List<@Nullable Object[]> rows) {
+    return frame.getRowAccess().readsEarlierCatalog()
+        ? locker.lockRows(frame, rows, RowLockMode.UPDATE, WaitPolicy.WAIT)
+        : Promise.of(rows);
   }
 
   /**

@@ -44,7 +44,7 @@ public enum ComparisonOperator {
   }
 
   /** Compares two values of {@code type}. Yields null if either is null. */
-  @Nullable Boolean apply(
+  public @Nullable Boolean apply(
       SqlType type, @Nullable Object left, @Nullable Object right, EvaluationContext context) {
     if (left == null || right == null) {
       return null;

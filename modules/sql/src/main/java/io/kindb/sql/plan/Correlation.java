@@ -2,9 +2,14 @@ package io.kindb.sql.plan;
 
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.Query;
 import io.kindb.sql.execution.Slot;
+import io.kindb.sql.expression.BoundComparison;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSlot;
+import io.kindb.sql.expression.ComparisonOperator;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -15,6 +20,8 @@ final class Correlation {
   private final ClauseBinder outerClause;
   private final Scope outerScope;
   private final SequencedMap<BoundExpression, BoundSlot> slotsByArgument = new LinkedHashMap<>();
+  private final IdentityHashMap<Query.Body, List<BoundExpression>> conjunctsBySelect =
+      new IdentityHashMap<>(1);
 
   Correlation(ClauseBinder outerClause) {
     this.outerClause = outerClause;
@@ -65,6 +72,39 @@ final class Correlation {
         .environment()
         .context()
         .addSlot(new Slot.Argument(slotsByArgument.size()), value.type(), value.typeModifier());
+  }
+
+  /** Records the WHERE clause of a {@code select} without aggregates, windows or set functions. */
+  void recordConjuncts(Query.Select select, List<BoundExpression> conjuncts) {
+    conjunctsBySelect.put(select, conjuncts);
+  }
+
+  /**
+   * Returns the expressions over the enclosing row that the WHERE clause of {@code select} equates
+   * with expressions over its own columns.
+   */
+  List<BoundExpression> listEquatedValues(Query.Body select) {
+    List<BoundExpression> arguments = getArguments();
+    List<BoundSlot> slots = List.copyOf(slotsByArgument.values());
+    PlanContext context = outerScope.environment().context();
+    var values = new ArrayList<BoundExpression>();
+    for (BoundExpression conjunct : conjunctsBySelect.getOrDefault(select, List.of())) {
+      if (conjunct instanceof BoundComparison comparison
+          && comparison.operator() == ComparisonOperator.EQUAL) {
+        List<BoundExpression> correlated =
+            comparison.operands().stream()
+                .filter(side -> side.containsMatch(slots::contains))
+                .toList();
+        if (correlated.size() == 1 && context.collectColumns(correlated).isEmpty()) {
+          values.add(
+              correlated
+                  .getFirst()
+                  .rewrite(
+                      node -> slots.contains(node) ? arguments.get(slots.indexOf(node)) : null));
+        }
+      }
+    }
+    return values;
   }
 
   List<BoundExpression> getArguments() {

@@ -154,21 +154,25 @@ final class FromBinder {
     }
     var source = new TableSource(context.resolveTable(relation.name()), isLocked(alias));
     var tree = new JoinTree.Stored(source, allocateRange(source.getColumnCount()));
+    Table table = source.table().getTable();
+    List<OutputColumn> columns = OutputColumn.listColumns(table, tree.range().start());
     if (source.includesHandle()) {
       lockedTables.put(alias.name(), tree);
+    } else {
+      context.recordUnlockedRead(columns);
     }
-    Table table = source.table().getTable();
     return createItems(
         tree,
         table.namespace().schemaName(),
         alias,
-        OutputColumn.listColumns(table, tree.range().start()),
+        columns,
         TableColumn.SYSTEM_COLUMN_NAMES,
         OutputColumn.bindColumn(
             table.columns().get(table.primaryKeyColumnIds().getFirst()), tree.range().start()));
   }
 
-  private static QueryPlan planVirtualTable(VirtualTable table) {
+  private QueryPlan planVirtualTable(VirtualTable table) {
+    context.recordUnlockedRead(List.of());
     List<OutputColumn> columns =
         table.getColumns().stream()
             .map(column -> OutputColumn.of(column.name(), new BoundColumn(0, column.type(), -1)))

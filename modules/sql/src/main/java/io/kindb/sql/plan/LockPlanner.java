@@ -28,7 +28,11 @@ final class LockPlanner {
   /**
    * Locks {@code tables} for the rows of {@code tree} that satisfy the {@code conjuncts} of WHERE.
    */
-  LockPlanner(JoinTree tree, List<JoinTree.Stored> tables, List<BoundExpression> conjuncts) {
+  LockPlanner(
+      PlanContext context,
+      JoinTree tree,
+      List<JoinTree.Stored> tables,
+      List<BoundExpression> conjuncts) {
     this.tables = tables;
     var conditions = new ArrayList<BoundExpression>();
     var outerJoins = new ArrayList<RowLocker.OuterJoin>();
@@ -40,7 +44,8 @@ final class LockPlanner {
                 .map(table -> new RowLocker.LockedTable(table.source().table(), table.range()))
                 .toList(),
             outerJoins,
-            BoundAnd.combine(conditions));
+            BoundAnd.combine(conditions),
+            conditions.stream().map(context::listSemiJoinKeys).flatMap(List::stream).toList());
   }
 
   RowLocker getLocker() {

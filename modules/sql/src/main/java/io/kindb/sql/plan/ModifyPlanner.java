@@ -59,7 +59,9 @@ final class ModifyPlanner {
             .operator();
     var source = new TableSource(target.getSchema(), true);
     var targetNode = new JoinTree.Stored(source, new ColumnRange(0, source.getColumnCount()));
-    locker = new LockPlanner(from.tree(), List.of(targetNode), conjuncts).getLocker();
+    locker =
+        new LockPlanner(environment.context(), from.tree(), List.of(targetNode), conjuncts)
+            .getLocker();
     matchingRows =
         otherItems.isEmpty()
             ? joined

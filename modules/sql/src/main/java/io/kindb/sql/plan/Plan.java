@@ -7,6 +7,7 @@ import io.kindb.sql.execution.Effects;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.type.SqlType;
+import io.kindb.transaction.UnlockedReads;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,8 @@ public record Plan(
     boolean prefersLiterals,
     boolean usesTables,
     List<TableSchema> tables,
-    int lockingClauseCount) {
+    int lockingClauseCount,
+    UnlockedReads unlockedReads) {
   /**
    * Returns whether rows are locked, and only by subqueries that can wait for a client's demand.
    */

@@ -33,10 +33,12 @@ import io.kindb.sql.expression.TypeCoercer;
 import io.kindb.sql.system.SystemRelations;
 import io.kindb.sql.system.VirtualTable;
 import io.kindb.sql.type.SqlType;
+import io.kindb.transaction.UnlockedReads;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -68,6 +70,11 @@ final class PlanContext {
   private final RecursionState recursion = new RecursionState();
   private final IdentityHashMap<Operator, Function<List<BoundExpression>, Operator>>
       replannersBySource = new IdentityHashMap<>();
+  private final Map<BoundSlot, List<BoundExpression>> semiJoinKeysBySlot = new HashMap<>();
+  private final IdentityHashMap<BoundExpression, UnlockedReads.TableColumnId>
+      unlockedColumnsByValue = new IdentityHashMap<>();
+  private final Set<UnlockedReads.TableColumnId> usedUnlockedColumns = new HashSet<>();
+  private boolean readsUnlockedRows;
   private int effectCount;
   private final Map<List<Integer>, BoundIndex> boundIndexes = new HashMap<>();
   private final Set<TableSchema> resolvedTables = new LinkedHashSet<>();
@@ -201,6 +208,41 @@ final class PlanContext {
     slots.add(slot);
     effectCount += Effects.isCall(slot) ? 1 : 0;
     return new BoundSlot(slots.size() - 1, type, typeModifier);
+  }
+
+  /**
+   * Records that PostgreSQL plans {@code slot} as a semi-join if it is a conjunct, and that {@code
+   * keys} of the enclosing row must equal values of the joined row.
+   */
+  void recordSemiJoinKeys(BoundSlot slot, List<BoundExpression> keys) {
+    semiJoinKeysBySlot.put(slot, keys.stream().filter(this::isRepeatable).toList());
+  }
+
+  List<BoundExpression> listSemiJoinKeys(BoundExpression conjunct) {
+    return conjunct instanceof BoundSlot slot
+        ? semiJoinKeysBySlot.getOrDefault(slot, List.of())
+        : List.of();
+  }
+
+  /** Records a relation that is neither the statement's target nor under a locking clause. */
+  void recordUnlockedRead(List<OutputColumn> storedColumns) {
+    readsUnlockedRows = true;
+    for (OutputColumn column : storedColumns) {
+      unlockedColumnsByValue.put(
+          column.value(),
+          new UnlockedReads.TableColumnId(column.tableId(), column.columnNumber() - 1));
+    }
+  }
+
+  void recordColumnUse(OutputColumn column) {
+    UnlockedReads.TableColumnId id = unlockedColumnsByValue.get(column.value());
+    if (id != null) {
+      usedUnlockedColumns.add(id);
+    }
+  }
+
+  UnlockedReads getUnlockedReads() {
+    return new UnlockedReads(readsUnlockedRows, Set.copyOf(usedUnlockedColumns));
   }
 
   Slot getSlot(BoundSlot reference) {

@@ -159,6 +159,9 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   /** Resolves {@code reference} here or in an enclosing query, or returns null. */
   @Nullable OutputColumn findColumn(Expression.ColumnReference reference) {
     OutputColumn column = findLocalColumn(reference);
+    if (column != null) {
+      environment.context().recordColumnUse(column);
+    }
     return column != null || environment.correlation() == null
         ? column
         : environment.correlation().findColumn(reference);
@@ -199,6 +202,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   @Nullable OutputColumn findRow(QualifiedName name) {
     Relation relation = findRelation(name);
     if (relation != null) {
+      recordUses(relation.columns);
       return relation.bindRow();
     }
     return environment.correlation() == null ? null : environment.correlation().findRow(name);
@@ -210,16 +214,21 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
         throw new SqlException(
             SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
       }
-      return columns;
+      return recordUses(columns);
     }
     Relation relation = findRelation(star.table());
     if (relation != null) {
-      return relation.columns;
+      return recordUses(relation.columns);
     }
     if (environment.correlation() == null) {
       throw createMissingRelationError(star.table());
     }
     return environment.correlation().expandStar(star);
+  }
+
+  private List<OutputColumn> recordUses(List<OutputColumn> usedColumns) {
+    usedColumns.forEach(environment.context()::recordColumnUse);
+    return usedColumns;
   }
 
   static @Nullable OutputColumn findUniqueColumn(List<OutputColumn> candidates, String name) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans one SELECT block with its ORDER BY, LIMIT and locking clauses. The operators are, from the
@@ -37,6 +38,7 @@ final class SelectPlanner {
   private final KeyExpressions keyExpressions;
   private final ClauseBinder binder;
   private final OutputList outputs;
+  private final @Nullable Correlation correlation;
 
   SelectPlanner(Environment environment, Query query, Query.Select select) {
     this.query = query;
@@ -45,6 +47,7 @@ final class SelectPlanner {
     fromBinder = new FromBinder(environment, query.lock());
     from = fromBinder.bindClause(select.from());
     conjuncts = new ClauseBinder(from.scope(), "WHERE").bindConjuncts(select.where());
+    correlation = environment.correlation();
     calls = new CallCollector(fromBinder.getColumnCount() + select.groupBy().size());
     select.items().forEach(item -> refuseConditionalSetCalls(item.expression(), false));
     keyExpressions =
@@ -79,6 +82,12 @@ final class SelectPlanner {
     if (!calls.getAggregates().isEmpty() && fromBinder.readsWorkingTable()) {
       throw RecursionState.createInvalidReference("in a query with aggregate functions");
     }
+    if (correlation != null
+        && calls.isEmpty()
+        && calls.getAggregates().isEmpty()
+        && select.having() == null) {
+      correlation.recordConjuncts(select, conjuncts);
+    }
     boolean plainRows = !grouped && calls.isEmpty();
     List<BoundExpression> keys = select.groupBy().stream().map(this::bindGroupingKey).toList();
     JoinPlanner.Partial source =
@@ -98,7 +107,7 @@ final class SelectPlanner {
     } else {
       context.recordRowLock();
       operator =
-          new LockPlanner(from.tree(), lockedTables, conjuncts)
+          new LockPlanner(context, from.tree(), lockedTables, conjuncts)
               .planLockedOutputs(
                   operator,
                   fromBinder.getColumnCount(),

@@ -220,6 +220,7 @@ final class StatementPlanner {
         context.prefersLiterals(),
         context.usesTables(),
         context.listTables(),
-        context.getLockingClauseCount());
+        context.getLockingClauseCount(),
+        context.getUnlockedReads());
   }
 }

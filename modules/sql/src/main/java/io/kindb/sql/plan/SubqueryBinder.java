@@ -1,5 +1,7 @@
 package io.kindb.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.FromItem;
@@ -15,6 +17,7 @@ import io.kindb.sql.expression.BoundArrayComparison;
 import io.kindb.sql.expression.BoundComparison;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.ComparisonOperator;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
@@ -27,6 +30,7 @@ final class SubqueryBinder {
   private final QueryPlan plan;
   private final List<BoundExpression> arguments;
   private final Effects effects;
+  private final Correlation correlation;
 
   SubqueryBinder(ClauseBinder clause, Query query) {
     this.query = query;
@@ -34,6 +38,7 @@ final class SubqueryBinder {
     Environment nested = Environment.createNested(clause);
     Supplier<Effects> recordedEffects = context.recordEffects();
     plan = context.planSubquery(nested, query).resolveUnknownTypes(context);
+    correlation = requireNonNull(nested.correlation());
     arguments = nested.getArguments();
     effects = recordedEffects.get();
   }
@@ -43,10 +48,15 @@ final class SubqueryBinder {
         plan.operator() instanceof Project selectList && isUnneeded(selectList)
             ? selectList.input()
             : plan.operator();
-    return context.addSlot(
-        new Subquery(Subquery.Kind.EXISTS, rows, SqlType.BOOLEAN, arguments, effects),
-        SqlType.BOOLEAN,
-        -1);
+    BoundSlot exists =
+        context.addSlot(
+            new Subquery(Subquery.Kind.EXISTS, rows, SqlType.BOOLEAN, arguments, effects),
+            SqlType.BOOLEAN,
+            -1);
+    if (query.with().isEmpty() && query.offset() == null && query.lock() == null) {
+      context.recordSemiJoinKeys(exists, correlation.listEquatedValues(query.body()));
+    }
+    return exists;
   }
 
   /**
@@ -100,8 +110,9 @@ final class SubqueryBinder {
     var set =
         new Subquery(Subquery.Kind.SET, elements, operands.getFirst().type(), arguments, effects);
     BoundExpression array = context.addSlot(set, listType, -1);
-    BoundExpression contained =
+    BoundSlot contained =
         context.addSlot(new SetMembership(operands.getFirst(), set, array), SqlType.BOOLEAN, -1);
+    context.recordSemiJoinKeys(contained, List.of(operands.getFirst()));
     return all
         ? new BoundComparison(ComparisonOperator.EQUAL, contained, BoundConstant.FALSE)
         : contained;

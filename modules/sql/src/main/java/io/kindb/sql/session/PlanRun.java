@@ -161,7 +161,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
       rows.allowUncertainScans();
     }
     if (plan.command() == Command.UPDATE || plan.command() == Command.DELETE) {
-      rows.beginModification();
+      rows.beginModification(plan.unlockedReads());
     }
     cachedPlan = resolved.cached;
     hasSideEffects = plan.hasSideEffects();

@@ -117,7 +117,8 @@ final class RowConditions {
     }
     return base.isSameRow(row) || scope.keys().getClusterVersion() < 4
         ? null
-        : new RowMove(base.creationStamp(), row.key(), row.creationStamp());
+        : new RowMove(
+            base.creationStamp(), removal == null ? row.key() : null, row.creationStamp());
   }
 
   /**

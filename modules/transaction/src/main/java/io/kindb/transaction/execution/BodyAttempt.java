@@ -32,6 +32,7 @@ import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.ScanRange;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.TargetFilter;
+import io.kindb.transaction.UnlockedReads;
 import io.kindb.transaction.ValueCursor;
 import io.kindb.transaction.WaitPolicy;
 import io.kindb.transaction.buffer.RowReader;
@@ -93,6 +94,8 @@ final class BodyAttempt implements RowAccess {
 
   /** Null unless the statement is an UPDATE or DELETE under READ COMMITTED. */
   private @Nullable TargetSnapshot targetSnapshot;
+
+  private Set<UnlockedReads.TableColumnId> unlockedColumns = Set.of();
 
   private @Nullable SourceAccess sources;
 
@@ -297,9 +300,10 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
-  public void beginModification() {
+  public void beginModification(UnlockedReads unlockedReads) {
+    unlockedColumns = unlockedReads.columns();
     if (targetSnapshot == null && state.getRepeatableSnapshot() == null) {
-      targetSnapshot = new TargetSnapshot(state);
+      targetSnapshot = new TargetSnapshot(state, unlockedReads.hasRelations());
     }
   }
 
@@ -340,7 +344,7 @@ final class BodyAttempt implements RowAccess {
 
   private Promise<List<@Nullable Row>> lockForModification(
       TargetSnapshot selection, List<RowToLock> rows, WaitPolicy policy) {
-    if (isReadingEarlierCatalog(selection)
+    if (readsEarlierCatalog()
         && rows.stream()
             .map(RowToLock::table)
             .distinct()
@@ -370,14 +374,27 @@ final class BodyAttempt implements RowAccess {
     return state.releaseStatementLocks(0).then(_ -> Promise.failed(keys.restartWithCertainty()));
   }
 
-  private boolean isReadingEarlierCatalog(TargetSnapshot selection) {
-    return selection.isFixedAt(snapshot.getTimestamp()) && selection.precedesVersion(schema);
+  @Override
+  public boolean readsEarlierCatalog() {
+    return targetSnapshot != null
+        && targetSnapshot.isFixedAt(snapshot.getTimestamp())
+        && targetSnapshot.precedesVersion(schema);
   }
 
   @Override
   public Promise<List<Boolean>> findSkippedRows(List<RowToLock> rows) {
     return requestLocks(
         rows, current -> current.findSkippedRows(rows, state.getRepeatableSnapshot() != null));
+  }
+
+  @Override
+  public Promise<List<@Nullable Row>> readUnlockedVersions(List<RowToLock> rows) {
+    if (sources != null || state.getRepeatableSnapshot() != null) {
+      return Promise.of(rows.stream().<@Nullable Row>map(RowToLock::row).toList());
+    }
+    Promise<List<@Nullable Row>> read =
+        requestLocks(rows, current -> current.readUnlockedVersions(rows));
+    return outlastsCatalog() ? read.map(versions -> checkColumns(rows, versions)) : read;
   }
 
   @Override
@@ -607,8 +624,8 @@ final class BodyAttempt implements RowAccess {
 
   private Promise<Unit> prepareRead(TableSchema table, @Nullable IndexSchema index) {
     if (targetSnapshot != null
-        && isReadingEarlierCatalog(targetSnapshot)
-        && !targetSnapshot.canRead(table, index)) {
+        && readsEarlierCatalog()
+        && !(targetSnapshot.canRead(table, index) && targetSnapshot.hasColumns(unlockedColumns))) {
       return Promise.failed(keys.restartWithCertainty());
     }
     if (!readTables.contains(table)) {

@@ -11,6 +11,7 @@ import io.kindb.kvclient.AttemptFence;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
+import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.RowLockMode;
@@ -56,6 +57,7 @@ final class BodyLocks {
   private final Set<Integer> tableIds = new IntArraySet(1);
   private final AttemptFence fence;
   private final AttemptLocks locks;
+  private final Supplier<KeyReader> latestReaderFactory;
   private final Snapshot snapshot;
   private final long startMark;
   private final int earlierStatementCount;
@@ -75,6 +77,8 @@ final class BodyLocks {
     catalogVersion = schema.getVersion();
     fence = state.createFence(schema, tableIds);
     locks = state.createAttemptLocks(fence, cancellationCheck);
+    latestReaderFactory =
+        () -> new KeyReader(state.getGateway(), schema, null, fence, cancellationCheck);
     startMark = state.getLockMark();
   }
 
@@ -147,9 +151,15 @@ final class BodyLocks {
     var movedRows = new ArrayList<RowToLock>(0);
     var movedIndexes = new IntArrayList(0);
     for (int index = 0; index < rows.size(); index++) {
-      RowToLock moved = findMovedRow(rows.get(index), results.get(index));
-      if (moved != null) {
-        movedRows.add(moved);
+      RowMove move = findMove(rows.get(index).row(), results.get(index));
+      if (move == null) {
+        continue;
+      }
+      byte[] newKey = move.newKey();
+      if (newKey == null) {
+        results.set(index, new LockResult(LockResult.Status.ABSENT, null));
+      } else {
+        movedRows.add(createMovedRow(rows.get(index), newKey, move.newStamp()));
         movedIndexes.add(index);
         results.set(index, null);
       }
@@ -173,22 +183,19 @@ final class BodyLocks {
             });
   }
 
-  /** Returns {@code target} with its new key and creation stamp and its old contents, or null. */
-  private @Nullable RowToLock findMovedRow(RowToLock target, @Nullable LockResult result) {
-    Row row = target.row();
+  private static @Nullable RowMove findMove(Row row, @Nullable LockResult result) {
     RowMove move = result == null ? null : result.lastMove();
-    if (move == null || move.oldStamp() != row.creationStamp() || row.version() == 0) {
-      return null;
-    }
+    return move == null || move.oldStamp() != row.creationStamp() || row.version() == 0
+        ? null
+        : move;
+  }
+
+  /** Returns {@code target} with its new key and creation stamp and its old contents. */
+  private static RowToLock createMovedRow(RowToLock target, byte[] newKey, long newStamp) {
+    Row row = target.row();
     return new RowToLock(
         target.table(),
-        new Row(
-            move.newKey(),
-            row.version(),
-            row.keyStamp(),
-            move.newStamp(),
-            row.columnStamps(),
-            row.values()),
+        new Row(newKey, row.version(), row.keyStamp(), newStamp, row.columnStamps(), row.values()),
         target.mode());
   }
 
@@ -330,8 +337,7 @@ final class BodyLocks {
 
   /** See {@link RowAccess#findSkippedRows}. */
   Promise<List<Boolean>> findSkippedRows(List<RowToLock> rows, boolean repeatable) {
-    return locks
-        .probeLocks(rows.stream().map(row -> new LockTarget(row.row().key(), row.mode())).toList())
+    return probeLocks(rows)
         .map(
             results ->
                 IntStream.range(0, rows.size())
@@ -342,11 +348,53 @@ final class BodyLocks {
                     .toList());
   }
 
+  /** See {@link RowAccess#readUnlockedVersions}. */
+  Promise<List<@Nullable Row>> readUnlockedVersions(List<RowToLock> rows) {
+    return probeLocks(rows)
+        .then(
+            probes ->
+                latestReaderFactory
+                    .get()
+                    .getFirstRows(rows.stream().map(row -> row.row().key()).toList())
+                    .map(
+                        storedRows -> {
+                          var versions = new ArrayList<@Nullable Row>(rows.size());
+                          for (int index = 0; index < rows.size(); index++) {
+                            byte[] value =
+                                index < storedRows.size() ? storedRows.get(index).value() : null;
+                            versions.add(
+                                selectUnlockedVersion(rows.get(index), probes.get(index), value));
+                          }
+                          return versions;
+                        }));
+  }
+
+  /** {@code value} was read after {@code probe}, and is null if it is absent or was not read. */
+  private @Nullable Row selectUnlockedVersion(
+      RowToLock target, LockResult probe, byte @Nullable [] value) {
+    Row row = target.row();
+    if (state.getBuffer().findChange(row.key()) != null || !isStored(row)) {
+      return row;
+    }
+    if (value == null) {
+      return isDeleted(probe) ? null : row;
+    }
+    Row newest = target.table().getRowCodec().decodeRow(row.key(), value);
+    return row.isSameRow(newest) && newest.version() > row.version() ? newest : row;
+  }
+
+  private Promise<List<LockResult>> probeLocks(List<RowToLock> rows) {
+    return locks.probeLocks(
+        rows.stream().map(row -> new LockTarget(row.row().key(), row.mode())).toList());
+  }
+
   /** Under REPEATABLE READ, only the lock request tells whether a row fails the statement. */
   private boolean isSkipped(LockResult probe, boolean repeatable) {
-    return !repeatable
-        && (probe.status() == LockResult.Status.BUSY
-            || (probe.status() == LockResult.Status.ABSENT && !mayHaveMoved(probe)));
+    return !repeatable && (isBusy(probe) || isDeleted(probe));
+  }
+
+  private boolean isDeleted(LockResult probe) {
+    return probe.status() == LockResult.Status.ABSENT && !mayHaveMoved(probe);
   }
 
   /**

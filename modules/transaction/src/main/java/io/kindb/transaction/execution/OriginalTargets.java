@@ -12,6 +12,9 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * writes only those, which it identifies by their whole creation stamps.
  */
 final class OriginalTargets {
+  /** A lineage has 24 bits, so it tells a row only from this many others. */
+  private static final int MAX_IDENTIFYING_LINEAGE_COUNT = 64;
+
   private final LongSet creationStamps = new LongOpenHashSet(1);
 
   /** The creation stamps that a table rewrite gives the targets. */
@@ -39,10 +42,21 @@ final class OriginalTargets {
 
   /** Returns whether {@code row} is certainly no target, not even under a new primary key. */
   boolean excludesRow(Row row) {
+    return complete && !containsLineage(row);
+  }
+
+  /** Returns whether a plain scan has found few targets, and {@code row} has the lineage of one. */
+  boolean hasLineageOf(Row row) {
+    return complete
+        && creationStamps.size() <= MAX_IDENTIFYING_LINEAGE_COUNT
+        && containsLineage(row);
+  }
+
+  private boolean containsLineage(Row row) {
     if (lineages.isEmpty()) {
       creationStamps.forEach(stamp -> lineages.add(Row.getLineage(stamp)));
     }
-    return complete && !lineages.contains(Row.getLineage(row.creationStamp()));
+    return lineages.contains(Row.getLineage(row.creationStamp()));
   }
 
   /** Throws SQLSTATE 40001 unless {@code row} is certainly a target. */

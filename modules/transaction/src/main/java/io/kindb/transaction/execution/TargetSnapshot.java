@@ -2,15 +2,19 @@ package io.kindb.transaction.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.ElementState;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableLockHistory;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.lock.WaitCounts;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.transaction.RowToLock;
+import io.kindb.transaction.UnlockedReads;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +24,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the statement writes only rows that it has selected at a fixed snapshot. An attempt
  * that cannot read that snapshot reads a new one, and is restricted to the {@link OriginalTargets}.
+ * If the statement locks every row that it uses, that attempt may also write rows that have not
+ * changed since the fixed snapshot, for as long as its locking clauses select only such rows.
  */
 final class TargetSnapshot {
   private final TransactionState state;
+  private final boolean readsUnlockedRows;
   private final List<TableSchema> lockedTables = new ArrayList<>(1);
   private OriginalTargets targets = new OriginalTargets();
 
@@ -37,12 +44,17 @@ final class TargetSnapshot {
 
   private boolean fixed;
 
-  TargetSnapshot(TransactionState state) {
+  /** Whether a write after the snapshot may decide which other rows this attempt selects. */
+  private boolean dependsOnLaterWrites;
+
+  TargetSnapshot(TransactionState state, boolean readsUnlockedRows) {
+    this.readsUnlockedRows = readsUnlockedRows;
     this.state = state;
   }
 
   /** Must precede each further attempt, which runs under {@code attemptSchema}. */
   void beginAttempt(Schema attemptSchema) {
+    dependsOnLaterWrites = readsUnlockedRows;
     fixed =
         schema != null
             && state.getLockWaitCounts().total() > earlierWaits.total()
@@ -59,11 +71,24 @@ final class TargetSnapshot {
    * takes the snapshot only after that wait.
    */
   private boolean hasAwaitedMigration(Schema previous, Schema attemptSchema) {
+    if (!isVersion4Active()) {
+      // No leader reports such a holder, but the catalog shows the columns that it was adding.
+      return lockedTables.stream().anyMatch(table -> hasPublishedColumn(table, attemptSchema));
+    }
     return state.getLockWaitCounts().forMigrations() > earlierWaits.forMigrations()
         && lockedTables.stream()
             .anyMatch(
                 table ->
                     SchemaAdoption.isAltered(table, previous, attemptSchema, getLockHistory()));
+  }
+
+  /** Returns whether a column that is being added to {@code table} is public in {@code later}. */
+  private static boolean hasPublishedColumn(TableSchema table, Schema later) {
+    return table.getTable().columns().stream()
+        .anyMatch(
+            column ->
+                column.state() == ElementState.WRITE_ONLY
+                    && isVisible(later, table.getId(), column.id()));
   }
 
   boolean isFixedAt(long attemptTimestamp) {
@@ -89,6 +114,21 @@ final class TargetSnapshot {
     return SchemaAdoption.isReadableUnder(table, index, requireNonNull(schema));
   }
 
+  /**
+   * Returns whether {@code columns} were public at the snapshot, which lacks the fill of others.
+   */
+  boolean hasColumns(Set<UnlockedReads.TableColumnId> columns) {
+    return columns.stream()
+        .allMatch(column -> isVisible(requireNonNull(schema), column.tableId(), column.columnId()));
+  }
+
+  private static boolean isVisible(Schema catalog, int tableId, int columnId) {
+    TableSchema table = catalog.findTable(tableId);
+    return table != null
+        && columnId < table.getTable().columns().size()
+        && table.getTable().columns().get(columnId).isVisible();
+  }
+
   /** Returns whether the holder of a table lock may have replaced the rows of {@code table}. */
   boolean hasReplacedRows(TableSchema table, Schema attemptSchema) {
     return requireNonNull(schema).findTable(table.getId()) == null
@@ -110,7 +150,8 @@ final class TargetSnapshot {
       }
       return List.of();
     }
-    return hasReplacedRows(table, attemptSchema) || !keepsLineages()
+    // A node of cluster version 3 keeps no lineage.
+    return hasReplacedRows(table, attemptSchema) || !isVersion4Active()
         ? List.of()
         : IntStream.range(0, rows.size())
             .filter(index -> targets.excludesRow(rows.get(index)))
@@ -130,14 +171,27 @@ final class TargetSnapshot {
         lockedTables.add(row.table());
       }
       if (row.mode().isReadLock()) {
-        continue;
-      }
-      if (selectsTargets(attemptTimestamp)) {
+        dependsOnLaterWrites |=
+            !selectsTargets(attemptTimestamp) && !isUnchanged(row, attemptSchema);
+      } else if (selectsTargets(attemptTimestamp)) {
         targets.addRow(row.table(), row.row());
-      } else {
+      } else if ((dependsOnLaterWrites || !isUnchanged(row, attemptSchema))
+          && !isMovedTarget(row)) {
         targets.checkRow(row.table(), row.row());
       }
     }
+  }
+
+  /** Returns whether the fixed snapshot has this version of {@code row}, with the same columns. */
+  private boolean isUnchanged(RowToLock row, Schema attemptSchema) {
+    return row.row().version() <= timestamp
+        && canRead(row.table(), null)
+        && !hasReplacedRows(row.table(), attemptSchema);
+  }
+
+  /** An UPDATE recognizes by its lineage a row that its lock could not follow. */
+  private boolean isMovedTarget(RowToLock row) {
+    return row.mode() != RowLockMode.DELETE && targets.hasLineageOf(row.row());
   }
 
   /** Records the {@code versions} that the locks of {@code rows} have found under new keys. */
@@ -159,7 +213,7 @@ final class TargetSnapshot {
     return state.getGateway().cluster().getSchemas().getLockHistory();
   }
 
-  private boolean keepsLineages() {
+  private boolean isVersion4Active() {
     return state.getGateway().clusterVersion().getActive() >= 4;
   }
 }

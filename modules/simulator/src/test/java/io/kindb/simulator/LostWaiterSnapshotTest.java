@@ -1,0 +1,101 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a waiting UPDATE or DELETE writes after it has lost its snapshot. */
+class LostWaiterSnapshotTest extends RowLockTestBase {
+  private static final String NEXT_JOB =
+      "(SELECT id FROM jobs WHERE state = 0 ORDER BY id LIMIT 1 FOR UPDATE)";
+
+  @BeforeEach
+  void createJobs() {
+    cluster.waitUntilLatestVersionIsActive();
+    client.query("CREATE TABLE jobs (id int PRIMARY KEY, state int)");
+    client.query("INSERT INTO jobs SELECT generate_series(1, 40), 0 UNION ALL SELECT 0, 5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE jobs SET state = 1 WHERE id = %s",
+        "DELETE FROM jobs WHERE id IN %s",
+        "WITH job AS %s DELETE FROM jobs USING job WHERE jobs.id = job.id"
+      })
+  void queueConsumerTakesTheNextJobAfterANewIndex(String statementFormat) {
+    assertThat(
+            runAcrossNewIndex(
+                "UPDATE jobs SET state = 1 WHERE id = 1",
+                "INSERT INTO jobs VALUES (41, 0)",
+                statementFormat.formatted(NEXT_JOB) + " RETURNING jobs.id"))
+        .isEqualTo("[[2]]");
+  }
+
+  @Test
+  void queueConsumersTakeTheNextJobsAfterANodeHasStopped() {
+    String statement = "DELETE FROM jobs WHERE id = " + NEXT_JOB;
+    client.query("BEGIN; " + statement);
+    var consumers =
+        IntStream.range(0, 12)
+            .mapToObj(index -> startBlocked(cluster.connect(index % 2), statement))
+            .toList();
+    simulation.runFor(6_000);
+    cluster.stopNode(2);
+    simulation.runFor(3_000);
+    client.query("COMMIT");
+
+    assertThat(consumers.stream().map(consumer -> format(simulation.await(consumer))))
+        .containsOnly("DELETE 1");
+    assertThat(countRows("jobs WHERE id BETWEEN 1 AND 13")).isZero();
+  }
+
+  @Test
+  void updateOfSeveralBatchesOutlastsANewIndex() {
+    client.query("INSERT INTO jobs SELECT generate_series(41, 18000), 0");
+
+    assertThat(
+            runAcrossNewIndex(
+                "SELECT FROM jobs WHERE id < 50 FOR UPDATE",
+                "SELECT 1",
+                "UPDATE jobs SET state = 1 WHERE state = 0"))
+        .isEqualTo("UPDATE 18000");
+  }
+
+  /** Each statement matches the job with id 0 or -1 only at the new snapshot. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    INSERT INTO jobs VALUES (-1, 0) | id = %s
+    UPDATE jobs SET state = 0 WHERE id = 0 | id = %s
+    INSERT INTO jobs VALUES (-1, 0) | id = 1 + %s
+    UPDATE tasks SET state = 1 | id + (SELECT max(state) FROM tasks) = %s
+    DELETE FROM tasks | id <= %s AND (id = 1 OR NOT EXISTS (SELECT FROM tasks))
+    """)
+  void waiterLeavesARowThatBeganToMatch(String concurrentWrite, String conditionFormat) {
+    assertThat(
+            runAcrossNewIndex(
+                "SELECT 1",
+                concurrentWrite,
+                "DELETE FROM jobs WHERE " + conditionFormat.formatted(NEXT_JOB)))
+        .isEqualTo("40001");
+  }
+
+  private String runAcrossNewIndex(
+      String holderStatement, String concurrentWrite, String statement) {
+    client.query("BEGIN; SELECT FROM jobs WHERE id = 1 FOR UPDATE; " + holderStatement);
+    var waiter = startBlocked(otherClient, statement);
+    thirdClient.query(concurrentWrite);
+    simulation.runFor(2_000);
+    thirdClient.query("CREATE INDEX ON jobs (state)");
+    client.query("COMMIT");
+    return format(simulation.await(waiter));
+  }
+}
