@@ -162,4 +162,15 @@ public final class Edge {
               : DeleteBehavior.SET_NULL;
     };
   }
+
+  /**
+   * The cascades of the previous catalog version still cross an edge that is being changed or
+   * dropped.
+   */
+  public boolean mayCarryCascade() {
+    DeleteBehavior behavior = getDeleteBehavior();
+    return behavior == DeleteBehavior.CASCADE
+        || getForeignKey().previousBehavior() == DeleteBehavior.CASCADE
+        || (behavior == DeleteBehavior.GUARD && isCascadeForWriters());
+  }
 }

@@ -13,6 +13,8 @@ import io.kindb.control.CatalogEditor;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.Cancellation;
+import io.kindb.transaction.StatementSettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -152,6 +154,40 @@ class ConstraintRolloutTest {
     cluster.await(change);
   }
 
+  @Test
+  void deleteWaitsForAnOverlappingCascadeBelowAFormerCascadeKey() {
+    cluster.changeSchema(
+        editor ->
+            setAction(CASCADE)
+                .apply(editor)
+                .dropForeignKey("yx")
+                .addForeignKey("yx", "y.x", "x.id", CASCADE));
+    cluster.await(insertRow("x", "t"));
+    cluster.await(insertRow("y", "x"));
+    blockLink("p", "t");
+    Promise<Boolean> delete =
+        gateway.database.executeAutocommit(
+            new StatementSettings(/* cascadeWaitMillis= */ -1, 0, new Cancellation(), _ -> {}),
+            access ->
+                access.deleteByKey(
+                    access.getSchema().findTable("p"), new Object[] {keysByTable.get("p")}));
+    cluster.simulation.runFor(SETTLE_MILLIS);
+    Promise<Unit> change = startChange(setAction(NO_ACTION), 1);
+    blockLink("x", "y");
+    assertThat(cluster.await(deleteRow("x"))).isTrue();
+
+    nodesByTable.get("y").machine.pause();
+    cluster.simulation.getNetwork().heal();
+    cluster.simulation.runFor(20_000);
+
+    assertThat(delete.isDone()).isFalse();
+    nodesByTable.get("y").machine.resume();
+    resumeAll();
+    assertThat(cluster.await(delete)).isTrue();
+    cluster.await(change);
+    assertThat(cluster.readRows("y")).isEmpty();
+  }
+
   /** Row y dangles. Its parent x would be inserted under t, which is doomed. */
   @Test
   void doomedParentCannotSatisfyValidationOfADanglingRow() {
@@ -200,11 +236,15 @@ class ConstraintRolloutTest {
   }
 
   private void deleteParentAndSuspendCascade() {
+    blockLink("p", "t");
+    assertThat(cluster.await(deleteRow("p"))).isTrue();
+  }
+
+  private void blockLink(String sourceTable, String destinationTable) {
     cluster
         .simulation
         .getNetwork()
-        .block(nodesByTable.get("p").machine, nodesByTable.get("t").machine);
-    assertThat(cluster.await(deleteRow("p"))).isTrue();
+        .block(nodesByTable.get(sourceTable).machine, nodesByTable.get(destinationTable).machine);
   }
 
   /** Starts a change and suspends it when it has published {@code stepCount} versions. */

@@ -237,8 +237,7 @@ final class RowDeleter {
 
   private static boolean carriesCascade(TableSchema table, IndexSchema index) {
     for (Edge edge : table.getParentEdges()) {
-      if (edge.getReverseIndex().equals(index)
-          && edge.getDeleteBehavior() == DeleteBehavior.CASCADE) {
+      if (edge.getReverseIndex().equals(index) && edge.mayCarryCascade()) {
         return true;
       }
     }

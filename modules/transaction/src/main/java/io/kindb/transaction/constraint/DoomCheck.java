@@ -65,7 +65,8 @@ public final class DoomCheck {
   public static boolean hasAllParentsOf(TableSchema table, Row row, @Nullable Object[] values) {
     for (Edge edge : table.getParentEdges()) {
       KeyCodec codec = edge.getReverseIndex().getKeyCodec();
-      byte[] reference = mayCarryCascade(edge) ? Edges.computeUniqueKey(codec, row.values()) : null;
+      byte[] reference =
+          edge.mayCarryCascade() ? Edges.computeUniqueKey(codec, row.values()) : null;
       if (reference != null
           && (mayPrecedeParent(edge)
               || !Arrays.equals(reference, Edges.computeUniqueKey(codec, values)))) {
@@ -348,18 +349,7 @@ public final class DoomCheck {
   }
 
   private AncestorGraph createGraph() {
-    return new AncestorGraph(scope, DoomCheck::mayCarryCascade);
-  }
-
-  /**
-   * The cascades of the previous catalog version still cross an edge that is being changed or
-   * dropped.
-   */
-  private static boolean mayCarryCascade(Edge edge) {
-    DeleteBehavior behavior = edge.getDeleteBehavior();
-    return behavior == DeleteBehavior.CASCADE
-        || edge.getForeignKey().previousBehavior() == DeleteBehavior.CASCADE
-        || (behavior == DeleteBehavior.GUARD && edge.isCascadeForWriters());
+    return new AncestorGraph(scope, Edge::mayCarryCascade);
   }
 
   /** If the parent of a stored row is absent, that row has changed since it was read. */
