@@ -72,11 +72,6 @@ public record Row(
     return Hashing.xxh3_64().hashBytesToLong(sourceKey) | 1;
   }
 
-  /** Returns this version with {@code newValues}, for evaluation only: it keeps all stamps. */
-  public Row withValues(@Nullable Object[] newValues) {
-    return new Row(key, version, keyStamp, creationStamp, columnStamps, newValues, fillStamp);
-  }
-
   /** Returns whether {@code other} is a version of this row, with the same primary key. */
   public boolean isSameRow(@Nullable Row other) {
     return other != null && other.creationStamp == creationStamp;

@@ -110,100 +110,62 @@ class CopyMigrationTest {
         "CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks; SAVEPOINT s",
         "CREATE TABLE copies (id int); SELECT id FROM tasks; INSERT INTO copies VALUES (1)",
         "UPDATE tasks SET is_copied = false; CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks",
-        "INSERT INTO projects SELECT id + 10 FROM tasks",
-        "INSERT INTO projects SELECT id + 10 FROM tasks WHERE id < 1"
+        "INSERT INTO projects SELECT id + 10 FROM tasks"
       })
   void rowThatTheCopyMissedIsNotMarkedAsCopied(String copy) {
-    migration.query("BEGIN; ALTER TABLE tasks ADD is_copied bool; " + copy);
+    String copyBlock = "BEGIN; ALTER TABLE tasks ADD is_copied bool; " + copy;
+    migration.query(copyBlock);
     other.query("INSERT INTO tasks VALUES (0)");
-    migration.query("UPDATE tasks SET is_copied = true; COMMIT");
+    migration.query("UPDATE tasks SET is_copied = true");
 
-    assertThat(other.query("SELECT id FROM tasks WHERE is_copied IS NOT TRUE"))
-        .containsExactly(List.of(0L));
+    assertCommitIsRefused();
+    migration.query(copyBlock + "; UPDATE tasks SET is_copied = true; COMMIT");
   }
 
   @Test
-  void rowInsertedBetweenAFillAndTheCopyFollowsTheBlock() {
+  void rowInsertedBetweenAFillAndTheCopyIsCopied() {
     migration.query(
         "BEGIN; ALTER TABLE tasks ADD is_copied bool; UPDATE tasks SET is_copied = false");
     other.query("INSERT INTO tasks VALUES (0)");
     migration.query(
         "CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks; UPDATE tasks SET is_copied = true; COMMIT");
 
+    assertThat(other.query("SELECT count(*) FROM copies")).containsExactly(List.of(TASK_COUNT + 1));
+  }
+
+  @Test
+  void copyInBatchesCommitsBesideAnUpdate() {
+    migration.query(
+        "BEGIN; CREATE TABLE copies (id int PRIMARY KEY REFERENCES tasks); INSERT INTO copies SELECT id FROM tasks WHERE id <= 1");
+    other.query("UPDATE tasks SET points = 2 WHERE id = 2");
+    migration.query("INSERT INTO copies SELECT id FROM tasks WHERE id > 1; COMMIT");
+
     assertThat(other.query("SELECT count(*) FROM copies")).containsExactly(List.of(TASK_COUNT));
-    assertThat(other.query("SELECT id FROM tasks WHERE is_copied IS NULL"))
-        .containsExactly(List.of(0L));
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "UPDATE tasks SET second = first + points - 1",
-        "SAVEPOINT s; UPDATE tasks SET second = 0; UPDATE tasks SET second = points",
-        "UPDATE tasks SET second = 1 WHERE project_id IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9)",
-        "CREATE INDEX ON tasks (first); UPDATE tasks SET second = points WHERE first = 1",
-        "UPDATE tasks SET second = twin.points FROM tasks twin WHERE twin.id = tasks.id"
-      })
-  void laterUpdateMissesTheWritesThatTheFillHasMissed(String update) {
-    migration.query(
-        "BEGIN; ALTER TABLE tasks ADD first int, ADD second int; UPDATE tasks SET first = points");
-    other.query(
-        "UPDATE tasks SET points = 2, project_id = NULL WHERE id = 1; INSERT INTO tasks VALUES (0, 0, 1); DELETE FROM tasks WHERE id = 2");
-    migration.query(update + "; SELECT count(*) FROM tasks; COMMIT");
-
-    assertThat(other.query("SELECT id FROM tasks WHERE first IS DISTINCT FROM second")).isEmpty();
-    assertThat(other.query("SELECT points, second FROM tasks WHERE project_id IS NULL"))
-        .containsExactly(List.of(2L, 1L));
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "LOCK TABLE tasks; UPDATE tasks SET second = points",
-        "ALTER TABLE tasks ADD token uuid DEFAULT gen_random_uuid(); UPDATE tasks SET second = points",
-        "CREATE INDEX ON tasks (points); UPDATE tasks SET second = points WHERE points = 1",
-        "SELECT FROM tasks FOR UPDATE; UPDATE tasks SET second = points"
-      })
-  void fillThatMustSeeAMissedWriteFailsTheCommit(String update) {
-    migration.query(
-        "BEGIN; ALTER TABLE tasks ADD first int, ADD second int; UPDATE tasks SET first = points");
-    other.query("UPDATE tasks SET points = 2 WHERE id = 1");
-    migration.query(update);
-
-    assertCommitIsRefused();
   }
 
   @Test
-  void fillThatMissesARowWithANewPrimaryKeyFailsTheCommit() {
-    migration.query("BEGIN; ALTER TABLE tasks ADD CHECK (points > 0); SELECT count(*) FROM tasks");
-    other.query("UPDATE tasks SET id = 0 WHERE id = 1");
-    migration.query("ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
-
-    assertCommitIsRefused();
-  }
-
-  @Test
-  void rowThatAnUpdateFoundDeletedStaysDeleted() {
-    other.query("BEGIN; DELETE FROM tasks WHERE id = 1");
-    Promise<SqlResult> update =
-        migration.execute(
-            "BEGIN; ALTER TABLE tasks ADD score int; SAVEPOINT s; UPDATE tasks SET score = points");
-    simulation.runFor(1_000);
-    other.query("COMMIT");
-    simulation.await(update).requireSuccess();
-
-    assertThat(migration.query("SELECT id FROM tasks WHERE score IS NULL")).isEmpty();
-    migration.query("COMMIT");
-  }
-
-  @Test
-  void copyAfterLockTableDoesNotCompleteAnEmptyCopyToAnotherTable() {
+  @ExpectedFailure("the second copy of an additive block sees a write that the first has missed")
+  void copiesOfOneBlockReadTheSameRows() {
     migration.query(
-        "BEGIN; CREATE TABLE first (id int REFERENCES tasks); CREATE TABLE second (id int); INSERT INTO first SELECT id FROM tasks WHERE id < 1");
+        """
+        BEGIN; CREATE TABLE first (id int REFERENCES tasks); CREATE TABLE second (id int);
+        INSERT INTO first SELECT id FROM tasks""");
     other.query("INSERT INTO tasks VALUES (0)");
-    migration.query("LOCK TABLE tasks; INSERT INTO second SELECT id FROM tasks WHERE id < 1");
+    migration.query("INSERT INTO second SELECT id FROM tasks; COMMIT");
 
-    assertCommitIsRefused();
+    assertThat(other.query("SELECT count(*) FROM second"))
+        .isEqualTo(other.query("SELECT count(*) FROM first"));
+  }
+
+  @Test
+  @ExpectedFailure("each table of an additive block has its own first snapshot")
+  void fillsOfTwoTablesSeeAllOrNoneOfATransaction() {
+    migration.query("BEGIN; ALTER TABLE projects ADD rank int; UPDATE projects SET rank = id");
+    other.query("INSERT INTO projects VALUES (10); INSERT INTO tasks VALUES (0, 10)");
+    migration.query("ALTER TABLE tasks ADD rank int; UPDATE tasks SET rank = project_id; COMMIT");
+
+    assertThat(other.query("SELECT rank FROM tasks WHERE id = 0"))
+        .isEqualTo(other.query("SELECT rank FROM projects WHERE id = 10"));
   }
 
   @Test
@@ -251,101 +213,27 @@ class CopyMigrationTest {
   }
 
   @Test
-  void fillAfterLockTableCompletesAnEarlierFill() {
-    migration.query("BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
-    other.query("INSERT INTO tasks VALUES (0, 0, 1)");
+  void orphanCleanupAfterAFillKeepsTheChildOfANewParent() {
+    migration.query("CREATE TABLE notes (task_id int)");
+    migration.query("BEGIN; ALTER TABLE tasks ADD rank int; UPDATE tasks SET rank = id");
+    other.query("INSERT INTO tasks VALUES (0); INSERT INTO notes VALUES (0)");
     migration.query(
-        "LOCK TABLE tasks; UPDATE tasks SET score = points WHERE score IS NULL; ALTER TABLE tasks ALTER score SET NOT NULL; COMMIT");
+        "DELETE FROM notes WHERE NOT EXISTS (SELECT FROM tasks WHERE id = task_id); COMMIT");
 
-    assertThat(other.query("SELECT count(score) FROM tasks"))
-        .containsExactly(List.of(TASK_COUNT + 1));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"points = 2", "points = 2, assignee_id = 1"})
-  void laterFillOfAForeignKeyCopiesNoDeletedParent(String assignments) {
-    migration.query(
-        "CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1), (2); ALTER TABLE tasks ADD assignee_id int REFERENCES users ON DELETE SET NULL; UPDATE tasks SET assignee_id = 1 + id % 2");
-    migration.query(
-        "BEGIN; ALTER TABLE tasks ADD score int, ADD reviewer_id int REFERENCES users ON DELETE SET NULL; UPDATE tasks SET score = points");
-    other.query("UPDATE tasks SET %s; DELETE FROM users WHERE id = 2".formatted(assignments));
-    migration.query("UPDATE tasks SET reviewer_id = assignee_id; COMMIT");
-
-    assertThat(
-            other.query(
-                "SELECT count(*) FROM tasks WHERE reviewer_id IS NOT DISTINCT FROM assignee_id AND points = 2"))
-        .containsExactly(List.of(TASK_COUNT));
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "CREATE TABLE second (id int REFERENCES tasks)",
-        "CREATE TABLE second (id int REFERENCES tasks DEFERRABLE INITIALLY DEFERRED)",
-        "CREATE TABLE second (id int); UPDATE tasks SET score = points"
-      })
-  void secondCopyThatCannotHaveADeletedRowCanBeRetried(String preparation) {
-    migration.query(
-        "BEGIN; ALTER TABLE tasks ADD score int; CREATE TABLE first (id int); INSERT INTO first SELECT id FROM tasks; "
-            + preparation);
-    other.query("DELETE FROM tasks WHERE id = 1");
-
-    assertThat(
-            migration.awaitResult("INSERT INTO second SELECT id FROM tasks; COMMIT").getSqlState())
-        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
-    migration.query("ROLLBACK");
+    assertThat(other.query("SELECT task_id FROM notes")).containsExactly(List.of(0L));
   }
 
   @Test
-  void laterFillFailsIfTheFirstSnapshotIsLost() {
-    migration.query(
-        "BEGIN; ALTER TABLE tasks ADD first int, ADD second int; UPDATE tasks SET first = points");
-    other.query("UPDATE tasks SET points = 2");
-    cluster.killNode(2);
-    cluster.startNode(2);
-    simulation.runFor(90_000);
-    SqlState state =
-        migration.awaitResult("UPDATE tasks SET second = points; COMMIT").getSqlState();
-    migration.query("ROLLBACK");
-
-    assertThat(state).isEqualTo(SqlState.SERIALIZATION_FAILURE);
-  }
-
-  @Test
-  @ExpectedFailure("each table of an additive block has its own first snapshot")
-  void fillsOfTwoTablesSeeAllOrNoneOfATransaction() {
-    migration.query("BEGIN; ALTER TABLE projects ADD rank int; UPDATE projects SET rank = id");
-    other.query("INSERT INTO projects VALUES (10); INSERT INTO tasks VALUES (0, 10)");
-    migration.query("ALTER TABLE tasks ADD rank int; UPDATE tasks SET rank = project_id; COMMIT");
-
-    assertThat(other.query("SELECT rank FROM tasks WHERE id = 0"))
-        .isEqualTo(other.query("SELECT rank FROM projects WHERE id = 10"));
-  }
-
-  @Test
-  void copyInBatchesCommitsBesideAnUpdate() {
-    migration.query(
-        "BEGIN; CREATE TABLE copies (id int PRIMARY KEY REFERENCES tasks); INSERT INTO copies SELECT id FROM tasks WHERE id <= 1");
-    other.query("UPDATE tasks SET points = 2 WHERE id = 2");
-    migration.query("INSERT INTO copies SELECT id FROM tasks WHERE id > 1; COMMIT");
-
-    assertThat(other.query("SELECT count(*) FROM copies")).containsExactly(List.of(TASK_COUNT));
-  }
-
-  @Test
-  void copiesOfOneBlockReadTheSameRows() {
-    migration.query(
-        """
-        BEGIN; CREATE TABLE first (id int REFERENCES tasks); CREATE TABLE second (id int);
-        INSERT INTO first SELECT id FROM tasks""");
+  void laterBatchOfAFillReachesAnInsertedRow() {
+    migration.query("BEGIN; ALTER TABLE tasks ADD rank int; UPDATE tasks SET rank = id");
     other.query("INSERT INTO tasks VALUES (0)");
-    migration.query("INSERT INTO second SELECT id FROM tasks; COMMIT");
+    migration.query("UPDATE tasks SET rank = id WHERE id = 0; COMMIT");
 
-    assertThat(other.query("SELECT count(*) FROM second"))
-        .isEqualTo(other.query("SELECT count(*) FROM first"));
+    assertThat(other.query("SELECT id FROM tasks WHERE rank IS NULL")).isEmpty();
   }
 
   @Test
+  @ExpectedFailure("the second fill of an additive block sees a write that the first has missed")
   void fillsOfOneBlockReadTheSameValues() {
     migration.query(
         "BEGIN; ALTER TABLE tasks ADD first int, ADD second int; UPDATE tasks SET first = points");
@@ -359,9 +247,7 @@ class CopyMigrationTest {
   void deleteOfRowThatOnlyALaterStatementCopiedIsDetected() {
     migration.query("BEGIN; %s; SELECT count(*) FROM old".formatted(CREATE_COPY));
     other.query("INSERT INTO tasks VALUES (0, 0, 1)");
-    assertThat(migration.query("SAVEPOINT s; LOCK TABLE old; SELECT FROM old WHERE id = 0"))
-        .hasSize(1);
-    migration.query("ROLLBACK TO s; INSERT INTO tasks VALUES (0, 1)");
+    migration.query(COPY_ROWS);
     other.query("DELETE FROM tasks WHERE id = 0");
     migration.query("DROP TABLE old");
 

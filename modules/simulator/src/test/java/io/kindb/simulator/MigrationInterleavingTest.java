@@ -32,19 +32,10 @@ class MigrationInterleavingTest {
 
   @Test
   void committedSessionsHaveASerialOrder() {
-    checkSerialOrders(RandomMigration.TEMPLATES);
-  }
-
-  @Test
-  void blocksWithRepeatedReadsHaveASerialOrder() {
-    checkSerialOrders(RandomMigration.REPEATED_READ_TEMPLATES);
-  }
-
-  private static void checkSerialOrders(List<RandomMigration.Template> templates) {
     var violations = new ArrayList<String>();
     int concurrentCommitCount = 0;
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
-      var run = new InterleavedRun(seed, templates);
+      var run = new InterleavedRun(seed);
       Outcome actual = run.interleaveSessions();
       List<Outcome> expected = run.runSerialOrdersUntil(actual);
       if (!expected.contains(actual)) {
@@ -88,7 +79,7 @@ class MigrationInterleavingTest {
     private final List<SimulatedConnection> connections = new ArrayList<>();
     private final SortedMap<Integer, List<Promise<SqlResult>>> responsesBySession = new TreeMap<>();
 
-    InterleavedRun(long seed, List<RandomMigration.Template> templates) {
+    InterleavedRun(long seed) {
       random = new SplittableRandom(seed);
       SimulatedCluster cluster = SimulatedCluster.startWithOneLoop(seed, 3, 3);
       simulation = cluster.getSimulation();
@@ -96,9 +87,7 @@ class MigrationInterleavingTest {
       int writerCount = random.nextInt(1, 3);
       for (int session = 0; session <= writerCount; session++) {
         scripts.add(
-            session == BLOCK
-                ? migration.generateBlock(templates)
-                : migration.generateWriter(session));
+            session == BLOCK ? migration.generateBlock() : migration.generateWriter(session));
         connections.add(cluster.connect(session));
       }
     }

@@ -9,7 +9,7 @@ final class RandomMigration {
   static final List<String> TABLE_NAMES = List.of("items", "renamed", "copies", "retired");
 
   /** {@code copy} leaves the table, which both parts call {@code %s}, under that name. */
-  record Template(String copy, String ending) {}
+  private record Template(String copy, String ending) {}
 
   private static final String COLUMNS = "(id int PRIMARY KEY, amount int DEFAULT 0, spare int)";
   private static final String FILL =
@@ -19,7 +19,7 @@ final class RandomMigration {
           + COLUMNS
           + "; INSERT INTO copies SELECT id, amount, spare FROM %s FILTER";
 
-  static final List<Template> TEMPLATES =
+  private static final List<Template> TEMPLATES =
       List.of(
           new Template(FILL, "ALTER TABLE %s ADD CHECK (filled >= 0) NOT VALID"),
           new Template(FILL, "ALTER TABLE %s DROP amount; ALTER TABLE %s RENAME filled TO amount"),
@@ -40,20 +40,6 @@ final class RandomMigration {
           new Template(COPY, "DELETE FROM %s"),
           new Template(
               COPY, "DELETE FROM %s; INSERT INTO %s SELECT id, amount * 2, spare FROM copies"));
-
-  private static final String SECOND_FILL =
-      "ALTER TABLE %s ADD second int; UPDATE %s SET second = amount FILTER";
-  private static final String SECOND_COPY = COPY.replace("copies", "retired");
-
-  /** Additive blocks that read the table more than once. */
-  static final List<Template> REPEATED_READ_TEMPLATES =
-      List.of(
-          new Template(FILL, SECOND_FILL),
-          new Template(FILL, SECOND_FILL + "; UPDATE %s SET second = second + filled + amount"),
-          new Template(FILL, SECOND_COPY.replace("amount, spare FROM", "amount, filled FROM")),
-          new Template(COPY, SECOND_FILL),
-          new Template(COPY, SECOND_COPY),
-          new Template(COPY, SECOND_FILL + "; " + SECOND_COPY));
 
   private static final String RENAME = "ALTER TABLE items RENAME TO renamed";
   private static final List<String> FIRST_CHANGES =
@@ -100,9 +86,9 @@ final class RandomMigration {
         .formatted(String.join(", ", TABLE_NAMES), COLUMNS, writerCount);
   }
 
-  List<String> generateBlock(List<Template> templates) {
+  List<String> generateBlock() {
     String firstChange = drawElement(FIRST_CHANGES);
-    Template template = drawElement(templates);
+    Template template = drawElement(TEMPLATES);
     var steps = new ArrayList<>(List.of(template.copy.split("; ")));
     for (int count = random.nextInt(3); count > 0; count--) {
       steps.add(random.nextInt(steps.size() + 1), drawElement(OPTIONAL_STEPS));

@@ -101,12 +101,6 @@ public interface SchemaStaging {
    */
   Promise<Unit> checkCopySource(int tableId, Cancellation cancellation);
 
-  /**
-   * Fails with SQLSTATE 40001 if an UPDATE has missed a row to which another session gave a new
-   * primary key after the first read.
-   */
-  Promise<Unit> checkMovedRows(Cancellation cancellation);
-
   SortedSet<Integer> listWrittenTableIds();
 
   /**

@@ -45,6 +45,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -97,7 +98,8 @@ final class BodyAttempt implements RowAccess {
 
   private Set<UnlockedReads.TableColumnId> unlockedColumns = Set.of();
 
-  private @Nullable SourceAccess sources;
+  /** The table that the statement updates without RETURNING, until its first read. Otherwise 0. */
+  private int updatedTableId;
 
   BodyAttempt(
       TransactionState state,
@@ -142,24 +144,23 @@ final class BodyAttempt implements RowAccess {
       rowKeys.add(
           key == null || key.length > Keys.HEADER_LENGTH + Keys.MAX_COLUMNS_LENGTH ? null : key);
     }
-    return prepareRead(table)
-        .then(
-            _ ->
-                isCopySource(table)
-                    ? getSources().getReader(table).getRows(rowKeys)
-                    : reader.getRows(table, rowKeys));
+    Promise<List<@Nullable Row>> read =
+        prepareRead(table).then(_ -> reader.getRows(table, rowKeys));
+    return !isCopySource(table)
+        ? read
+        : read.map(
+            rows -> {
+              rows.stream().filter(Objects::nonNull).forEach(row -> recordCopiedRow(table, row));
+              return rows;
+            });
   }
 
   @Override
   public RowCursor scanRows(ScanRange range) {
     TableSchema table = range.table();
-    return RowCursor.defer(
-        prepareRead(table, range.index())
-            .map(
-                _ ->
-                    isCopySource(table)
-                        ? getSources().getReader(table).openCursor(range)
-                        : reader.openCursor(range)));
+    RowCursor cursor =
+        RowCursor.defer(prepareRead(table, range.index()).map(_ -> reader.openCursor(range)));
+    return isCopySource(table) ? cursor.observeRows(row -> recordCopiedRow(table, row)) : cursor;
   }
 
   @Override
@@ -195,9 +196,6 @@ final class BodyAttempt implements RowAccess {
               keysOnly);
       state.recordConflictLookup();
     }
-    if (isCopySource(table)) {
-      getSources().getReader(table).recordCurrentRead();
-    }
     ConflictFinder finder = conflictFinder;
     return prepareRead(table).then(_ -> finder.findConflicts(table, uniqueIndex, rowValues));
   }
@@ -209,6 +207,11 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public void insertRow(TableSchema table, @Nullable Object[] values, boolean limitsRowSize) {
+    for (TableSchema source : readTables) {
+      if (source.getId() != table.getId() && isCopySource(source)) {
+        state.getTransactionSchema().getCopySources().recordInsertSource(source.getId());
+      }
+    }
     RandomGenerator random = state.getGateway().loop().getRandom();
     writes.addWrite(
         limitsRowSize
@@ -218,19 +221,18 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public void updateRow(TableSchema table, Row row, @Nullable Object[] values) {
-    RowWrite.Put put =
-        isCopySource(table)
-            ? getSources().createUpdate(table, row, values)
-            : RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom());
-    writes.addWrite(put.withFillStamp(state.getTransactionSchema().getFillStamp()));
+    if (isCopySource(table)) {
+      state.getTransactionSchema().getCopySources().recordUpdate(table.getId(), row);
+    }
+    writes.addWrite(
+        RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom())
+            .withFillStamp(state.getTransactionSchema().getFillStamp()));
   }
 
   @Override
   public @Nullable ColumnFill beginFill(
       TableSchema table, IntPredicate isAssigned, boolean returnsRows) {
-    if (state.getTransactionSchema().isStaging()) {
-      getSources().beginUpdate(table, isAssigned, returnsRows);
-    }
+    updatedTableId = returnsRows ? 0 : table.getId();
     return state.getTransactionSchema().canFill(table, isAssigned)
         ? new StoredColumnFill(state, this, table, isAssigned, cancellation)
         : null;
@@ -318,13 +320,6 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy) {
-    Promise<List<@Nullable Row>> locked = lockNewestVersions(rows, policy);
-    return sources == null
-        ? locked
-        : locked.then(versions -> getSources().selectVersions(rows, versions));
-  }
-
-  private Promise<List<@Nullable Row>> lockNewestVersions(List<RowToLock> rows, WaitPolicy policy) {
     rows.forEach(row -> state.checkLockable(row.table()));
     List<RowToLock> targets =
         sharesPatchLock()
@@ -389,7 +384,7 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public Promise<List<@Nullable Row>> readUnlockedVersions(List<RowToLock> rows) {
-    if (sources != null || state.getRepeatableSnapshot() != null) {
+    if (state.getTransactionSchema().isStaging() || state.getRepeatableSnapshot() != null) {
       return Promise.of(rows.stream().<@Nullable Row>map(RowToLock::row).toList());
     }
     Promise<List<@Nullable Row>> read =
@@ -403,7 +398,7 @@ final class BodyAttempt implements RowAccess {
     byte[] key = table.getPrimaryKeyCodec().encodePrefix(keyValues);
     locksFirstRead = readTables.isEmpty();
     // In a read-only table, lockRows waits if the row exists.
-    if (key == null || table.getTable().state() == ElementState.READ_ONLY || isCopySource(table)) {
+    if (key == null || table.getTable().state() == ElementState.READ_ONLY) {
       return getRows(table, List.<Object[]>of(keyValues));
     }
     state.checkLockable(table);
@@ -566,9 +561,6 @@ final class BodyAttempt implements RowAccess {
 
   Promise<BodyAttempt> finishBody() {
     endLockWaits();
-    if (sources != null) {
-      sources.finishStatement(writes.getWrites());
-    }
     if (outlastsCatalog()) {
       checkReadTables();
     }
@@ -635,7 +627,9 @@ final class BodyAttempt implements RowAccess {
       SchemaAdoption.checkUnchanged(table, pinnedView.schema);
     }
     if (isCopySource(table)) {
-      getSources().recordRead(table);
+      boolean isInPlace = table.getId() == updatedTableId;
+      updatedTableId = isInPlace ? 0 : updatedTableId;
+      state.getTransactionSchema().getCopySources().recordRead(table.getId(), snapshot, isInPlace);
     }
     if (!expandedTableIds.contains(table.getId())) {
       return state.prepareRead(schema, table, cancellation);
@@ -667,23 +661,8 @@ final class BodyAttempt implements RowAccess {
     return state.getTransactionSchema().isCopySource(table.getId());
   }
 
-  private SourceAccess getSources() {
-    if (sources == null) {
-      sources =
-          new SourceAccess(
-              state.getTransactionSchema().getCopySources(),
-              table -> new SourceReader(state, table, snapshot, this::selectReader));
-    }
-    return sources;
-  }
-
-  private RowReader selectReader(@Nullable Snapshot readSnapshot) {
-    return snapshot.equals(readSnapshot)
-        ? reader
-        : new RowReader(
-            new KeyReader(state.getGateway(), schema, readSnapshot, keys::throwIfCancelled),
-            state.getBuffer(),
-            earlierStatementCount);
+  private void recordCopiedRow(TableSchema table, Row row) {
+    state.getTransactionSchema().getCopySources().recordRow(table.getId(), row);
   }
 
   private boolean sharesPatchLock() {

@@ -33,15 +33,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopySources {
   private final long fillStamp;
-  private final SortedMap<Integer, SourceHistory> historiesByTableId = new TreeMap<>();
+  private final SortedMap<Integer, Snapshot> firstSnapshotsByTableId = new TreeMap<>();
   private final Set<Integer> writtenTableIds = new TreeSet<>();
 
   /** The tables that have been read-only for other sessions since before their first snapshot. */
   private final Set<Integer> lockedTableIds = new TreeSet<>();
 
-  private Map<Integer, Integer> baseIdsByTableId = Map.of();
+  /**
+   * The tables whose values may have left their rows, with the timestamp of the first such read. In
+   * any other, a delete removes the copy too.
+   */
+  private final Map<Integer, Long> exportTimestampsByTableId = new TreeMap<>();
 
-  private @Nullable Table outdatedTable;
+  /** The tables that an INSERT into another table has read. */
+  private final Set<Integer> insertSourceIds = new TreeSet<>();
+
+  /** The tables in which the block has updated a row that is newer than their first export. */
+  private final Set<Integer> outdatedExportIds = new TreeSet<>();
+
+  private Map<Integer, Integer> baseIdsByTableId = Map.of();
 
   CopySources(long fillStamp) {
     this.fillStamp = fillStamp;
@@ -87,21 +97,46 @@ final class CopySources {
     return getTableIds().stream().filter(this::isTracked).toList();
   }
 
-  /** {@code tableId} is the id before the block of a table that the block has read. */
-  SourceHistory getHistory(int tableId) {
-    return requireNonNull(historiesByTableId.get(tableId));
+  /**
+   * Returns whether the block may have copied the table, and has then updated a row that the copy
+   * has missed, for example to mark it as copied.
+   *
+   * @param writesNewTable whether the block has written a table that it created. Any query counts
+   *     as a copy then, since the client may have inserted its result.
+   */
+  boolean hasOutdatedExport(int tableId, boolean writesNewTable) {
+    return outdatedExportIds.contains(tableId)
+        && (writesNewTable || insertSourceIds.contains(tableId));
   }
 
   /** Returns whether some table has been read at most in place. */
   boolean hasUnexportedTable() {
-    return !baseIdsByTableId.values().stream()
-        .allMatch(id -> getTableIds().contains(id) && getHistory(id).isExported());
+    return !exportTimestampsByTableId.keySet().containsAll(baseIdsByTableId.values());
   }
 
-  /** The {@code snapshot} of a table's first read must be certain, and stays pinned. */
-  SourceHistory recordRead(Table base, Table viewed, Snapshot snapshot) {
-    return historiesByTableId.computeIfAbsent(
-        base.id(), _ -> new SourceHistory(viewed, base.columns().size(), snapshot));
+  /**
+   * {@code snapshot} must be certain. That of a table's first read stays pinned.
+   *
+   * @param isInPlace whether this is the one read with which an UPDATE finds its rows
+   */
+  void recordRead(int viewedId, Snapshot snapshot, boolean isInPlace) {
+    int tableId = getBaseId(viewedId);
+    firstSnapshotsByTableId.computeIfAbsent(tableId, _ -> snapshot.createCopy());
+    if (!isInPlace) {
+      exportTimestampsByTableId.computeIfAbsent(tableId, _ -> snapshot.getTimestamp());
+    }
+  }
+
+  void recordInsertSource(int viewedId) {
+    insertSourceIds.add(getBaseId(viewedId));
+  }
+
+  /** Notes that the block updates {@code row}, which is the version that its statement has read. */
+  void recordUpdate(int tableId, Row row) {
+    if (isConcurrentWrite(tableId, row)
+        && row.version() > exportTimestampsByTableId.getOrDefault(tableId, Long.MAX_VALUE)) {
+      outdatedExportIds.add(tableId);
+    }
   }
 
   /** Notes a row that the block has read, since it may be replaced or deleted before the check. */
@@ -112,7 +147,7 @@ final class CopySources {
   }
 
   private Set<Integer> getTableIds() {
-    return historiesByTableId.keySet();
+    return firstSnapshotsByTableId.keySet();
   }
 
   /**
@@ -139,51 +174,13 @@ final class CopySources {
             })
         .then(
             rowCount ->
-                getHistory(table.getId()).isExported()
+                exportTimestampsByTableId.containsKey(table.getId())
                     ? checkRowCount(table.getTable(), rowCount, readerFactory)
                     : Promise.done());
   }
 
-  /** Fails with SQLSTATE 40001 if an UPDATE may have missed a row whose primary key had changed. */
-  Promise<Unit> checkMovedRows(
-      TableSchema table, Function<@Nullable Snapshot, KeyReader> readerFactory) {
-    Set<Long> lineages = getHistory(table.getId()).getMissedLineages(table.getId());
-    return lineages.isEmpty()
-        ? Promise.done()
-        : TableScan.visitRows(
-                readerFactory.apply(null),
-                table,
-                row -> {
-                  if (isConcurrentWrite(table.getId(), row)
-                      && lineages.contains(Row.getLineage(row.creationStamp()))) {
-                    throw createError(table.getTable());
-                  }
-                })
-            .map(_ -> Unit.VALUE);
-  }
-
-  /** Notes that a statement has read a row of {@code table} that has lost a key or a reference. */
-  void recordOutdatedKey(Table table) {
-    outdatedTable = table;
-  }
-
-  /** An outdated key may refer to a parent that is gone, which a deferred check finds later. */
-  RuntimeException convertFailure(RuntimeException failure) {
-    return outdatedTable != null
-            && failure instanceof SqlException error
-            && error.getSqlState() == SqlState.FOREIGN_KEY_VIOLATION
-        ? convertViolation(outdatedTable, error)
-        : failure;
-  }
-
-  /** Returns SQLSTATE 40001 for a {@code violation} that an outdated row may have caused. */
-  static SqlException convertViolation(Table table, SqlException violation) {
-    return createError(table)
-        .withField(SqlException.Field.DETAIL, requireNonNull(violation.getMessage()));
-  }
-
   void close() {
-    historiesByTableId.values().forEach(history -> history.getFirstSnapshot().close());
+    firstSnapshotsByTableId.values().forEach(Snapshot::close);
   }
 
   /** Each remaining row existed at the first read, so equal counts exclude a delete. */
@@ -203,7 +200,7 @@ final class CopySources {
       Function<@Nullable Snapshot, KeyReader> readerFactory,
       Function<KeyReader, Promise<Boolean>> condition) {
     return condition
-        .apply(readerFactory.apply(getHistory(table.id()).getFirstSnapshot()))
+        .apply(readerFactory.apply(firstSnapshotsByTableId.get(table.id())))
         .handle(
             isSatisfied -> isSatisfied ? Promise.done() : Promise.failed(createError(table)),
             failure ->
@@ -216,9 +213,9 @@ final class CopySources {
 
   /** Returns whether another session wrote {@code row} after the first read of its table. */
   boolean isConcurrentWrite(int tableId, Row row) {
-    SourceHistory history = historiesByTableId.get(tableId);
-    return history != null
-        && row.version() > history.getFirstSnapshot().getTimestamp()
+    Snapshot snapshot = firstSnapshotsByTableId.get(tableId);
+    return snapshot != null
+        && row.version() > snapshot.getTimestamp()
         && row.fillStamp() != fillStamp;
   }
 
@@ -229,7 +226,7 @@ final class CopySources {
                 .formatted(table.name()))
         .withField(
             SqlException.Field.DETAIL,
-            "This transaction could lose that write, or apply it to only some of its copies.")
+            "This transaction drops, renames or overwrites data that it may have copied, so that write could be lost.")
         .withField(SqlException.Field.HINT, "Begin the transaction with LOCK TABLE.");
   }
 }

@@ -255,8 +255,7 @@ final class StatementRun<T> {
     Promise<Unit> retried =
         failure instanceof RetryException retry
             ? Promise.start(() -> prepareRetry(schema, retry))
-            : checkConcurrentCause(failure)
-                .then(_ -> Promise.failed(state.getTransactionSchema().convertFailure(failure)));
+            : checkConcurrentCause(failure).then(_ -> Promise.failed(failure));
     return retried.handle(
         _ -> Promise.of(true),
         error -> state.releaseStatementLocks(0).then(_ -> Promise.failed(error)));

@@ -93,7 +93,7 @@ final class StoredColumnFill implements ColumnFill {
     var declined = new BitSet();
     var stored = new ArrayList<Assignment>();
     for (int index = 0; index < rows.size(); index++) {
-
+      getSources().recordUpdate(table.getId(), rows.get(index));
       if (isHeldByBlock(rows.get(index))) {
         declined.set(index);
       } else {
@@ -103,7 +103,6 @@ final class StoredColumnFill implements ColumnFill {
     if (stored.isEmpty()) {
       return Promise.of(declined);
     }
-    getSources().getHistory(table.getId()).recordFill();
     stored.sort(Comparator.comparing(assignment -> assignment.row.key(), Bytes.ORDER));
     List<List<Assignment>> batches = splitIntoBatches(stored);
     return (readsMore ? statement.beginStreaming(List.of()) : statement.disableRetry())

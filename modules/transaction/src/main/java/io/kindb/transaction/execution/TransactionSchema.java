@@ -11,7 +11,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
-import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetrySchedule;
 import io.kindb.kvclient.read.KeyReader;
@@ -183,13 +182,6 @@ final class TransactionSchema implements SchemaStaging {
     return copySources != null && !validating && copySources.isTracked(tableId);
   }
 
-  /** {@code table} must satisfy {@link #isCopySource}. */
-  SourceHistory recordSourceRead(TableSchema table, Snapshot snapshot) {
-    Table baseTable =
-        requireNonNull(base).getTable(getCopySources().getBaseId(table.getId())).getTable();
-    return getCopySources().recordRead(baseTable, table.getTable(), snapshot);
-  }
-
   /** Returns whether the next statement needs a certain snapshot, for {@link CopySources}. */
   boolean hasUnexportedCopySource() {
     return copySources != null && copySources.hasUnexportedTable();
@@ -210,11 +202,6 @@ final class TransactionSchema implements SchemaStaging {
         new MissingParentCheck(
             getCopySources(), state.getBuffer(), createReaderFactory(cancellation));
     return retryReads(() -> check.checkWrites(writes, violation), cancellation);
-  }
-
-  /** Returns the client's error for the {@code failure} of a statement or of the commit. */
-  RuntimeException convertFailure(RuntimeException failure) {
-    return copySources == null || validating ? failure : copySources.convertFailure(failure);
   }
 
   void close() {
@@ -399,8 +386,7 @@ final class TransactionSchema implements SchemaStaging {
             .anyMatch(
                 id -> !getCopySources().isTracked(id) && state.getBuffer().mayHaveChanges(id));
     for (int tableId : getCopySources().listSourceIds()) {
-      boolean hasOutdatedCopy =
-          getCopySources().getHistory(tableId).mayBeInconsistent(writesNewTable);
+      boolean hasOutdatedCopy = getCopySources().hasOutdatedExport(tableId, writesNewTable);
       changesByTableId.put(tableId, hasOutdatedCopy ? SourceChange.INSERTS : SourceChange.NONE);
     }
     if (changesByTableId.isEmpty()) {
@@ -422,19 +408,6 @@ final class TransactionSchema implements SchemaStaging {
     TableSchema table = requireNonNull(base).getTable(tableId);
     return retryReads(
         () -> getCopySources().checkTable(table, createReaderFactory(cancellation)), cancellation);
-  }
-
-  @Override
-  public Promise<Unit> checkMovedRows(Cancellation cancellation) {
-    return retryReads(
-        () ->
-            Parallel.forEach(
-                getCopySources().listSourceIds(),
-                id ->
-                    getCopySources()
-                        .checkMovedRows(
-                            requireNonNull(base).getTable(id), createReaderFactory(cancellation))),
-        cancellation);
   }
 
   @Override
@@ -505,7 +478,7 @@ final class TransactionSchema implements SchemaStaging {
     return current;
   }
 
-  boolean isWritableByOthers(int tableId) {
+  private boolean isWritableByOthers(int tableId) {
     TableSchema published = state.getGateway().getLatestSchema().findTable(tableId);
     return published != null && published.getTable().state() == ElementState.PUBLIC;
   }
