@@ -66,3 +66,15 @@ We did not try to end a node with these.
 On one node of 512 MB and one of 1 GB, 44 cases tried the size and count limits of [the SQL reference](../docs/sql.md#limits), at about the limit and at ten times that. Connections were opened only up to
 the first refusal. Three cases [ended a node](bug-single-query-stops-node.md), and pass since their fix. After each case the node answered, and all reservations were zero.
 Ten connections with 512 prepared `IN` lists of up to 5,000 parameters, the default cache of pgx, fit the 1 GB node. The smaller one refused the 1,540th statement.
+
+Later, 65 cases tried every row of that table on three-node clusters, at about the limit and at ten times that. The rows that a delete searches were loaded only up to 2.1 million, and looked-up rows up to 256 MiB.
+
+| Memory | At the limit: accepted, refused | At ten times: accepted, refused |
+|---|---|---|
+| 512 MB | 57, 8 | 1 (a truncated identifier), 64 |
+| 1 GB | 60, 5 | 1, 64 |
+
+No node exited, each always answered within 2.7 s, and all reservations returned to zero. The slowest refusal took 12.6 s, for a delete that first searched a tree.
+Earlier runs found [a blocked event loop](bug-ddl-of-a-block-blocked-the-event-loop.md) and [a wrong SQLSTATE](bug-statement-competes-with-itself-for-memory.md).
+
+An idle cursor `WITH HOLD` outside a block keeps its reserved memory without a timeout. Others can then get 40001, but a timeout would disconnect clients that 0.2.0 keeps.
