@@ -15,4 +15,4 @@ Counting at the gateway would have to assume children for every row, and refuse 
 
 **Cost.** A new [limit](../docs/sql.md#limits), which can refuse a delete that 0.2.0 survived, such as 15,000 rows with eight entries of 200 bytes on a 512 MB node. One more abort reason in version 4.
 
-**Test.** `DeleteMemoryTest`.
+**Test.** `DeleteMemoryTest`, and `ChildRangeReadTest` for the bounds on reads and loads.

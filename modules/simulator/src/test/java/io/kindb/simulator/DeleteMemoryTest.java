@@ -66,6 +66,20 @@ class DeleteMemoryTest {
   }
 
   @Test
+  void rowsWithoutChildrenDoNotCountAfterManyRowsWithChildren() {
+    insertTasks(1, 0);
+    insertChildren();
+    for (int remainder = 0; remainder < 16; remainder++) {
+      connection.query("DELETE FROM children WHERE id >= 1100 AND id % 16 = " + remainder);
+    }
+    simulation.runFor(10_000);
+
+    assertThat(connection.awaitResult("DELETE FROM tasks").commandTag())
+        .isEqualTo("DELETE " + TASK_COUNT);
+    assertThat(connection.query("SELECT FROM children")).isEmpty();
+  }
+
+  @Test
   void concurrentDeletesThatDoNotFitTogetherRunInTurn() {
     insertTasks(2, 0);
     insertChildren();
