@@ -28,6 +28,8 @@ public final class CascadeDriver implements CascadeExecutor {
 
   private final Gateway gateway;
   private final CascadeOverlaps overlaps;
+  private final CascadeSizeEstimator.RunningEstimates runningEstimates =
+      new CascadeSizeEstimator.RunningEstimates();
 
   private final Map<CascadeLevel.Id, CascadeLevel> levelsById = new HashMap<>();
 
@@ -73,8 +75,9 @@ public final class CascadeDriver implements CascadeExecutor {
         gateway.cluster().getSchemas().findSchema(tombstones.getFirst().catalogVersion());
     return schema == null
         ? Promise.of(Estimate.NONE)
-        : new CascadeSizeEstimator(gateway, schema, probesLeafPartitions)
-            .estimateCascade(tombstones, partitionCount);
+        : new CascadeSizeEstimator(
+                gateway, runningEstimates, schema, partitionCount, probesLeafPartitions)
+            .estimateCascade(tombstones);
   }
 
   @Override

@@ -40,11 +40,14 @@ final class CascadeSizeEstimator {
   /** An estimate that times out after this many steps counts as large. */
   private static final int MIN_PRESUMED_LARGE_STEP_COUNT = 1_024;
 
-  /** The ranges that are read for each level and foreign key. */
+  /** The most ranges that are read for each level and foreign key. */
   private static final int SAMPLE_SIZE = 128;
 
-  /** The entries that the reads of those ranges return together. */
-  private static final int SAMPLED_ENTRY_COUNT = 1_024;
+  /** The reads of a sample return this many entries for each range that it may have. */
+  private static final int SAMPLED_ENTRIES_PER_RANGE = 8;
+
+  /** The estimates of one loop, and those of one delete, share this many reads for a level. */
+  private static final int SHARED_READ_COUNT = 2_048;
 
   private static final int PAGE_SIZE = 1_024;
   private static final int MAX_DEPTH = 64;
@@ -62,7 +65,14 @@ final class CascadeSizeEstimator {
   /** A child range that represents {@code weight} ranges of its level. */
   private record Range(Edge edge, byte[] prefix, double weight) {}
 
+  /** Counts the estimates of one event loop that have unfinished reads. */
+  static final class RunningEstimates {
+    private int count;
+  }
+
   private final Gateway gateway;
+  private final RunningEstimates runningEstimates;
+  private final int partitionCount;
   private final Schema schema;
   private final boolean probesLeafPartitions;
   private final Map<Integer, Map<byte[], Range>> nextRangesByForeignKeyId = new TreeMap<>();
@@ -77,8 +87,15 @@ final class CascadeSizeEstimator {
   private boolean hasOmittedRanges;
   private boolean reachesUnavailablePartition;
 
-  CascadeSizeEstimator(Gateway gateway, Schema schema, boolean probesLeafPartitions) {
+  CascadeSizeEstimator(
+      Gateway gateway,
+      RunningEstimates runningEstimates,
+      Schema schema,
+      int partitionCount,
+      boolean probesLeafPartitions) {
     this.gateway = gateway;
+    this.runningEstimates = runningEstimates;
+    this.partitionCount = partitionCount;
     this.schema = schema;
     this.probesLeafPartitions = probesLeafPartitions;
     electionDeadlineMillis = gateway.loop().getMonotonicMillis() + ELECTION_WAIT_MILLIS;
@@ -88,7 +105,7 @@ final class CascadeSizeEstimator {
    * Assumes similar {@code tombstones} in {@code partitionCount} partitions. A range that cannot be
    * read counts as empty, so that an outage does not make a small delete wait for a permit.
    */
-  Promise<Estimate> estimateCascade(List<Tombstone> tombstones, int partitionCount) {
+  Promise<Estimate> estimateCascade(List<Tombstone> tombstones) {
     Set<TableSchema> rangeDeletedTables = listRangeDeletedTables(tombstones);
     List<Tombstone> sample = SampleEntries.selectSample(tombstones, SAMPLE_SIZE);
     hasOmittedRanges = sample.size() < tombstones.size();
@@ -104,9 +121,11 @@ final class CascadeSizeEstimator {
       }
     }
     EventLoop.Timer timer = gateway.loop().schedule(TIMEOUT_MILLIS, this::handleTimeout);
-    countLevel(1)
+    runningEstimates.count++;
+    Promise.start(() -> countLevel(1))
         .then(_ -> isLarge() ? Promise.done() : probeLeafPartitions())
         .reportDefect(gateway.loop(), "the size estimate of a cascade")
+        .andFinally(() -> runningEstimates.count--)
         .onComplete((_, _) -> completeResult(isLarge()));
     return result.andFinally(timer::cancel);
   }
@@ -152,12 +171,14 @@ final class CascadeSizeEstimator {
             .map(ranges -> List.copyOf(ranges.values()))
             .toList();
     nextRangesByForeignKeyId.clear();
+    int maxRangeCount = computeMaxRangeCount(level);
     var counts = new ArrayList<Promise<Unit>>();
     for (List<Range> ranges : level) {
-      List<Range> sample = SampleEntries.selectSample(ranges, SAMPLE_SIZE);
+      List<Range> sample = SampleEntries.selectSample(ranges, maxRangeCount);
       hasOmittedRanges |= sample.size() < ranges.size();
       sample.forEach(range -> readPrefixes.add(range.prefix));
-      int sampleSize = Math.min(SAMPLE_SIZE, SAMPLED_ENTRY_COUNT / sample.size());
+      int sampleSize =
+          Math.min(SAMPLE_SIZE, SAMPLED_ENTRIES_PER_RANGE * maxRangeCount / sample.size());
       for (Range range : sample) {
         double weight = range.weight * ranges.size() / sample.size();
         counts.add(
@@ -165,6 +186,19 @@ final class CascadeSizeEstimator {
       }
     }
     return Promise.all(counts).then(_ -> countLevel(depth + 1));
+  }
+
+  /**
+   * Returns how many ranges of each foreign key of {@code level} to read. That bounds both the
+   * concurrent reads and the ranges that they add to the next level.
+   */
+  private int computeMaxRangeCount(List<List<Range>> level) {
+    int foreignKeyCount = 0;
+    for (List<Range> ranges : level) {
+      foreignKeyCount += Math.max(1, ranges.getFirst().edge.getChild().getChildEdges().size());
+    }
+    int readCount = SHARED_READ_COUNT / Math.max(runningEstimates.count, partitionCount);
+    return Math.clamp(readCount / foreignKeyCount, 1, SAMPLE_SIZE);
   }
 
   private Promise<Unit> countRange(Range range, byte[] startKey, int sampleSize) {

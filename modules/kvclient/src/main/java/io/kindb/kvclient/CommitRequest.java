@@ -11,8 +11,11 @@ import io.kindb.runtime.WorkClass;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -33,6 +36,7 @@ public final class CommitRequest {
   private final FenceTag tag;
   private final WorkClass workClass;
   private final Int2ObjectMap<Participant> participants = new Int2ObjectLinkedOpenHashMap<>(3);
+  private final Int2ObjectMap<IntSet> deletingPartitionIdsByTableId = new Int2ObjectArrayMap<>();
   private Int2LongMap lockTokensByPartitionId = Int2LongMaps.EMPTY_MAP;
   private int writeCount;
   private long entryBytes;
@@ -57,6 +61,10 @@ public final class CommitRequest {
   public void addWrite(Write write) {
     if (write instanceof Write.PutEntry || write instanceof Write.RemoveEntry) {
       entryBytes += write.key().length;
+    } else if (write instanceof Write.DeleteRow(byte[] key)) {
+      deletingPartitionIdsByTableId
+          .computeIfAbsent(Keys.getRelationId(key), _ -> new IntOpenHashSet(1))
+          .add(Keys.getPartitionId(key));
     }
     getParticipant(write.key()).writes().add(write);
     if (++writeCount == MIN_ENCODED_WRITE_COUNT) {
@@ -139,6 +147,17 @@ public final class CommitRequest {
 
   boolean hasCascadePermit() {
     return hasCascadePermit;
+  }
+
+  /** Returns the {@code deletingPartitionCount} of the prepare for {@code partitionId}. */
+  int countDeletingPartitions(int partitionId) {
+    int minCount = 0;
+    for (IntSet partitionIds : deletingPartitionIdsByTableId.values()) {
+      if (partitionIds.contains(partitionId) && (minCount == 0 || partitionIds.size() < minCount)) {
+        minCount = partitionIds.size();
+      }
+    }
+    return minCount;
   }
 
   int getWriteCount() {

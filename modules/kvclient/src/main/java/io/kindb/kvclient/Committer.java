@@ -32,6 +32,9 @@ public final class Committer {
   /** With the timeout of the prepare, this stays within an overloaded partition's retention. */
   private static final long VOTE_RECOVERY_MILLIS = 15_000;
 
+  /** The cluster version that added {@link Prepare#deletingPartitionCount}. */
+  private static final int MIN_DELETING_COUNT_VERSION = 4;
+
   private final EventLoop loop;
   private final NodeRuntime runtime;
   private final PartitionRouter router;
@@ -143,7 +146,10 @@ public final class Committer {
               participant.writes(),
               resolved,
               request.isCascadeAwaited() && participantIds.length == 1,
-              request.hasCascadePermit());
+              request.hasCascadePermit(),
+              runtime.getClusterVersion().getActive() < MIN_DELETING_COUNT_VERSION
+                  ? 0
+                  : request.countDeletingPartitions(participant.partitionId()));
       Promise<PartitionResponse> vote =
           router.send(participant.partitionId(), prepare, request.getWorkClass());
       vote.onComplete(

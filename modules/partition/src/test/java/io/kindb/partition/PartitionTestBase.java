@@ -67,7 +67,8 @@ abstract class PartitionTestBase {
         writes,
         new PartitionRequest.ResolvedRange(0, 0),
         /* awaitsCascade= */ false,
-        /* hasCascadePermit= */ false);
+        /* hasCascadePermit= */ false,
+        /* deletingPartitionCount= */ 0);
   }
 
   /** Returns one multi-partition transaction with the content of {@code partCount} prepares. */
@@ -139,7 +140,8 @@ abstract class PartitionTestBase {
         request.writes(),
         request.resolved(),
         request.awaitsCascade(),
-        /* hasCascadePermit= */ false);
+        /* hasCascadePermit= */ false,
+        /* deletingPartitionCount= */ 0);
   }
 
   long prepare(Prepare request) {

@@ -88,6 +88,7 @@ class PreparedBudgetTest extends PartitionTestBase {
         first.writes(),
         first.resolved(),
         first.awaitsCascade(),
-        /* hasCascadePermit= */ false);
+        /* hasCascadePermit= */ false,
+        /* deletingPartitionCount= */ 0);
   }
 }

@@ -148,6 +148,7 @@ class RowLockProtocolTest extends PartitionTestBase {
         request.writes(),
         request.resolved(),
         request.awaitsCascade(),
-        /* hasCascadePermit= */ false);
+        /* hasCascadePermit= */ false,
+        /* deletingPartitionCount= */ 0);
   }
 }

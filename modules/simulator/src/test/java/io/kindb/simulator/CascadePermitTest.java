@@ -11,9 +11,11 @@ import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
 import io.kindb.testing.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -209,6 +211,80 @@ class CascadePermitTest {
     simulation.setCallDelay(_ -> 0);
 
     simulation.await(delete).requireSuccess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"INSERT INTO audit_log SELECT generate_series(101, 200)", "DELETE FROM audit_log"})
+  void writesToOtherTablesDoNotMultiplyTheSizeEstimate(String otherWrite) {
+    IntStream.range(0, 2).forEach(id -> createWorkspace(id, 100, 34_000));
+    connection.query(
+        """
+        CREATE TABLE audit_log (id int PRIMARY KEY);
+        CREATE TABLE boards (shard int, id int, PRIMARY KEY (shard, id));
+        CREATE TABLE cards (id int PRIMARY KEY, shard int, board_id int,
+          FOREIGN KEY (shard, board_id) REFERENCES boards ON DELETE CASCADE)""");
+    connection.query("INSERT INTO audit_log SELECT generate_series(1, 100)");
+    connection.query("INSERT INTO boards VALUES (1, 0), (1, 1)");
+    connection.query("INSERT INTO cards SELECT n, 1, n % 2 FROM generate_series(1, 5000) n");
+    blockSteps();
+    IntStream.range(0, 2).forEach(id -> simulation.await(startDelete(id, 0)).requireSuccess());
+    connection.query("SET cascade_wait = 0; SET statement_timeout = 5000");
+
+    assertThat(connection.awaitResult(otherWrite + "; DELETE FROM boards").getSqlState())
+        .isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+  }
+
+  @Test
+  void deleteInManyPartitionsNeedsAPermitForItsTotalSize() {
+    IntStream.range(0, 3).forEach(id -> createWorkspace(id, 100, 34_000));
+    blockSteps();
+    IntStream.range(0, 2).forEach(id -> simulation.await(startDelete(id, 0)).requireSuccess());
+    connection.query("SET cascade_wait = 0");
+
+    Promise<SqlResult> delete = connection.execute("DELETE FROM projects WHERE workspace_id = 2");
+
+    // The limit of a loop would end the delete after 70 s.
+    assertThat(simulation.tryRunUntil(delete::isDone, 90_000)).isFalse();
+    simulation.setCallDelay(_ -> 0);
+    simulation.await(delete).requireSuccess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 50})
+  void concurrentSizeEstimatesShareALimitOnTheirReads(int deleteCount) {
+    int projectCount = 2_500;
+    int detailTableCount = 40;
+    connection.query("INSERT INTO projects SELECT generate_series(1, %d)".formatted(projectCount));
+    connection.query("INSERT INTO tasks SELECT id, id FROM projects");
+    if (deleteCount > 1) {
+      connection.query("UPDATE tasks SET project_id = 1 + id % " + deleteCount);
+    }
+    for (int index = 0; index < detailTableCount; index++) {
+      connection.query(
+          "CREATE TABLE details_%d (id int PRIMARY KEY, task_id int REFERENCES tasks ON DELETE CASCADE)"
+              .formatted(index));
+    }
+    List<SimulatedConnection> clients =
+        IntStream.range(0, deleteCount).mapToObj(_ -> cluster.connect(0)).toList();
+    clients.forEach(client -> client.query("SET cascade_wait = 0"));
+    var readCount = new AtomicInteger();
+    simulation.addCallObserver(
+        (_, _, request, _) -> {
+          if (request instanceof PartitionRequest.Envelope envelope
+              && envelope.request() instanceof PartitionRequest.SampleEntries) {
+            readCount.incrementAndGet();
+          }
+        });
+
+    var deletes = new ArrayList<Promise<SqlResult>>();
+    for (SimulatedConnection client : clients) {
+      String filter = deleteCount == 1 ? "" : " WHERE id = " + (deletes.size() + 1);
+      deletes.add(client.execute("DELETE FROM projects" + filter));
+    }
+    simulation.await(Promise.all(deletes)).forEach(SqlResult::requireSuccess);
+
+    assertThat(readCount.get()).isBetween(detailTableCount, NODE_COUNT * 4_096);
   }
 
   private void delayPrepares(long prepareDelayMillis, long stepDelayMillis) {

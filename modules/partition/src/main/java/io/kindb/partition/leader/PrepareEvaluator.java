@@ -172,9 +172,8 @@ final class PrepareEvaluator {
     if (request.hasCascadePermit()) {
       return Promise.of(new Verdict(Estimate.NONE, /* hasPermit= */ true));
     }
-    // The other participants of a single delete hold only its entries, or other writes.
-    int partitionCount =
-        tombstones.size() > 1 ? ParticipantLists.getParticipantCount(request.participantIds()) : 1;
+    // One row is no sample of other partitions. A gateway that is still at version 3 sends 0.
+    int partitionCount = tombstones.size() > 1 ? Math.max(1, request.deletingPartitionCount()) : 1;
     return leadership.cascadePermits.requestVerdict(
         request.age(),
         () -> context.cascadeExecutor().estimateCascade(tombstones, partitionCount, needsReserve));

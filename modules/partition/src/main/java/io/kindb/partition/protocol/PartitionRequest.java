@@ -237,6 +237,8 @@ public sealed interface PartitionRequest {
    * @param awaitsCascade whether {@code Committed} may wait up to {@link #MAX_CASCADE_WAIT_MILLIS}
    *     for the commit's cascade, which saves an {@code AwaitRows}
    * @param hasCascadePermit whether the gateway has waited for a permit for a large cascade
+   * @param deletingPartitionCount the number of participants that delete rows of the same table as
+   *     {@code writes}, the least if there are several tables, or 0 without a delete
    */
   @Tag(6)
   record Prepare(
@@ -249,7 +251,8 @@ public sealed interface PartitionRequest {
       List<Write> writes,
       ResolvedRange resolved,
       boolean awaitsCascade,
-      @Since(4) boolean hasCascadePermit)
+      @Since(4) boolean hasCascadePermit,
+      @Since(4) int deletingPartitionCount)
       implements PartitionRequest {
     /** A later response would count as lost on a relayed call. */
     public static final long MAX_CASCADE_WAIT_MILLIS = 80;
