@@ -13,6 +13,9 @@ So a delete also stops reading the ranges of a foreign key under which most rows
 
 Counting at the gateway would have to assume children for every row, and refuse deletes that work. Spilling the roots would not bound the commit's log entry, which holds them all.
 
+**Failed attempt.** The limit was first the node's whole memory budget, which is 37% of the heap at 512 MB, but 69% at 1 GB. There, 200,000 rows with children in two tables were admitted, and still stopped nodes.
+A heap histogram showed the gateway's transaction beside two copies of the roots. The limit is now 64 MiB plus a quarter of the budget.
+
 **Cost.** A new [limit](../docs/sql.md#limits), which can refuse a delete that 0.2.0 survived, such as 15,000 rows with eight entries of 200 bytes on a 512 MB node. One more abort reason in version 4.
 
-**Test.** `DeleteMemoryTest`, and `ChildRangeReadTest` for the bounds on reads and loads.
+**Test.** `DeleteMemoryTest`, `DeleteBudgetTest`, and `ChildRangeReadTest` for the bounds on reads and loads.

@@ -20,6 +20,9 @@ public final class DeleteBudget {
   /** A delete below this size, extrapolated to all its participants, is not counted. */
   static final long MIN_COUNTED_BYTES = 256 << 10;
 
+  /** Half of the heap that is outside the {@link MemoryBudget}. */
+  private static final long BASE_LIMIT_BYTES = 64 << 20;
+
   /** A root that waits for its driver, whose own memory has a window. */
   private static final int BYTES_PER_ROOT = 800;
 
@@ -34,7 +37,10 @@ public final class DeleteBudget {
   private long usedBytes;
 
   public DeleteBudget(MemoryBudget budget) {
-    limitBytes = budget.getCapacityBytes();
+    // The same heap may hold the delete's transaction, and after a failover a second copy of its
+    // roots.
+    long capacityBytes = budget.getCapacityBytes();
+    limitBytes = Math.min(capacityBytes, capacityBytes / 4 + BASE_LIMIT_BYTES);
   }
 
   static long estimateBytes(byte[] key) {

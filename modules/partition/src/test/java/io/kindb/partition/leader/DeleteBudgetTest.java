@@ -1,0 +1,22 @@
+package io.kindb.partition.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.MemoryBudget;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeleteBudgetTest {
+  @ParameterizedTest
+  @ValueSource(longs = {512, 1_024, 16_384})
+  void deleteMayUseAQuarterOfTheHeapButNotHalf(long nodeMebibytes) {
+    long heapBytes = (nodeMebibytes << 20) * 2 / 5;
+    var budget = new DeleteBudget(new MemoryBudget(heapBytes - (128 << 20)));
+    TransactionId id = TransactionId.create(1, 1, 0);
+
+    assertThat(budget.resizeShare(1, id, heapBytes / 4)).isNull();
+    assertThat(budget.resizeShare(1, id, heapBytes / 2)).isEqualTo(AbortReason.DELETE_TOO_LARGE);
+  }
+}
