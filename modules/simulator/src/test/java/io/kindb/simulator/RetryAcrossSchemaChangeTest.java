@@ -9,7 +9,6 @@ import io.kindb.simulator.runtime.NetworkConditions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A statement that is planned again reads a snapshot at which the new plan's indexes and tables are
@@ -23,12 +22,12 @@ class RetryAcrossSchemaChangeTest extends TwoClientTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "CREATE INDEX ON members (project_id)",
-        "ALTER TABLE members ADD FOREIGN KEY (project_id) REFERENCES projects ON DELETE CASCADE"
-      })
-  void deleteWithPinnedSnapshotSeesTheEntriesOfANewIndex(String schemaChange) {
+  @CsvSource({
+    "CREATE INDEX ON members (project_id), false",
+    "ALTER TABLE projects ADD extra int; CREATE INDEX ON members (project_id), true",
+    "ALTER TABLE members ADD FOREIGN KEY (project_id) REFERENCES projects ON DELETE CASCADE, true"
+  })
+  void deleteWithPinnedSnapshotSeesTheEntriesOfANewIndex(String schemaChange, boolean isRepeated) {
     client.query("CREATE TABLE members (id int PRIMARY KEY, project_id int)");
     client.query("INSERT INTO members SELECT n, n FROM generate_series(1, 99) n");
     // Each page of this table takes a round trip, so the statement runs for several seconds.
@@ -49,7 +48,7 @@ class RetryAcrossSchemaChangeTest extends TwoClientTestBase {
     simulation.runFor(1_200);
     otherClient.query(schemaChange);
 
-    assertThat(delete.isDone()).isFalse();
+    assertThat(delete.isDone()).isEqualTo(!isRepeated);
     assertThat(simulation.await(delete).requireSuccess().commandTag()).isEqualTo("DELETE 1");
     assertThat(countRows("members")).isEqualTo(99);
   }

@@ -113,6 +113,25 @@ class WaiterSnapshotTest extends RowLockTestBase {
     assertThat(format(simulation.await(delete))).isEqualTo(expectedResult);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN; "})
+  void slowUpdateOutlastsFrequentUnrelatedSchemaChanges(String prefix) {
+    client.query("BEGIN; UPDATE projects SET counter = 1");
+    var update =
+        startBlocked(
+            otherClient,
+            prefix
+                + "UPDATE projects SET counter = 2 WHERE code > (SELECT max(id) FROM tasks, pg_sleep(1))");
+    client.query("COMMIT");
+    for (int index = 0; index < 60 && !update.isDone(); index++) {
+      thirdClient.query("CREATE TABLE unrelated_%d (id int)".formatted(index));
+      simulation.runFor(300);
+    }
+
+    assertThat(update.isDone()).isTrue();
+    assertThat(format(update.getValue())).isEqualTo("UPDATE 2");
+  }
+
   @Test
   void deadlockVictimKeepsItsTargets() {
     client.query("BEGIN; SELECT FROM projects WHERE id = 3 FOR UPDATE");

@@ -739,6 +739,9 @@ final class BodyAttempt implements RowAccess {
   private BodyLocks getLocks() {
     if (locks == null) {
       locks = createLocks(schema);
+      if (keys.isVersionConfirmed()) {
+        locks.recordConfirmation();
+      }
     }
     return locks;
   }

@@ -82,6 +82,14 @@ final class BodyLocks {
     startMark = state.getLockMark();
   }
 
+  /**
+   * Records that a read has confirmed the catalog version, so that unrelated DDL ends no lock
+   * request.
+   */
+  void recordConfirmation() {
+    fence.recordConfirmation();
+  }
+
   boolean hasResponse() {
     return fence.isConfirmed();
   }

@@ -70,6 +70,10 @@ final class WriteAttempt {
         .then(
             check -> {
               checker = check;
+              // All writes are buffered, so the fence can tell which schema changes are unrelated.
+              if (body.getKeyReader().isVersionConfirmed()) {
+                scope.keys().getFence().recordConfirmation();
+              }
               return check
                   .checkConstraints()
                   .then(
