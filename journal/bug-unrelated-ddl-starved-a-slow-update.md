@@ -12,4 +12,7 @@ change none of the statement's locked or written tables, their relatives, or any
 
 **Cost.** No further request.
 
+**Still open.** With a correlated `EXISTS` for each of the 4,000 joined rows, and four clients that ran DDL on three cores, one case still
+reached its timeout of 25 s. Its cause is not confirmed.
+
 **Test.** `WaiterSnapshotTest.slowUpdateOutlastsFrequentUnrelatedSchemaChanges` failed before the fix.
