@@ -143,6 +143,27 @@ public final class ByteWriter {
     writeBytes(text.getBytes(StandardCharsets.UTF_8));
   }
 
+  /** Writes a placeholder for a length, and returns its offset for {@link #finishLengthPrefix}. */
+  public int beginLengthPrefix() {
+    writeInt(0);
+    return size - Integer.BYTES;
+  }
+
+  /** Stores at {@code prefixOffset} the length of all later content, including referenced arrays. */
+  public void finishLengthPrefix(int prefixOffset) {
+    int length = size - prefixOffset - Integer.BYTES;
+    if (referencedArrays != null) {
+      for (ReferencedArray array : referencedArrays.reversed()) {
+        if (array.offset <= prefixOffset) {
+          break;
+        }
+        length = Math.addExact(length, array.bytes.length);
+      }
+    }
+    Bytes.setInt(buffer, prefixOffset, length);
+  }
+
+  /** Excludes the arrays that {@link #referenceLargeArrays} keeps by reference. */
   public int getSize() {
     return size;
   }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
-import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.RecordCodec;
 import java.util.List;
@@ -41,16 +40,14 @@ public final class PreparedContent {
         public void write(ByteWriter writer, PreparedContent content) {
           writer.writeVarInt(content.keyCount);
           writer.writeVarInt(content.dataBytes);
-          int lengthOffset = writer.getSize();
-          writer.writeInt(0);
+          int lengthOffset = writer.beginLengthPrefix();
           Encoded encoded = content.encoded;
           if (encoded != null && encoded.formatVersion == writer.getFormatVersion()) {
             writer.writeRaw(encoded.buffer, encoded.offset, encoded.length);
           } else {
             DECODED_CODEC.write(writer, content.decode());
           }
-          Bytes.setInt(
-              writer.getBuffer(), lengthOffset, writer.getSize() - lengthOffset - Integer.BYTES);
+          writer.finishLengthPrefix(lengthOffset);
         }
 
         @Override

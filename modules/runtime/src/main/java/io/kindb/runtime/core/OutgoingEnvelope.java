@@ -24,10 +24,8 @@ record OutgoingEnvelope<T>(
     writer.writeVarInt(id);
     writer.writeVarInt(shard);
     writer.writeVarLong(replyTag);
-    writer.writeInt(0);
-    int payloadOffset = writer.getSize();
+    int lengthOffset = writer.beginLengthPrefix();
     codec.write(writer, payload);
-    Bytes.setInt(
-        writer.getBuffer(), payloadOffset - Integer.BYTES, writer.getSize() - payloadOffset);
+    writer.finishLengthPrefix(lengthOffset);
   }
 }
