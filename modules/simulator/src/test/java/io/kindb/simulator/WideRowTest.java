@@ -60,6 +60,28 @@ class WideRowTest extends TwoClientTestBase {
   }
 
   @Test
+  void blockReadsANulledChildThatAnAddedDefaultTakesPastTheRowLimit() {
+    // A budget of 64 MiB does not admit a transaction that updates a row of 8 MiB.
+    for (int index = 0; index < 3; index++) {
+      cluster.killNode(index);
+      cluster.getMachine(index).setMemoryBudgetBytes(256 << 20);
+      cluster.startNode(index);
+    }
+    cluster.waitUntilReady();
+    simulation.runFor(10_000);
+    var session = cluster.connect(0);
+    session.query("INSERT INTO files VALUES (1, 0, repeat('x', 8300000), 1)");
+    session.query("ALTER TABLE files ADD template text DEFAULT repeat('y', 100000)");
+    String query = "SELECT id FROM files WHERE owner_id IS NULL AND length(template) = 100000";
+
+    session.query("BEGIN; DELETE FROM users");
+    assertThat(session.query(query)).hasSize(1);
+    session.query("COMMIT");
+
+    assertThat(session.query(query)).hasSize(1);
+  }
+
+  @Test
   void setNullBatchesCountTheDefaultsOfAddedColumns() {
     client.query("INSERT INTO files SELECT generate_series(1, %d), 0, '', 1".formatted(ROW_COUNT));
     client.query(

@@ -59,11 +59,11 @@ public sealed interface RowWrite {
     }
   }
 
-  /** Returns the write of ON DELETE SET NULL. As in a cascade step, no index can refuse it (I9). */
+  /** Returns the write of ON DELETE SET NULL. As in a cascade step, no limit on a row or index entry can refuse it (I9). */
   static Put createSetNull(
       TableSchema table, Row oldRow, @Nullable Object[] values, RandomGenerator random) {
     Row row = table.updateRowWithoutLimits(oldRow, values, Row.generateStamp(random));
-    return new Put(table, oldRow, row, table.getRowCodec().encodePayload(row));
+    return new Put(table, oldRow, row, table.getRowCodec().encodePayloadWithoutLimit(row));
   }
 
   static Put createInsertOfAnySize(
