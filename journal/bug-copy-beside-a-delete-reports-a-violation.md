@@ -13,11 +13,12 @@ PostgreSQL's `CREATE TABLE` waits for that session. Here the copy read the row f
 ## Fix
 
 The insert gives 40001 if all its parents existed at the block's first read of their table (`MissingParentCheck`).
+Under a deferred key, `COMMIT` and `SET CONSTRAINTS` apply that rule to the buffered rows, if one of them lacks its parent now. A violation by the block's own delete stays 23503.
 
 ## Cost
 
-The block must be retried, or begin with `LOCK TABLE`. A deferred key still reports 23503 at the commit.
+The block must be retried, or begin with `LOCK TABLE`.
 
 ## Test
 
-`CopyMigrationTest.copyOfARowThatIsBeingDeletedCanBeRetried`.
+`CopyMigrationTest.copyOfARowThatIsBeingDeletedCanBeRetried`, `copyUnderADeferredKeyCanBeRetried` and `deleteByTheCopyingBlockViolatesADeferredKey`.

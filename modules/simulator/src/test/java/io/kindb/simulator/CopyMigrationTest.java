@@ -195,6 +195,36 @@ class CopyMigrationTest {
         .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
   }
 
+  @ParameterizedTest
+  @CsvSource({"tasks, SELECT 1", "projects, SELECT 1", "tasks, SET CONSTRAINTS ALL IMMEDIATE"})
+  void copyUnderADeferredKeyCanBeRetried(String deletedTable, String lastStatement) {
+    String copy =
+        "BEGIN; CREATE TABLE copies (id int REFERENCES tasks INITIALLY DEFERRED); INSERT INTO copies SELECT id FROM tasks;";
+    other.query("BEGIN; DELETE FROM %s WHERE id = 1".formatted(deletedTable));
+    migration.query(copy);
+    other.query("COMMIT");
+
+    assertThat(migration.awaitResult(lastStatement + "; COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    migration.query("ROLLBACK");
+    assertThat(migration.awaitResult(copy + "INSERT INTO copies VALUES (1); COMMIT").getSqlState())
+        .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+    migration.query(copy + "COMMIT");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tasks, 1", "tasks, 2", "projects, 1", "projects, 2"})
+  void deleteByTheCopyingBlockViolatesADeferredKey(String deletedTable, int id) {
+    migration.query(
+        "CREATE TABLE copies (id int REFERENCES tasks INITIALLY DEFERRED); INSERT INTO copies VALUES (1)");
+    migration.query(
+        "BEGIN; ALTER TABLE tasks ADD rank int; INSERT INTO copies SELECT id FROM tasks WHERE id = 2");
+    migration.query("DELETE FROM %s WHERE id = %d".formatted(deletedTable, id));
+
+    assertThat(migration.awaitResult("COMMIT").getSqlState())
+        .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+  }
+
   @Test
   void keyOfAWrittenTableIsValidatedAgainstWideParents() {
     migration.query("CREATE TABLE documents (id int PRIMARY KEY, body text)");

@@ -1,5 +1,8 @@
 package io.kindb.transaction.execution;
 
+import java.util.stream.Stream;
+import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
@@ -37,25 +40,48 @@ record MissingParentCheck(
       return Promise.done();
     }
     List<Row> rows = writes.stream().map(write -> ((RowWrite.Put) write).row()).toList();
+    return Parallel.forEach(
+        listViolatedEdges(writes.getFirst().table(), violation), edge -> checkEdge(edge, rows));
+  }
+
+  /**
+   * For the violation of a deferred key, whose rows are buffered. It stands if they all have their
+   * parents, since the block's own delete has caused it then.
+   */
+  Promise<Unit> checkBufferedRows(Schema schema, SqlException violation) {
     List<Edge> edges =
-        writes.getFirst().table().getParentEdges().stream()
-            .filter(
-                edge ->
-                    edge.getForeignKey()
-                        .name()
-                        .equals(violation.getFields().get(SqlException.Field.CONSTRAINT)))
-            .filter(edge -> sources.listSourceIds().contains(edge.getParent().getId()))
+        schema.getTables().stream()
+            .flatMap(table -> listViolatedEdges(table, violation).stream())
             .toList();
-    return Parallel.forEach(edges, edge -> checkEdge(edge, rows));
+    return Parallel.forEach(
+        edges,
+        edge -> {
+          List<Row> rows =
+              buffer.collectDeltas(schema, 0).stream()
+                  .filter(delta -> delta.table().getId() == edge.getChild().getId())
+                  .flatMap(delta -> Stream.ofNullable(delta.getNewRow()))
+                  .toList();
+          return hasViolation(readerFactory.apply(null), edge, rows)
+              .then(isViolated -> isViolated ? checkEdge(edge, rows) : Promise.done());
+        });
+  }
+
+  private List<Edge> listViolatedEdges(TableSchema child, SqlException violation) {
+    String constraintName = violation.getFields().get(SqlException.Field.CONSTRAINT);
+    return child.getParentEdges().stream()
+        .filter(edge -> edge.getForeignKey().name().equals(constraintName))
+        .filter(edge -> sources.listSourceIds().contains(edge.getParent().getId()))
+        .toList();
   }
 
   private Promise<Unit> checkEdge(Edge edge, List<Row> rows) {
     return sources.checkFirstSnapshot(
-        edge.getParent().getTable(),
-        readerFactory,
-        keys ->
-            Parallel.map(rows, row -> violatesKey(new RowReader(keys, buffer), edge, row))
-                .map(results -> results.contains(true)));
+        edge.getParent().getTable(), readerFactory, keys -> hasViolation(keys, edge, rows));
+  }
+
+  private Promise<Boolean> hasViolation(KeyReader keys, Edge edge, List<Row> rows) {
+    return Parallel.map(rows, row -> violatesKey(new RowReader(keys, buffer), edge, row))
+        .map(results -> results.contains(true));
   }
 
   private static Promise<Boolean> violatesKey(RowReader reader, Edge edge, Row row) {

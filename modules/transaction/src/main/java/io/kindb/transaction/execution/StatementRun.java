@@ -179,10 +179,13 @@ final class StatementRun<T> {
     if (writes.mixesBlindDeletes()) {
       throw new RetryException(Reason.WRITE_CONFLICT);
     }
-    boolean checksBuffer = kind == StatementKind.RECHECK || kind == StatementKind.COMMIT;
-    return checksBuffer || !writes.isEmpty()
+    return checksBuffer() || !writes.isEmpty()
         ? createWriteAttempt(schema).execute(attempt, !mode.verifies())
         : Promise.done();
+  }
+
+  private boolean checksBuffer() {
+    return kind == StatementKind.RECHECK || kind == StatementKind.COMMIT;
   }
 
   /** What was derived from the catalog alone needs a partition's confirmation (I13). */
@@ -220,7 +223,7 @@ final class StatementRun<T> {
       case UNIQUE_VIOLATION ->
           staging.checkInsertTargets(bodyAttempt.getWrites().getWrites(), settings.cancellation());
       case FOREIGN_KEY_VIOLATION ->
-          staging.checkInsertParents(
+          checksBuffer() ? staging.checkDeferredParents(error, settings.cancellation()) : staging.checkInsertParents(
               bodyAttempt.getWrites().getWrites(), error, settings.cancellation());
       default -> Promise.done();
     };

@@ -198,10 +198,20 @@ final class TransactionSchema implements SchemaStaging {
   /** Runs the {@link MissingParentCheck} for {@code writes}, which must not be buffered. */
   Promise<Unit> checkInsertParents(
       List<RowWrite> writes, SqlException violation, Cancellation cancellation) {
-    var check =
-        new MissingParentCheck(
-            getCopySources(), state.getBuffer(), createReaderFactory(cancellation));
+    MissingParentCheck check = createParentCheck(cancellation);
     return retryReads(() -> check.checkWrites(writes, violation), cancellation);
+  }
+
+  /** Runs the {@link MissingParentCheck} for the buffered rows. */
+  Promise<Unit> checkDeferredParents(SqlException violation, Cancellation cancellation) {
+    MissingParentCheck check = createParentCheck(cancellation);
+    return retryReads(
+        () -> check.checkBufferedRows(selectSchema(StatementKind.IN_BLOCK), violation), cancellation);
+  }
+
+  private MissingParentCheck createParentCheck(Cancellation cancellation) {
+    return new MissingParentCheck(
+        getCopySources(), state.getBuffer(), createReaderFactory(cancellation));
   }
 
   void close() {
