@@ -19,4 +19,4 @@
 
 Rejected: refusing the `ADD COLUMN` needs a scan of the table and leaves existing rows, and any higher limit on a row or line only moves the boundary.
 
-Cost: any role that can write can load rows above 8 MiB. A `regclass` default that 0.2.0 stored has no schema, and none can be inferred; `SET DEFAULT` stores it anew.
+Cost: any role that can write can load rows above 8 MiB. A `regclass` default that 0.2.0 stored has no schema: see [its entry](bug-regclass-default-missed-a-rename.md).

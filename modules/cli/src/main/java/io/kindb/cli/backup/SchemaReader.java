@@ -1,5 +1,6 @@
 package io.kindb.cli.backup;
 
+import io.kindb.sql.ddl.RegclassConstants;
 import static java.util.Objects.requireNonNull;
 
 import java.sql.ResultSet;
@@ -241,7 +242,7 @@ final class SchemaReader {
         .map(
             expression ->
                 "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s"
-                    .formatted(table.name(), column.name(), expression));
+                    .formatted(table.name(), column.name(), RegclassConstants.deferUnqualifiedNames(expression)));
   }
 
   private DumpTable.DumpColumn readColumn(ResultSet row) throws SQLException {

@@ -19,12 +19,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds and rewrites the calls {@code nextval('name')}, and other {@code regclass} constants, in
- * column defaults.
+ * Finds and rewrites the calls {@code nextval('name')} in column defaults.
  */
 public final class SequenceReferences {
   private static final QualifiedName NEXTVAL = QualifiedName.of("nextval");
-  private static final TypeName REGCLASS = TypeName.of("regclass");
+  static final TypeName REGCLASS = TypeName.of("regclass");
 
   private SequenceReferences() {}
 
@@ -86,37 +85,6 @@ public final class SequenceReferences {
   static Expression normalizeCall(CatalogDraft draft, Expression node) {
     QualifiedName name = findSequenceName(node);
     return name == null ? node : createNextValueCall(draft.resolveSequence(name));
-  }
-
-  /**
-   * Returns {@code expression} with the schema of each existing relation in its {@code regclass}
-   * constants.
-   */
-  static Expression qualifyRelationConstants(
-      CatalogDraft draft, String databaseName, Expression expression) {
-    var literals = new IdentityHashMap<Expression, Expression>();
-    for (Expression node : StoredExpressions.streamNodes(expression).toList()) {
-      if (node instanceof Cast(Literal literal, TypeName type)
-          && type.equals(REGCLASS)
-          && literal.kind() == Literal.Kind.STRING
-          && !literal.text().matches("\\d+|-")) {
-        CatalogRelation relation =
-            draft.findRelation(Identifiers.parseQualifiedName(literal.text(), databaseName));
-        if (relation != null) {
-          literals.put(
-              literal,
-              new Literal(
-                  Literal.Kind.STRING,
-                  Identifiers.quoteIdentifier(relation.getNamespace().schemaName())
-                      + "."
-                      + Identifiers.quoteIdentifier(relation.getName())));
-        }
-      }
-    }
-    return literals.isEmpty()
-        ? expression
-        : SqlParser.parseExpression(
-            SqlFormatter.formatExpression(expression, node -> literals.getOrDefault(node, node)));
   }
 
   /** Returns the columns whose defaults take values from the sequence. */

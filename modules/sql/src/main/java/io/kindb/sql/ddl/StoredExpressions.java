@@ -153,7 +153,7 @@ final class StoredExpressions {
     bindDefault(column, expression, ParameterTypes.createEmpty());
     return formatText(
         StringLiterals.convertToUtc(
-            SequenceReferences.qualifyRelationConstants(
+            RegclassConstants.qualifyNames(
                 draft, context.getDatabaseName(), expression),
             context.getTimeZone(),
             createDefaultProbe(column)),

@@ -132,6 +132,15 @@ class DdlExecutorTest {
   }
 
   @Test
+  void defersOnlyRegclassNamesWithoutASchema() {
+    assertThat(
+            RegclassConstants.deferUnqualifiedNames(
+                "concat('p'::regclass, '\"a.b\"'::regclass, 'app.p'::regclass, nextval('p'::regclass))"))
+        .isEqualTo(
+            "concat('p'::text::regclass, '\"a.b\"'::text::regclass, 'app.p'::regclass, nextval('p'::regclass))");
+  }
+
+  @Test
   void dropsWhatColumnOwns() {
     fixture.executeStatements(
         """

@@ -1,0 +1,108 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.Expression.Cast;
+import io.kindb.sql.ast.Expression.FunctionCall;
+import io.kindb.sql.ast.Expression.Literal;
+import io.kindb.sql.ast.TypeName;
+import io.kindb.sql.parser.Identifiers;
+import io.kindb.sql.parser.SqlFormatter;
+import io.kindb.sql.parser.SqlParser;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites the constants {@code 'name'::regclass} in column defaults, apart from {@link
+ * SequenceReferences}. Release 0.2.0 stored them as written, so one without a schema is resolved on
+ * the search path of each INSERT.
+ */
+public final class RegclassConstants {
+  private RegclassConstants() {}
+
+  /** Returns {@code expression} with the schema of each existing relation in its constants. */
+  static Expression qualifyNames(CatalogDraft draft, String databaseName, Expression expression) {
+    return replaceNames(
+        expression,
+        name -> {
+          CatalogRelation relation =
+              draft.findRelation(Identifiers.parseQualifiedName(name, databaseName));
+          return relation == null ? null : createLiteral(relation, relation.getName());
+        });
+  }
+
+  /** Rewrites the defaults that name {@code relation} with its schema. */
+  static void renameRelation(CatalogDraft draft, CatalogRelation relation, String newName) {
+    String oldName = createLiteral(relation, relation.getName()).text();
+    for (TableColumn candidate : TableColumn.streamColumns(draft.getCatalog()).toList()) {
+      String text = candidate.column().defaultExpression();
+      if (text == null) {
+        continue;
+      }
+      String newText =
+          replaceNames(text, name -> name.equals(oldName) ? createLiteral(relation, newName) : null);
+      if (!newText.equals(text)) {
+        draft.editColumn(
+            candidate.table().id(),
+            candidate.column().id(),
+            column -> column.defaultExpression = newText);
+      }
+    }
+  }
+
+  /**
+   * Returns the default {@code text} with each name that has no schema cast through {@code text},
+   * so that DDL with the result does not resolve it.
+   */
+  public static String deferUnqualifiedNames(String text) {
+    return replaceNames(
+        text,
+        name ->
+            name.replaceAll("\"[^\"]*\"", "").contains(".")
+                ? null
+                : new Cast(new Literal(Literal.Kind.STRING, name), TypeName.of("text")));
+  }
+
+  private static Literal createLiteral(CatalogRelation relation, String name) {
+    return new Literal(
+        Literal.Kind.STRING,
+        Identifiers.quoteIdentifier(relation.getNamespace().schemaName())
+            + "."
+            + Identifiers.quoteIdentifier(name));
+  }
+
+  private static String replaceNames(String text, Function<String, @Nullable Expression> mapping) {
+    if (!text.contains("regclass")) {
+      return text;
+    }
+    Expression expression = SqlParser.parseExpression(text);
+    Expression result = replaceNames(expression, mapping);
+    return result.equals(expression) ? text : SqlFormatter.formatExpression(result);
+  }
+
+  /** {@code mapping} returns the replacement of a name's literal, or null to keep it. */
+  private static Expression replaceNames(
+      Expression expression, Function<String, @Nullable Expression> mapping) {
+    var replacements = new IdentityHashMap<Expression, Expression>();
+    List<Expression> nodes = StoredExpressions.streamNodes(expression).toList();
+    for (Expression node : nodes) {
+      if (node instanceof Cast(Literal literal, TypeName type)
+          && type.equals(SequenceReferences.REGCLASS)
+          && literal.kind() == Literal.Kind.STRING
+          && !literal.text().matches("\\d+|-")) {
+        replacements.computeIfAbsent(literal, _ -> mapping.apply(literal.text()));
+      }
+    }
+    for (Expression node : nodes) {
+      if (SequenceReferences.isNextValueCall(node)
+          && ((FunctionCall) node).arguments().getFirst() instanceof Cast cast) {
+        replacements.remove(cast.operand());
+      }
+    }
+    return replacements.isEmpty()
+        ? expression
+        : SqlParser.parseExpression(
+            SqlFormatter.formatExpression(expression, node -> replacements.getOrDefault(node, node)));
+  }
+}
