@@ -1,5 +1,11 @@
 package io.kindb.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.sql.Connection;
+import java.io.Writer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -280,27 +286,49 @@ class BackupTest {
 
   /**
    * Note 1 is doomed through a NOT VALID key, and its other reference is excused by that. Note 2
-   * never had a parent. A second cascade starts just before the snapshot that is dumped.
+   * never had a parent. A second cascade starts just before the snapshot. Just after it, the root of
+   * each cascade is inserted and deleted again, and the rows that the dump must keep are deleted.
    */
-  @Test
-  void dumpDuringACascadeKeepsOnlyTheDanglingRowsOfANotValidKey() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "INSERT INTO links VALUES (1); DELETE FROM links WHERE id = 1;"})
+  void dumpDuringACascadeKeepsOnlyTheDanglingRowsOfANotValidKey(String sqlBetweenCascades)
+      throws Exception {
     runSql(
         kindb,
         """
         CREATE TABLE links (id integer PRIMARY KEY, parent_id integer);
         CREATE TABLE notes (id integer PRIMARY KEY, link_id integer, root_id integer REFERENCES links);
-        INSERT INTO links SELECT i, nullif(nullif(i - 1, 0), 1500) FROM generate_series(1, 3000) i;
+        INSERT INTO links SELECT i, nullif(nullif(i - 1, 0), 1500) FROM generate_series(1, 4500) i;
         INSERT INTO links VALUES (-1, -2);
-        INSERT INTO notes VALUES (1, 1500, 1), (2, 9999, NULL), (3, 3000, 1501);
+        INSERT INTO notes VALUES (1, 1500, 1), (2, 9999, NULL), (3, 4500, 1501);
         ALTER TABLE links ADD FOREIGN KEY (parent_id) REFERENCES links ON DELETE CASCADE NOT VALID;
         ALTER TABLE notes ADD FOREIGN KEY (link_id) REFERENCES links ON DELETE CASCADE NOT VALID;
-        SET cascade_wait = 0;
-        DELETE FROM links WHERE id = 1;
-        DELETE FROM links WHERE id = 1501;
         """);
+    // The dump opens one connection before its snapshot, and one before it searches the cascades.
+    var scripts =
+        new ArrayDeque<>(
+            List.of(
+                "SET cascade_wait = 0; DELETE FROM links WHERE id = 1; %s DELETE FROM links WHERE id = 1501;"
+                    .formatted(sqlBetweenCascades),
+                """
+                INSERT INTO links VALUES (1), (1501), (-2), (9999);
+                DELETE FROM links WHERE id IN (1, 1501, -2, 9999);
+                """));
+    var log = new ArrayList<String>();
 
-    runBackupCommand("dump");
+    try (Writer output = Files.newBufferedWriter(dumpFile)) {
+      Dump.writeDump(
+          () -> {
+            Connection connection = cluster.connect(0);
+            assertThatNoException().isThrownBy(() -> runSql(kindb, scripts.remove()));
+            return connection;
+          },
+          output,
+          log::add);
+    }
 
+    assertThat(runSql(kindb, "TABLE links; TABLE notes")).isEmpty();
+    assertThat(log.getLast()).contains("Dumped 2 rows").doesNotContain("without 0");
     loadDumpWithPsql(postgres);
     assertThat(runSql(postgres, "TABLE links; TABLE notes")).isEqualTo("-1|-2\n2|9999|\n");
   }

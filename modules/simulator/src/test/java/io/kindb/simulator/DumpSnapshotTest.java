@@ -90,7 +90,9 @@ class DumpSnapshotTest {
   void delaysTheDecommissionOfAStoppedNodeByAMinute() {
     startDecommission();
     cluster.killNode(3);
-    cluster.getSimulation().runFor(62_000);
+    cluster.getSimulation().runFor(58_000);
+    assertThat(writer.query("SELECT node_id FROM kindb.nodes")).hasSize(4);
+    cluster.getSimulation().runFor(4_000);
     assertThat(writer.query("SELECT node_id FROM kindb.nodes")).hasSize(3);
   }
 
