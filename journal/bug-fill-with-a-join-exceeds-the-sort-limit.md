@@ -16,8 +16,9 @@ It keeps one key if the rows of a target are adjacent: the plan starts with the 
 
 ## Cost
 
-Any other join still holds its keys, within the limit for hashed rows.
+Any other join still holds its keys, within the limit for hashed rows, but reserves memory only for them. That stays open:
+it needs keys that spill to disk, or a plan that starts with the target, which would hash the other table instead.
 
 ## Test
 
-`OnlineMigrationTest.fillWithAJoinHasNoSizeLimit`.
+`OnlineMigrationTest.fillWithAJoinHasNoSizeLimit` and `fillWithAnUngroupedJoinReservesOnlyItsKeys`. `fillWithAnUngroupedJoinHasNoSizeLimit` is expected to fail.

@@ -25,4 +25,4 @@ Constructing a table's definition hashes its columns.
 
 ## Test
 
-`CatalogSizeTest.fullCatalogCanBeTruncated`.
+`CatalogSizeTest.fullCatalogCanBeTruncated`. `catalogOfLargeDefaultsCanBeTruncated` shows the open case, and is expected to fail.

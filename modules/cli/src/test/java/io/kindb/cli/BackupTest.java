@@ -1,11 +1,5 @@
 package io.kindb.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import java.sql.Connection;
-import java.io.Writer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -13,8 +7,12 @@ import io.kindb.cli.backup.Dump;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.testing.PostgresServer;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
@@ -24,6 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dumps and restores between real nodes and PostgreSQL. It needs psql and pg_dump. */
 @Timeout(600)
@@ -286,8 +286,9 @@ class BackupTest {
 
   /**
    * Note 1 is doomed through a NOT VALID key, and its other reference is excused by that. Note 2
-   * never had a parent. A second cascade starts just before the snapshot. Just after it, the root of
-   * each cascade is inserted and deleted again, and the rows that the dump must keep are deleted.
+   * never had a parent. A second cascade starts just before the snapshot. Just after it, the root
+   * of each cascade is inserted and deleted again, and the rows that the dump must keep are
+   * deleted.
    */
   @ParameterizedTest
   @ValueSource(strings = {"", "INSERT INTO links VALUES (1); DELETE FROM links WHERE id = 1;"})

@@ -149,7 +149,9 @@ public final class ByteWriter {
     return size - Integer.BYTES;
   }
 
-  /** Stores at {@code prefixOffset} the length of all later content, including referenced arrays. */
+  /**
+   * Stores at {@code prefixOffset} the length of all later content, including referenced arrays.
+   */
   public void finishLengthPrefix(int prefixOffset) {
     int length = size - prefixOffset - Integer.BYTES;
     if (referencedArrays != null) {

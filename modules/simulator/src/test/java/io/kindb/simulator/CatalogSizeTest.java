@@ -8,6 +8,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -100,6 +101,15 @@ class CatalogSizeTest {
         .filter(Objects::nonNull)
         .findFirst()
         .orElseThrow();
+  }
+
+  @Test
+  @ExpectedFailure("each version of the table in the job repeats the default, which gives 54000")
+  void catalogOfLargeDefaultsCanBeTruncated() {
+    client.query("ALTER TABLE notes ADD body text DEFAULT repeat('x', 1000000)");
+    client.query("ALTER TABLE pages ADD body text DEFAULT repeat('y', 1000000)");
+
+    assertThat(client.awaitResult("BEGIN; TRUNCATE notes, pages; COMMIT").error()).isNull();
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,6 +88,38 @@ class OnlineMigrationTest {
     assertThat(fill.requireSuccess().getRowCount()).isEqualTo(TASK_COUNT);
     assertThat(other.query("SELECT count(*) FROM tasks WHERE origin_id = project_id"))
         .containsExactly(List.of(TASK_COUNT));
+  }
+
+  @Test
+  void fillWithAnUngroupedJoinReservesOnlyItsKeys() {
+    migration.query("ALTER TABLE tasks ADD body text DEFAULT repeat('x', 4000)");
+
+    assertThat(
+            migration
+                .awaitResult(
+                    "ALTER TABLE tasks ADD rank int; UPDATE tasks SET rank = n FROM generate_series(0, 9) n WHERE project_id = n")
+                .error())
+        .isNull();
+    assertThat(other.query("SELECT count(rank) FROM tasks")).containsExactly(List.of(TASK_COUNT));
+  }
+
+  @Test
+  @ExpectedFailure("the fill holds the primary key of every target, and gets 54000")
+  void fillWithAnUngroupedJoinHasNoSizeLimit() {
+    migration.query(
+        "CREATE TABLE files (path text PRIMARY KEY, project_id int REFERENCES projects)");
+    for (int projectId = 0; projectId < 10; projectId++) {
+      migration.query(
+          "INSERT INTO files SELECT repeat('x', 2000) || id || '/' || n, project_id FROM tasks, generate_series(1, 2) n WHERE project_id = "
+              + projectId);
+    }
+
+    assertThat(
+            migration
+                .awaitResult(
+                    "ALTER TABLE files ADD rank int; UPDATE files SET rank = n FROM generate_series(0, 9) n WHERE project_id = n")
+                .error())
+        .isNull();
   }
 
   @Test

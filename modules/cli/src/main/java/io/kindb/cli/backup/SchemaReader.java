@@ -1,8 +1,8 @@
 package io.kindb.cli.backup;
 
-import io.kindb.sql.ddl.RegclassConstants;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.sql.ddl.RegclassConstants;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -242,7 +242,10 @@ final class SchemaReader {
         .map(
             expression ->
                 "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s"
-                    .formatted(table.name(), column.name(), RegclassConstants.deferUnqualifiedNames(expression)));
+                    .formatted(
+                        table.name(),
+                        column.name(),
+                        RegclassConstants.deferUnqualifiedNames(expression)));
   }
 
   private DumpTable.DumpColumn readColumn(ResultSet row) throws SQLException {

@@ -1,7 +1,6 @@
 package io.kindb.runtime.core;
 
 import io.kindb.runtime.ByteWriter;
-import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Codec;
 
 /** What is about to be sent: the unencoded form of an {@link Envelope}. */

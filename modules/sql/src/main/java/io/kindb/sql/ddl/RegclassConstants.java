@@ -41,7 +41,8 @@ public final class RegclassConstants {
         continue;
       }
       String newText =
-          replaceNames(text, name -> name.equals(oldName) ? createLiteral(relation, newName) : null);
+          replaceNames(
+              text, name -> name.equals(oldName) ? createLiteral(relation, newName) : null);
       if (!newText.equals(text)) {
         draft.editColumn(
             candidate.table().id(),
@@ -103,6 +104,7 @@ public final class RegclassConstants {
     return replacements.isEmpty()
         ? expression
         : SqlParser.parseExpression(
-            SqlFormatter.formatExpression(expression, node -> replacements.getOrDefault(node, node)));
+            SqlFormatter.formatExpression(
+                expression, node -> replacements.getOrDefault(node, node)));
   }
 }

@@ -47,7 +47,7 @@ final class RenameCommands {
       case CatalogRelation.OfTable(Table table) -> {
         draft.claimTypeName(CatalogRelation.qualifyName(table.namespace(), newName));
         draft.editTable(table.id(), builder -> builder.name = newName);
-RegclassConstants.renameRelation(draft, relation, newName);
+        RegclassConstants.renameRelation(draft, relation, newName);
       }
       case CatalogRelation.OfIndex index -> renameIndex(index, newName);
       case CatalogRelation.OfSequence(Sequence sequence) -> renameSequence(sequence, newName);
@@ -106,12 +106,12 @@ RegclassConstants.renameRelation(draft, relation, newName);
             table.indexes.set(table.indexes.indexOf(index), index.withName(newName));
           }
         });
-RegclassConstants.renameRelation(draft, relation, newName);
+    RegclassConstants.renameRelation(draft, relation, newName);
   }
 
   private void renameSequence(Sequence sequence, String newName) {
     draft.putSequence(SequenceCommands.copySequence(sequence, sequence.id(), newName));
-RegclassConstants.renameRelation(draft, new CatalogRelation.OfSequence(sequence), newName);
+    RegclassConstants.renameRelation(draft, new CatalogRelation.OfSequence(sequence), newName);
     for (TableColumn dependent :
         SequenceReferences.listDependentColumns(draft.getCatalog(), sequence)) {
       String text =

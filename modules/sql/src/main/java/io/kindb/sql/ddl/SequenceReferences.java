@@ -14,13 +14,10 @@ import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
-import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds and rewrites the calls {@code nextval('name')} in column defaults.
- */
+/** Finds and rewrites the calls {@code nextval('name')} in column defaults. */
 public final class SequenceReferences {
   private static final QualifiedName NEXTVAL = QualifiedName.of("nextval");
   static final TypeName REGCLASS = TypeName.of("regclass");

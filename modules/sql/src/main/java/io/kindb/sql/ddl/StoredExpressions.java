@@ -153,8 +153,7 @@ final class StoredExpressions {
     bindDefault(column, expression, ParameterTypes.createEmpty());
     return formatText(
         StringLiterals.convertToUtc(
-            RegclassConstants.qualifyNames(
-                draft, context.getDatabaseName(), expression),
+            RegclassConstants.qualifyNames(draft, context.getDatabaseName(), expression),
             context.getTimeZone(),
             createDefaultProbe(column)),
         node -> SequenceReferences.normalizeCall(draft, node));

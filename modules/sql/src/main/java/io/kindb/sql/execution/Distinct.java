@@ -34,7 +34,10 @@ public record Distinct(Operator input, List<BoundColumn> columns, boolean isGrou
                       if (!seenKeys.add(key)) {
                         return null;
                       }
-                      return isGrouped ? row : frame.reserveRow(row);
+                      if (!isGrouped) {
+                        frame.reserveRow(key.toArray());
+                      }
+                      return row;
                     }));
   }
 

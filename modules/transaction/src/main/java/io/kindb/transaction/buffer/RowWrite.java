@@ -59,7 +59,10 @@ public sealed interface RowWrite {
     }
   }
 
-  /** Returns the write of ON DELETE SET NULL. As in a cascade step, no limit on a row or index entry can refuse it (I9). */
+  /**
+   * Returns the write of ON DELETE SET NULL. As in a cascade step, no limit on a row or index entry
+   * can refuse it (I9).
+   */
   static Put createSetNull(
       TableSchema table, Row oldRow, @Nullable Object[] values, RandomGenerator random) {
     Row row = table.updateRowWithoutLimits(oldRow, values, Row.generateStamp(random));

@@ -1,12 +1,11 @@
 package io.kindb.transaction.execution;
 
-import java.util.stream.Stream;
-import io.kindb.catalog.TableSchema;
-import io.kindb.catalog.Schema;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
@@ -18,6 +17,7 @@ import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.Edges;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

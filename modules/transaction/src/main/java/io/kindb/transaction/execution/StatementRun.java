@@ -223,8 +223,10 @@ final class StatementRun<T> {
       case UNIQUE_VIOLATION ->
           staging.checkInsertTargets(bodyAttempt.getWrites().getWrites(), settings.cancellation());
       case FOREIGN_KEY_VIOLATION ->
-          checksBuffer() ? staging.checkDeferredParents(error, settings.cancellation()) : staging.checkInsertParents(
-              bodyAttempt.getWrites().getWrites(), error, settings.cancellation());
+          checksBuffer()
+              ? staging.checkDeferredParents(error, settings.cancellation())
+              : staging.checkInsertParents(
+                  bodyAttempt.getWrites().getWrites(), error, settings.cancellation());
       default -> Promise.done();
     };
   }

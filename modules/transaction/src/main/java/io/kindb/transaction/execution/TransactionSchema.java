@@ -206,7 +206,8 @@ final class TransactionSchema implements SchemaStaging {
   Promise<Unit> checkDeferredParents(SqlException violation, Cancellation cancellation) {
     MissingParentCheck check = createParentCheck(cancellation);
     return retryReads(
-        () -> check.checkBufferedRows(selectSchema(StatementKind.IN_BLOCK), violation), cancellation);
+        () -> check.checkBufferedRows(selectSchema(StatementKind.IN_BLOCK), violation),
+        cancellation);
   }
 
   private MissingParentCheck createParentCheck(Cancellation cancellation) {
