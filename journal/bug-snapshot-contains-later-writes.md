@@ -17,7 +17,7 @@ reader or node stops no write; the reader learns of that in the second round and
 duplicate request or a new leader from hiding an expiry, so no answer depends on the timeout.
 
 **Cost.** One more round for long scans, cursors and `SKIP LOCKED`. A commit that meets a barrier waits for up to two of the reader's
-rounds, so a slow node slows all writes while certain snapshots are taken. With an unreachable node, each wait is 100 ms.
+rounds. A slow or unreachable node [at first stalled all writes](bug-snapshot-barriers-stall-writes.md).
 With three nodes on three cores of a shared machine, eight updating clients and 100 snapshots a second, two warm runs of 7 s made 3,727 and 3,898
 updates a second before, and 1,548 and 1,839 after. The builds also differed in other fixes, and did not run alternately.
 

@@ -26,6 +26,7 @@ public record Gateway(
     PartitionRouter router,
     Committer committer,
     LockRegistry lockRegistry,
+    RoundMonitor roundMonitor,
     AtomicInteger pinCount,
     Map<RetryException.Reason, Long> retryCounts) {
   public static Gateway create(
@@ -40,6 +41,7 @@ public record Gateway(
         router,
         new Committer(loop, runtime, router),
         new LockRegistry(loop, router, followedTerms),
+        new RoundMonitor(loop),
         new AtomicInteger(),
         new EnumMap<>(RetryException.Reason.class));
   }

@@ -5,19 +5,25 @@ import io.kindb.catalog.Keys;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.RoundMonitor;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
  * Chooses the timestamp of a certain snapshot in two rounds to all partitions. The first opens a
  * barrier to commits and reads the clocks. The second raises the clocks to the highest of them, and
- * closes the barrier.
+ * closes the barrier. While rounds are slow, the reader waits before it opens one, so that readers
+ * cannot stall writers.
  *
  * <p>A partition that accepts the catalog version in the second round has accepted no later one, so
  * every write of a later version follows the timestamp too.
@@ -30,6 +36,9 @@ final class CertainTimestamp {
 
   private static final long MAX_TIMEOUT_MILLIS = 3_200;
   private static final int MAX_ATTEMPT_COUNT = 16;
+
+  private static final int MIN_ROUNDS_PER_PERIOD = 6;
+  private static final long MAX_PERIOD_MILLIS = 4_096;
 
   /** The result of a round in which a partition reports an expired barrier. */
   private static final long EXPIRED = Long.MAX_VALUE;
@@ -56,24 +65,90 @@ final class CertainTimestamp {
     if (attemptIndex == MAX_ATTEMPT_COUNT) {
       return Promise.failed(new RetryException(RetryException.Reason.READ_RESTART));
     }
+    if (!gateway.roundMonitor().isSlow()) {
+      return runBarrierRounds(attemptIndex, 0);
+    }
+    return estimateRoundMillis()
+        .then(
+            roundMillis ->
+                awaitBarrierPeriod(roundMillis)
+                    .then(_ -> runBarrierRounds(attemptIndex, roundMillis)));
+  }
+
+  /** One slow round may only have waited for an election or a pause, so a second one follows. */
+  private Promise<Long> estimateRoundMillis() {
+    return measureRoundMillis()
+        .then(
+            firstMillis ->
+                firstMillis <= RoundMonitor.MAX_FAST_ROUND_MILLIS
+                    ? Promise.of(firstMillis)
+                    : measureRoundMillis()
+                        .map(secondMillis -> Math.min(firstMillis, secondMillis)));
+  }
+
+  /** Runs a round without a barrier. Fails if a partition is unavailable. */
+  private Promise<Long> measureRoundMillis() {
+    long startMillis = gateway.loop().getMonotonicMillis();
+    return runRound(ReadTime.LATEST).map(_ -> gateway.loop().getMonotonicMillis() - startMillis);
+  }
+
+  /**
+   * Delays a slow barrier until the hybrid clock is a multiple of its period. Periods are powers of
+   * two, so the barriers of all gateways coincide, and commits run freely between them.
+   */
+  private Promise<Unit> awaitBarrierPeriod(long roundMillis) {
+    if (roundMillis <= RoundMonitor.MAX_FAST_ROUND_MILLIS) {
+      return Promise.done();
+    }
+    long periodMillis =
+        Math.min(2 * Long.highestOneBit(MIN_ROUNDS_PER_PERIOD * roundMillis), MAX_PERIOD_MILLIS);
+    long clockMillis =
+        TimeUnit.MICROSECONDS.toMillis(gateway.clock().nextTimestamp() >> HybridClock.LOGICAL_BITS);
+    return sender.interruptOnCancel(
+        gateway.loop().sleep(Math.floorMod(-clockMillis, periodMillis)));
+  }
+
+  /** {@code roundMillis} is the expected duration of a round. A barrier lasts for up to two. */
+  private Promise<Long> runBarrierRounds(int attemptIndex, long roundMillis) {
     TransactionId id = gateway.committer().createTransactionId();
-    long timeoutMillis = Math.min(INITIAL_TIMEOUT_MILLIS << attemptIndex, MAX_TIMEOUT_MILLIS);
+    long timeoutMillis =
+        Math.min((INITIAL_TIMEOUT_MILLIS << attemptIndex) + 3 * roundMillis, MAX_TIMEOUT_MILLIS);
     return runRound(new ReadTime.OpenBarrier(id, timeoutMillis, recordsTombstones))
         .then(timestamp -> runRound(new ReadTime.CloseBarrier(id, timestamp)))
+        .recover(
+            failure -> {
+              abandonBarrier(id);
+              return Promise.failed(failure);
+            })
         .then(
             timestamp ->
                 timestamp == EXPIRED ? chooseWithBarrier(attemptIndex + 1) : Promise.of(timestamp));
+  }
+
+  /** Closes the barrier in the background, also after a cancellation or a restart. */
+  private void abandonBarrier(TransactionId id) {
+    var closingSender =
+        new ReadSender(gateway, sender.getTag(), sender.getPartitionCount(), () -> {});
+    sendMergedRound(closingSender, new ReadTime.CloseBarrier(id, gateway.clock().nextTimestamp()))
+        .reportDefect(gateway.loop(), "closing an abandoned barrier");
+  }
+
+  private static Promise<Optional<PartitionResponse.Page>> sendMergedRound(
+      ReadSender sender, ReadTime time) {
+    byte[] key = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, 0);
+    return sender.sendMergedScan(new KeyRange(key, key, false, 0), time, 1, 1);
   }
 
   /**
    * Has every partition confirm the catalog version at {@code time}. Yields the highest timestamp.
    */
   private Promise<Long> runRound(ReadTime time) {
-    byte[] key = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, 0);
-    return sender
-        .sendMergedScan(new KeyRange(key, key, false, 0), time, 1, 1)
-        .then(
-            page -> page.isPresent() ? Promise.of(page.get().timestamp()) : askEachPartition(time));
+    Promise<Long> round =
+        sendMergedRound(sender, time)
+            .then(
+                page ->
+                    page.isPresent() ? Promise.of(page.get().timestamp()) : askEachPartition(time));
+    return gateway.roundMonitor().monitorRound(round);
   }
 
   private Promise<Long> askEachPartition(ReadTime time) {

@@ -152,7 +152,7 @@ final class ReadSender {
     return interruptOnCancel(gateway.router().sendRead(partitionId, request));
   }
 
-  private <T> Promise<T> interruptOnCancel(Promise<T> wait) {
+  <T> Promise<T> interruptOnCancel(Promise<T> wait) {
     return gateway.router().interruptOnCancel(wait, cancellationCheck);
   }
 
