@@ -14,6 +14,7 @@
 | `row is too big` | An added column's default counts when the row is loaded, but not when it is added | A dump sets `kindb.copy_oversized_rows`, under which `COPY` has only the transaction's limit. PostgreSQL takes it for a custom setting | `DumpTest.restoresRowThatAnAddedDefaultTakesPastTheRowLimit` |
 | A line exceeded the limit of `COPY`, or its memory | An array's text has no fixed ratio to its stored size: renaming an enum label multiplies it | `COPY` converts a line in parts of 4 MiB, cut between fields or array elements | `DumpTest.restoresRowWhoseTextExceedsTheLineLimit`, `CutFinderTest` |
 | `statement nests parentheses` | A stored expression may have 100 levels, and `CREATE TABLE` adds two | DDL may have two more levels | `DumpTest.restoresExpressionsAtTheNestingLimit` |
+| `statement is nested too deeply` | `CREATE TABLE` also adds levels to the parse tree | DDL may have 20 more levels than a stored expression | `DumpTest.restoresCheckAtTheDepthLimitOfTheParseTree` |
 | PostgreSQL: `operator does not exist` | KinDB compares arrays of different types, as after a change of the column's type | The definitions of checks and indexes show those casts | `BackupTest.postgresLoads...OfAnArrayWhoseTypeHasChanged` |
 | PostgreSQL: `relation "p" does not exist` | A `regclass` constant was stored without its schema, and dumped before its relation | DDL stores the schema, and the dump sets such defaults last | `BackupTest.postgresLoadsRegclassDefault...` |
 

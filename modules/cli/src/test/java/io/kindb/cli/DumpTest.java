@@ -160,6 +160,32 @@ class DumpTest {
     assertSameAfterRestore("INSERT INTO t DEFAULT VALUES RETURNING a");
   }
 
+  @Test
+  void restoresCheckAtTheDepthLimitOfTheParseTree() throws Exception {
+    runSql("CREATE TABLE t (a integer)");
+    runSql("ALTER TABLE t ADD CHECK (%sa%s > 0)".formatted("abs(".repeat(97), ")".repeat(97)));
+    assertSameAfterRestore(
+        "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c'");
+  }
+
+  /** Without retain_catalog, the server refuses kindb.doomed_keys as it does during an upgrade. */
+  @Test
+  void takesAnotherSnapshotIfTheDoomedKeysAreUnavailable() throws Exception {
+    runSql(LINKS);
+    runSql("DELETE FROM links");
+    String dump =
+        createInterceptedDump(
+            (statement, beginSql, snapshotNumber) -> {
+              statement.execute("SET retain_catalog = off");
+              if (snapshotNumber == 1) {
+                beginDuringCascade(statement, beginSql, START_CASCADE);
+              } else {
+                statement.execute(beginSql);
+              }
+            });
+    assertThat(dump.lines().filter(line -> line.endsWith("\t99")).count()).isZero();
+  }
+
   /** The program that reads a dump's output may pause for any time. */
   @Test
   void disablesTheStallTimeout() throws Exception {

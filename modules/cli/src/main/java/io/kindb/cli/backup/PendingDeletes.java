@@ -67,9 +67,12 @@ final class PendingDeletes {
         finder.findOrphans(foreignKey.reference(), _ -> hasUnvalidatedOrphans.set(true));
       }
     }
-    // A cluster of version 3 cannot list its doomed keys.
     if (hasUnvalidatedOrphans.get()) {
-      deletes.readDoomedKeys();
+      try {
+        deletes.readDoomedKeys();
+      } catch (SQLException exception) {
+        throw convertUpgradeRefusal(exception);
+      }
     }
     while (deletes.foreignKeys.stream().anyMatch(key -> !key.unvisited().isEmpty())) {
       for (RemovedKeys foreignKey : deletes.foreignKeys) {
@@ -79,6 +82,16 @@ final class PendingDeletes {
       }
     }
     return deletes;
+  }
+
+  /** A cluster of version 3 cannot list its doomed keys, but a later snapshot may have none. */
+  private static SQLException convertUpgradeRefusal(SQLException exception) {
+    return "55000".equals(exception.getSQLState()) || "42P01".equals(exception.getSQLState())
+        ? new SQLException(
+            "a NOT VALID foreign key has rows without a parent. Unless a running cascade removes them, upgrade every node first, or use the kindb dump of 0.2.0",
+            "40001",
+            exception)
+        : exception;
   }
 
   private void readDoomedKeys() throws SQLException, IOException {

@@ -78,10 +78,13 @@ final class StatementScanner {
             ConstantRows.foldLeadingRows(
                 cursor, tokenizer, tokens, maxQueryTokenCount - queryTokenCount);
       }
-      int firstType = tokens.getFirst().getType();
-      boolean isDefinition = firstType == SQLParser.CREATE || firstType == SQLParser.ALTER;
-      checkLimits(token, isDefinition ? depth - DEFINITION_DEPTH : depth, tokens.size());
+      checkLimits(
+          token, isDefinition(tokens.getFirst()) ? depth - DEFINITION_DEPTH : depth, tokens.size());
     }
+  }
+
+  static boolean isDefinition(SqlToken firstToken) {
+    return firstToken.getType() == SQLParser.CREATE || firstToken.getType() == SQLParser.ALTER;
   }
 
   /** Returns 1 for a token that opens a bracketed part, -1 for one that closes it, or 0. */

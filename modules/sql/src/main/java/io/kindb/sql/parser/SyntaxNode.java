@@ -26,6 +26,9 @@ final class SyntaxNode {
   /** Bounds the depth of the syntax tree, and with it the stack of each later recursive pass. */
   private static final int MAX_DEPTH = 400;
 
+  /** At least the levels that DDL puts around a stored expression, which may have MAX_DEPTH. */
+  private static final int DEFINITION_DEPTH = 20;
+
   private final ParserRuleContext context;
   private int depth;
   private int childIndex;
@@ -37,7 +40,8 @@ final class SyntaxNode {
   }
 
   static <T> T readTree(ParserRuleContext root, Function<SyntaxNode, T> converter) {
-    return convertNode(root, 0, converter);
+    boolean isDefinition = StatementScanner.isDefinition((SqlToken) root.getStart());
+    return convertNode(root, isDefinition ? -DEFINITION_DEPTH : 0, converter);
   }
 
   static SqlException createDepthError(SqlToken token) {
