@@ -10,4 +10,6 @@
 
 **Cost.** A default from 0.2.0 follows no rename until `SET DEFAULT` stores it anew, since its schema cannot be inferred.
 
+**Open.** `DROP` does not count the default as a dependency, where PostgreSQL gives 2BP01. `RegclassDefaultTest.preventsTheDropOfItsRelation` is expected to fail. No fix was attempted.
+
 **Test.** `RegclassDefaultTest`, `DdlExecutorTest.defersOnlyRegclassNamesWithoutASchema`.

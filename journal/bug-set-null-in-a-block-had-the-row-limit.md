@@ -8,6 +8,6 @@
 
 **Fix.** `RowWrite.createSetNull` encodes as a cascade step does.
 
-**Cost.** None. The row counts toward the transaction's size limit. A block that also alters the child's table writes it as an `UPDATE` does, with the row limit.
+**Cost.** None. The row counts toward the transaction's size limit. An `ALTER TABLE` of the child's table later in the block still encodes it with the row limit.
 
-**Test.** `WideRowTest.blockReadsANulledChildThatAnAddedDefaultTakesPastTheRowLimit`.
+**Test.** `WideRowTest.blockReadsANulledChildThatAnAddedDefaultTakesPastTheRowLimit`. `migrationNullsAChildThatAnAddedDefaultTakesPastTheRowLimit` shows the open case, and is expected to fail.

@@ -2,7 +2,10 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.SqlState;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,5 +29,15 @@ class RegclassDefaultTest extends TwoClientTestBase {
     assertThat(otherClient.query("INSERT INTO events DEFAULT VALUES RETURNING *"))
         .containsExactly(List.of("app.\"New name\"", name));
     otherClient.query("INSERT INTO tasks DEFAULT VALUES");
+  }
+
+  @Test
+  @ExpectedFailure("the table is dropped, and each INSERT that uses the default gives 42P01")
+  void preventsTheDropOfItsRelation() {
+    client.query("CREATE TABLE tasks (id int)");
+    client.query("CREATE TABLE events (source text DEFAULT 'tasks'::regclass::text)");
+
+    assertThat(client.awaitResult("DROP TABLE tasks").getSqlState())
+        .isEqualTo(SqlState.DEPENDENT_OBJECTS_STILL_EXIST);
   }
 }

@@ -10,6 +10,7 @@ import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -61,17 +62,7 @@ class WideRowTest extends TwoClientTestBase {
 
   @Test
   void blockReadsANulledChildThatAnAddedDefaultTakesPastTheRowLimit() {
-    // A budget of 64 MiB does not admit a transaction that updates a row of 8 MiB.
-    for (int index = 0; index < 3; index++) {
-      cluster.killNode(index);
-      cluster.getMachine(index).setMemoryBudgetBytes(256 << 20);
-      cluster.startNode(index);
-    }
-    cluster.waitUntilReady();
-    simulation.runFor(10_000);
-    var session = cluster.connect(0);
-    session.query("INSERT INTO files VALUES (1, 0, repeat('x', 8300000), 1)");
-    session.query("ALTER TABLE files ADD template text DEFAULT repeat('y', 100000)");
+    SimulatedConnection session = createOversizedChild();
     String query = "SELECT id FROM files WHERE owner_id IS NULL AND length(template) = 100000";
 
     session.query("BEGIN; DELETE FROM users");
@@ -79,6 +70,20 @@ class WideRowTest extends TwoClientTestBase {
     session.query("COMMIT");
 
     assertThat(session.query(query)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(
+      "ALTER TABLE encodes the buffered child again with the row limit, and gets 54000")
+  void migrationNullsAChildThatAnAddedDefaultTakesPastTheRowLimit() {
+    SimulatedConnection session = createOversizedChild();
+
+    assertThat(
+            session
+                .awaitResult(
+                    "DELETE FROM users; SELECT id FROM files; ALTER TABLE files ADD rank int")
+                .error())
+        .isNull();
   }
 
   @Test
@@ -259,5 +264,21 @@ class WideRowTest extends TwoClientTestBase {
     return IntStream.range(0, cluster.getNodeCount())
         .mapToObj(index -> cluster.getMachine(index).getProcess().getMemoryBudget())
         .toList();
+  }
+
+  /** Restarts the nodes, and returns a new session. */
+  private SimulatedConnection createOversizedChild() {
+    // A budget of 64 MiB does not admit a transaction that updates a row of 8 MiB.
+    for (int index = 0; index < 3; index++) {
+      cluster.killNode(index);
+      cluster.getMachine(index).setMemoryBudgetBytes(256 << 20);
+      cluster.startNode(index);
+    }
+    cluster.waitUntilReady();
+    simulation.runFor(10_000);
+    var session = cluster.connect(0);
+    session.query("INSERT INTO files VALUES (1, 0, repeat('x', 8300000), 1)");
+    session.query("ALTER TABLE files ADD template text DEFAULT repeat('y', 100000)");
+    return session;
   }
 }
