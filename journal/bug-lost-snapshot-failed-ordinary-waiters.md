@@ -18,6 +18,7 @@ So did an `UPDATE` of 18,000 rows after `CREATE INDEX`, and under format version
 
 **No fix is possible** for a key update that a node of 0.2.0 coordinates. It gives the row a random stamp, and so commits the same as
 a block that moves the row, deletes it and inserts a copy. Accepting the first would write the second's inserted row, so both give 40001.
+`LostWaiterSnapshotTest.waiterUpdatesARowThatRelease3HasMoved` removes the lineage from a commit, and is expected to fail.
 
 **Cost.** At the new snapshot, a `LIMIT` can take the next unchanged row in place of one whose sort key has changed.
 

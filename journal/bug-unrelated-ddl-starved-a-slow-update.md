@@ -10,9 +10,11 @@ had confirmed yet. So a newer catalog version repeated the whole statement.
 **Fix.** A read that has confirmed the attempt's catalog version also confirms both fences. They then pass the versions that
 change none of the statement's locked or written tables, their relatives, or any privilege.
 
-**Cost.** No further request.
+**Second cause.** A waiter that one related change had repeated still starved, and so did a statement under REPEATABLE READ. They read
+a pinned snapshot, whose reads confirm no version. On three processes, an `UPDATE` of 0.6 s reached its timeout of 25 s.
+Such a repeated attempt now confirms its version before it reads.
 
-**Still open.** With a correlated `EXISTS` for each of the 4,000 joined rows, and four clients that ran DDL on three cores, one case still
-reached its timeout of 25 s. Its cause is not confirmed.
+**Cost.** One request for each such attempt.
 
-**Test.** `WaiterSnapshotTest.slowUpdateOutlastsFrequentUnrelatedSchemaChanges` failed before the fix.
+**Test.** `WaiterSnapshotTest.slowUpdateOutlastsFrequentUnrelatedSchemaChanges` and
+`slowUpdateAtAPinnedSnapshotOutlastsFrequentSchemaChanges` failed before their fixes.

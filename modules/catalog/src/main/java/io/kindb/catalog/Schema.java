@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Catalog} compiled for lookups by id and name. Immutable and shared between threads. */
@@ -19,10 +21,11 @@ public final class Schema {
   private final Catalog catalog;
   private final int partitionCount;
   private final IndexExpressions.Compiler compiler;
-  private final Map<Integer, TableSchema> tablesById = new LinkedHashMap<>();
-  private final Map<TableName, TableSchema> publicTablesByName = new HashMap<>();
-  private final Map<Integer, Catalog> catalogsByDatabaseId = new HashMap<>();
-  private final Map<Integer, Edge> edgesById = new HashMap<>();
+  private final Map<Integer, TableSchema> tablesById;
+  private final Map<TableName, TableSchema> publicTablesByName;
+  private final Map<Integer, Catalog> catalogsByDatabaseId;
+  private final Map<Integer, Edge> edgesById;
+  private final Set<Integer> unscannedIndexIds;
 
   /** Creates a schema that cannot compute the entries of partial and expression indexes. */
   public Schema(Catalog catalog, int partitionCount) {
@@ -40,6 +43,11 @@ public final class Schema {
     this.compiler = compiler;
     this.catalog = catalog;
     this.partitionCount = partitionCount;
+    tablesById = new LinkedHashMap<>();
+    publicTablesByName = new HashMap<>();
+    catalogsByDatabaseId = new HashMap<>();
+    edgesById = new HashMap<>();
+    unscannedIndexIds = Set.of();
     catalog
         .streamDatabases()
         .forEach(
@@ -66,6 +74,46 @@ public final class Schema {
         findTablesThatReach(edge -> edge.getForeignKey().previousBehavior() != null)) {
       table.reachesChangingEdge = true;
     }
+  }
+
+  private Schema(Schema original, Set<Integer> unscannedIndexIds) {
+    compiler = original.compiler;
+    catalog = original.catalog;
+    partitionCount = original.partitionCount;
+    tablesById = original.tablesById;
+    publicTablesByName = original.publicTablesByName;
+    catalogsByDatabaseId = original.catalogsByDatabaseId;
+    edgesById = original.edgesById;
+    this.unscannedIndexIds = unscannedIndexIds;
+  }
+
+  /**
+   * Returns this schema for a plan that scans only the indexes that are public in {@code earlier}.
+   * A table that has lost one of those is exempt, since its plan could become a full scan.
+   */
+  public Schema restrictScansTo(Schema earlier) {
+    var newIndexIds = new HashSet<Integer>();
+    for (TableSchema table : getTables()) {
+      Set<Integer> indexIds = collectPublicIndexIds(table);
+      Set<Integer> earlierIds =
+          collectPublicIndexIds(earlier.tablesById.getOrDefault(table.getId(), table));
+      if (indexIds.containsAll(earlierIds)) {
+        indexIds.stream().filter(id -> !earlierIds.contains(id)).forEach(newIndexIds::add);
+      }
+    }
+    return newIndexIds.isEmpty() ? this : new Schema(this, newIndexIds);
+  }
+
+  private static Set<Integer> collectPublicIndexIds(TableSchema table) {
+    return table.getTable().indexes().stream()
+        .filter(index -> index.state() == ElementState.PUBLIC)
+        .map(Index::id)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether a plan may read rows through {@code index}. */
+  public boolean canScanIndex(Index index) {
+    return index.state() == ElementState.PUBLIC && !unscannedIndexIds.contains(index.id());
   }
 
   /** Returns the schema of {@code other}, another catalog of the same cluster. */

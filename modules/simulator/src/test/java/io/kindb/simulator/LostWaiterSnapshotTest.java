@@ -2,6 +2,10 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.Write;
+import io.kindb.testing.ExpectedFailure;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,12 +92,56 @@ class LostWaiterSnapshotTest extends RowLockTestBase {
         .isEqualTo("40001");
   }
 
+  @Test
+  @ExpectedFailure("A waiter that has lost its snapshot evaluates its subqueries at a new one")
+  void subqueryKeepsItsResultAfterANodeHasStopped() {
+    client.query("BEGIN; SELECT FROM jobs FOR UPDATE; DELETE FROM tasks WHERE id = 11");
+    var update =
+        startBlocked(
+            otherClient, "UPDATE jobs SET state = 1 WHERE id % 20 IN (SELECT id FROM tasks)");
+    simulation.runFor(6_000);
+    cluster.stopNode(2);
+    cluster.connect(0).query("ALTER TABLE jobs ADD extra int");
+    client.query("COMMIT");
+
+    assertThat(format(simulation.await(update))).isIn("UPDATE 6", "40001");
+  }
+
+  @Test
+  @ExpectedFailure("A key update of release 0.2.0 cannot be told from a delete and an insert")
+  void waiterUpdatesARowThatRelease3HasMoved() {
+    RowLockTestBase fixture = createFixture(3);
+    fixture.client.query("CREATE TABLE jobs (id int PRIMARY KEY, state int)");
+    fixture.client.query("INSERT INTO jobs VALUES (1, 0)");
+    fixture.client.query("BEGIN; UPDATE jobs SET id = 2");
+    var update = fixture.startBlocked(fixture.otherClient, "UPDATE jobs SET state = 1");
+    fixture.simulation.addCallObserver((_, _, request, _) -> clearLineages(request));
+    fixture.client.query("COMMIT");
+
+    assertThat(format(fixture.awaitUnblocked(update))).isEqualTo("UPDATE 1");
+  }
+
+  /** Release 0.2.0 keeps no lineage, which is the first 3 bytes of a new row's payload. */
+  private static void clearLineages(Object request) {
+    if (request instanceof PartitionRequest.Envelope envelope
+        && envelope.request() instanceof PartitionRequest.Prepare prepare) {
+      for (Write write : prepare.writes()) {
+        if (write instanceof Write.PutRow put) {
+          Arrays.fill(put.payload(), 0, 3, (byte) 0);
+        }
+      }
+    }
+  }
+
+  /** The new index replaces another, so the statement cannot be planned without it. */
   private String runAcrossNewIndex(
       String holderStatement, String concurrentWrite, String statement) {
+    client.query("CREATE INDEX old_index ON jobs (state) WHERE state < 0");
     client.query("BEGIN; SELECT FROM jobs WHERE id = 1 FOR UPDATE; " + holderStatement);
     var waiter = startBlocked(otherClient, statement);
     thirdClient.query(concurrentWrite);
     simulation.runFor(2_000);
+    thirdClient.query("DROP INDEX old_index");
     thirdClient.query("CREATE INDEX ON jobs (state)");
     client.query("COMMIT");
     return format(simulation.await(waiter));

@@ -68,11 +68,12 @@ class WaiterSnapshotTest extends RowLockTestBase {
   @ParameterizedTest
   @CsvSource({"counter = 1, [[30]]", "counter = (SELECT 1), 40001"})
   void waiterWhosePlanNeedsANewIndexWritesNoOtherRow(String condition, String expectedResult) {
+    client.query("CREATE INDEX old_index ON projects (counter)");
     assertThat(
             runBehindHolder(
                 "DELETE FROM projects WHERE " + condition,
                 "counter = 1",
-                "CREATE INDEX ON projects (counter)"))
+                "CREATE INDEX ON projects (counter); DROP INDEX old_index"))
         .isEqualTo(expectedResult);
   }
 
@@ -130,6 +131,69 @@ class WaiterSnapshotTest extends RowLockTestBase {
 
     assertThat(update.isDone()).isTrue();
     assertThat(format(update.getValue())).isEqualTo("UPDATE 2");
+  }
+
+  /** A related change repeats the statement at a pinned snapshot, whose reads have no fence. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN; ", "BEGIN ISOLATION LEVEL REPEATABLE READ; "})
+  void slowUpdateAtAPinnedSnapshotOutlastsFrequentSchemaChanges(String prefix) {
+    client.query("BEGIN; SELECT FROM projects FOR UPDATE");
+    var update =
+        startBlocked(
+            otherClient,
+            prefix
+                + "UPDATE projects SET counter = 2 WHERE code > (SELECT max(id) FROM tasks, pg_sleep(1))");
+    simulation.runFor(LONG_WAIT_MILLIS);
+    thirdClient.query("CREATE ROLE reader");
+    client.query("COMMIT");
+    for (int index = 0; index < 60 && !update.isDone(); index++) {
+      thirdClient.query("CREATE TABLE unrelated_%d (id int)".formatted(index));
+      simulation.runFor(300);
+    }
+
+    assertThat(update.isDone()).isTrue();
+    assertThat(format(update.getValue())).isEqualTo("UPDATE 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', SELECT 1",
+    "BEGIN;, SELECT 1",
+    "'', ALTER TABLE tasks ADD CHECK (state > -1)",
+    "BEGIN;, ALTER TABLE projects ADD CHECK (counter > -1)"
+  })
+  void waiterInAJoinedKeyLookupKeepsItsTargets(String prefix, String schemaChange) {
+    client.query("BEGIN; UPDATE projects SET counter = 1; UPDATE tasks SET state = 1");
+    var delete =
+        startBlocked(
+            otherClient,
+            prefix
+                + """
+                WITH project AS (SELECT id FROM projects WHERE id = 1 FOR UPDATE)
+                DELETE FROM tasks USING project WHERE project_id = project.id""");
+    thirdClient.query(schemaChange);
+    client.query("INSERT INTO tasks VALUES (14, 1, 0); COMMIT");
+
+    assertThat(format(awaitUnblocked(delete))).isEqualTo("DELETE 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    UPDATE projects SET counter = 3 WHERE id = 3 | counter < (SELECT max(counter) FROM projects)
+    UPDATE tasks SET state = 7 | counter = (SELECT max(state) FROM tasks)
+    """)
+  void subqueryKeepsItsSnapshotAcrossANewIndex(String holderWrite, String condition) {
+    client.query("UPDATE projects SET counter = 1 WHERE id > 1");
+    client.query("BEGIN; SELECT FROM projects FOR UPDATE; " + holderWrite);
+    String statement = "UPDATE projects SET code = -code WHERE " + condition + " RETURNING id";
+    var update = startBlocked(otherClient, statement);
+    thirdClient.query("CREATE INDEX new_index ON projects (counter)");
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(update))).isEqualTo("[[1]]");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.kindb.sql.plan;
 
 import io.kindb.catalog.Column;
-import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.IndexSchema;
@@ -89,7 +88,7 @@ final class AccessPathChooser {
 
   /** The predicate of a partial index is tested separately. */
   private boolean holdsAllMatchingRows(Index index) {
-    return index.state() == ElementState.PUBLIC
+    return context.getSchema().canScanIndex(index)
         && (index.kind() != Index.Kind.REVERSE
             || index.columnIds().stream().allMatch(restrictions::excludesNull));
   }

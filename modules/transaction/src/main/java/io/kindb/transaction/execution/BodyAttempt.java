@@ -64,6 +64,10 @@ final class BodyAttempt implements RowAccess {
 
   private final TransactionState state;
   private final Schema schema;
+
+  /** {@code schema}, without scans of the indexes that a fixed snapshot lacks. */
+  private final Schema planSchema;
+
   private final Cancellation cancellation;
   private final LockSettings lockSettings;
   private final AttemptMode.Access access;
@@ -90,7 +94,7 @@ final class BodyAttempt implements RowAccess {
   /** The tables of {@link #expandEarlierCascades}. */
   private Set<Integer> expandedTableIds;
 
-  /** Whether the first read was {@link #getRowToLock}, so that no other row selects the target. */
+  /** Whether the first read was {@link #getRowToLock} of the target, so no other row selects it. */
   private boolean locksFirstRead;
 
   /** Null unless the statement is an UPDATE or DELETE under READ COMMITTED. */
@@ -114,6 +118,10 @@ final class BodyAttempt implements RowAccess {
     expandedTableIds = pinnedView == null ? Set.of() : pinnedView.expandedTableIds;
     this.state = state;
     this.schema = schema;
+    planSchema =
+        targetSnapshot == null
+            ? schema
+            : targetSnapshot.selectPlanSchema(schema, snapshot.getTimestamp());
     this.snapshot = snapshot;
     cancellation = settings.cancellation();
     lockSettings = settings.lockSettings();
@@ -131,7 +139,7 @@ final class BodyAttempt implements RowAccess {
   @Override
   public Schema getSchema() {
     schemaUsed = true;
-    return schema;
+    return planSchema;
   }
 
   @Override
@@ -396,9 +404,12 @@ final class BodyAttempt implements RowAccess {
   public Promise<List<@Nullable Row>> getRowToLock(
       TableSchema table, @Nullable Object[] keyValues, RowLockMode mode) {
     byte[] key = table.getPrimaryKeyCodec().encodePrefix(keyValues);
-    locksFirstRead = readTables.isEmpty();
-    // In a read-only table, lockRows waits if the row exists.
-    if (key == null || table.getTable().state() == ElementState.READ_ONLY) {
+    locksFirstRead = readTables.isEmpty() && !mode.isReadLock();
+    // In a read-only table, lockRows waits if the row exists. A row that selects the targets of a
+    // write is read at their snapshot.
+    if (key == null
+        || table.getTable().state() == ElementState.READ_ONLY
+        || (targetSnapshot != null && mode.isReadLock())) {
       return getRows(table, List.<Object[]>of(keyValues));
     }
     state.checkLockable(table);
@@ -569,6 +580,10 @@ final class BodyAttempt implements RowAccess {
         : locks
             .finishBody(key -> writes.isWritten(key) || writes.findNewRow(key) != null)
             .map(_ -> this);
+  }
+
+  boolean hasLockRequest() {
+    return locks != null;
   }
 
   /** Returns whether a partition has accepted the catalog version on a request for locks. */

@@ -52,6 +52,9 @@ final class StatementRun<T> {
   /** How often a new catalog version has ended the body after its first read. */
   private int supersededCount;
 
+  /** Whether a new catalog version has repeated a body that requests locks. */
+  private boolean lockingBodySuperseded;
+
   private @Nullable BodyAttempt bodyAttempt;
   private @Nullable WriteAttempt writeAttempt;
 
@@ -130,6 +133,7 @@ final class StatementRun<T> {
     // An older snapshot may precede the backfill of an index or table that this version reads.
     if (bodyAttempt != null && bodyAttempt.getCatalogVersion() != schema.getVersion()) {
       supersededCount += result == null && bodyAttempt.getKeyReader().isVersionConfirmed() ? 1 : 0;
+      lockingBodySuperseded |= bodyAttempt.hasLockRequest();
       snapshotOutdated = true;
     }
     result = null;
@@ -145,6 +149,10 @@ final class StatementRun<T> {
         new BodyAttempt(
             state, schema, snapshot, settings, mode.access(), findPinnedView(), targetSnapshot);
     bodyAttempt = attempt;
+    // Pinned reads confirm no version, and an unconfirmed lock request fails on any newer one.
+    if (lockingBodySuperseded && snapshot.isCertain()) {
+      return attempt.confirmCatalog().then(_ -> body.run(attempt));
+    }
     return supersededCount >= MAX_SUPERSEDED_COUNT
             || (kind == StatementKind.IN_BLOCK
                 && (isRepeatableRead() || state.getTransactionSchema().hasUnexportedCopySource()))

@@ -95,6 +95,16 @@ final class TargetSnapshot {
     return fixed && timestamp != 0 && timestamp == attemptTimestamp;
   }
 
+  /**
+   * Returns the schema that plans an attempt. A scan of a new index would lose the fixed snapshot,
+   * which matters unless all targets are known.
+   */
+  Schema selectPlanSchema(Schema attemptSchema, long attemptTimestamp) {
+    return isFixedAt(attemptTimestamp) && precedesVersion(attemptSchema) && !targets.isComplete()
+        ? attemptSchema.restrictScansTo(requireNonNull(schema))
+        : attemptSchema;
+  }
+
   boolean precedesVersion(Schema attemptSchema) {
     return requireNonNull(schema).getVersion() < attemptSchema.getVersion();
   }
