@@ -11,7 +11,8 @@ searched the whole subquery again.
 **Fix.** The planner records the values that such a conjunct equates with the subquery's. `RowLocker` skips a row in which one has changed.
 
 **Limit.** For other comparisons, PostgreSQL's result depends on which row its plan met first. KinDB accepts any row. It also does
-so for a compared value that is volatile or contains a subquery, and for an equality inside a further subquery.
+so for a compared value that is volatile or contains a subquery. The planner does not know whether a subquery is
+volatile, and one row's evaluation has one result for it. `RowLockRecheckTest.semiJoinOnASubqueryValueIsRecheckedWithTheRowThatMatched` is expected to fail.
 
 **Cost.** Two more evaluations of each such value in a changed row; not measured.
 

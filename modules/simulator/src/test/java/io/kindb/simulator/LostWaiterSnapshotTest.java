@@ -121,7 +121,28 @@ class LostWaiterSnapshotTest extends RowLockTestBase {
     assertThat(format(fixture.awaitUnblocked(update))).isEqualTo("UPDATE 1");
   }
 
-  /** Release 0.2.0 keeps no lineage, which is the first 3 bytes of a new row's payload. */
+  @Test
+  void lineageIdentifiesNoTargetAmongManyInsertedRows() {
+    boolean[] clearsLineages = {true};
+    simulation.addCallObserver(
+        (_, _, request, _) -> {
+          if (clearsLineages[0]) {
+            clearLineages(request);
+          }
+        });
+    client.query("INSERT INTO jobs VALUES (50, 7)");
+    client.query("BEGIN; SELECT FROM jobs WHERE id = 50 FOR UPDATE");
+    var update = startBlocked(otherClient, "UPDATE jobs SET state = 1 WHERE state = 7");
+    thirdClient.query("INSERT INTO jobs VALUES (51, 7)");
+    clearsLineages[0] = false;
+    thirdClient.query("INSERT INTO jobs SELECT generate_series(100, 200), 7");
+    thirdClient.query("CREATE INDEX ON jobs (state)");
+    client.query("COMMIT");
+
+    assertThat(format(simulation.await(update))).isEqualTo("40001");
+  }
+
+  /** Sets the lineage, the first 3 bytes of a new row's payload, to 0. Release 0.2.0 keeps none. */
   private static void clearLineages(Object request) {
     if (request instanceof PartitionRequest.Envelope envelope
         && envelope.request() instanceof PartitionRequest.Prepare prepare) {

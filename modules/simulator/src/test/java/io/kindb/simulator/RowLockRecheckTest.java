@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -325,6 +326,12 @@ class RowLockRecheckTest extends RowLockTestBase {
     EXISTS (SELECT FROM projects p WHERE p.id = project_id OFFSET 0) | 3
     EXISTS (SELECT count(*) FROM projects p WHERE p.id = project_id) | 3
     EXISTS (SELECT FROM projects p WHERE code > project_id) | 3
+    EXISTS (SELECT FROM projects p JOIN projects q ON q.counter <= state WHERE p.id = project_id) | 3
+    EXISTS (SELECT FROM (SELECT id FROM projects WHERE counter <= state) p WHERE p.id = project_id) | 3
+    EXISTS (SELECT FROM generate_series(state, 2) g WHERE g = project_id) | 3
+    EXISTS (SELECT FROM projects p WHERE p.id = project_id AND random() < 2) | 3
+    EXISTS (SELECT FROM projects WHERE project_id IN (SELECT id FROM projects)) | 2
+    EXISTS (SELECT FROM projects p WHERE project_id + p.counter IN (SELECT id FROM projects)) | 3
     """)
   void semiJoinIsRecheckedWithTheRowThatMatched(String condition, int expectedRowCount) {
     for (String statementFormat :
@@ -401,6 +408,35 @@ class RowLockRecheckTest extends RowLockTestBase {
                     "UPDATE projects SET counter = 1 FROM generate_series(1, 4000) g WHERE code = 10 + g % 2 * 10")))
         .isEqualTo("UPDATE 2");
     assertThat(readCount[0]).isBetween(2, 400);
+  }
+
+  @Test
+  @ExpectedFailure("A recheck ignores the change of a compared value that contains a subquery")
+  void semiJoinOnASubqueryValueIsRecheckedWithTheRowThatMatched() {
+    client.query("BEGIN; UPDATE tasks SET project_id = 2 WHERE id = 11");
+    var delete =
+        startBlocked(
+            otherClient,
+            """
+            DELETE FROM tasks
+            WHERE (SELECT code FROM projects p WHERE p.id = project_id) IN (SELECT code FROM projects)""");
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(delete))).isEqualTo("DELETE 2");
+  }
+
+  @Test
+  void keyShareKeepsItsVersionAfterSeveralDeletedRows() {
+    client.query("INSERT INTO tasks SELECT generate_series(14, 30), NULL, 0");
+    cluster.waitUntilLatestVersionIsActive();
+    client.query(
+        "BEGIN; DELETE FROM tasks WHERE id < 17; UPDATE tasks SET state = 1 WHERE id < 20");
+    var query =
+        startBlocked(
+            otherClient, "SELECT id FROM tasks WHERE state = 0 ORDER BY id LIMIT 1 FOR KEY SHARE");
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(query))).isEqualTo("[[17]]");
   }
 
   @Test

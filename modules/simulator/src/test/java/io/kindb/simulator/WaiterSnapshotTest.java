@@ -197,6 +197,22 @@ class WaiterSnapshotTest extends RowLockTestBase {
   }
 
   @Test
+  void slowDeleteInABlockFollowsANewForeignKey() {
+    client.query("INSERT INTO holds VALUES (13, NULL)");
+    var delete =
+        startBlocked(
+            otherClient,
+            "BEGIN; DELETE FROM holds WHERE id = (SELECT max(id) FROM tasks WHERE pg_sleep(state + 1)::text = '')");
+    thirdClient.query("CREATE TABLE notes (hold_id int REFERENCES holds ON DELETE CASCADE)");
+    thirdClient.query("INSERT INTO notes VALUES (13)");
+
+    assertThat(format(simulation.await(delete))).isEqualTo("DELETE 1");
+    assertThat(format(otherClient.awaitResult("COMMIT"))).isEqualTo("COMMIT");
+    simulation.runFor(1_000);
+    assertThat(countRows("notes")).isZero();
+  }
+
+  @Test
   void deadlockVictimKeepsItsTargets() {
     client.query("BEGIN; SELECT FROM projects WHERE id = 3 FOR UPDATE");
     var delete = startBlocked(otherClient, "DELETE FROM projects WHERE id > (SELECT 1)");

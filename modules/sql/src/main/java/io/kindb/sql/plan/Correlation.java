@@ -74,14 +74,14 @@ final class Correlation {
         .addSlot(new Slot.Argument(slotsByArgument.size()), value.type(), value.typeModifier());
   }
 
-  /** Records the WHERE clause of a {@code select} without aggregates, windows or set functions. */
+  /** Records the WHERE clause of a {@code select} that PostgreSQL can plan as a semi-join. */
   void recordConjuncts(Query.Select select, List<BoundExpression> conjuncts) {
     conjunctsBySelect.put(select, conjuncts);
   }
 
   /**
    * Returns the expressions over the enclosing row that the WHERE clause of {@code select} equates
-   * with expressions over its own columns.
+   * with expressions over its own columns, or with those of a nested semi-join.
    */
   List<BoundExpression> listEquatedValues(Query.Body select) {
     List<BoundExpression> arguments = getArguments();
@@ -96,15 +96,18 @@ final class Correlation {
                 .filter(side -> side.containsMatch(slots::contains))
                 .toList();
         if (correlated.size() == 1 && context.collectColumns(correlated).isEmpty()) {
-          values.add(
-              correlated
-                  .getFirst()
-                  .rewrite(
-                      node -> slots.contains(node) ? arguments.get(slots.indexOf(node)) : null));
+          values.add(correlated.getFirst());
         }
+      } else if (context.collectColumns(List.of(conjunct)).isEmpty()) {
+        values.addAll(context.listSemiJoinKeys(conjunct));
       }
     }
-    return values;
+    return values.stream()
+        .map(
+            value ->
+                value.rewrite(
+                    node -> slots.contains(node) ? arguments.get(slots.indexOf(node)) : null))
+        .toList();
   }
 
   List<BoundExpression> getArguments() {

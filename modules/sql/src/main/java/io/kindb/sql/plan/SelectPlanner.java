@@ -38,6 +38,8 @@ final class SelectPlanner {
   private final KeyExpressions keyExpressions;
   private final ClauseBinder binder;
   private final OutputList outputs;
+
+  /** Null at the top level, and if FROM reads the enclosing row, which rules out a semi-join. */
   private final @Nullable Correlation correlation;
 
   SelectPlanner(Environment environment, Query query, Query.Select select) {
@@ -46,8 +48,8 @@ final class SelectPlanner {
     context = environment.context();
     fromBinder = new FromBinder(environment, query.lock());
     from = fromBinder.bindClause(select.from());
+    correlation = environment.getArguments().isEmpty() ? environment.correlation() : null;
     conjuncts = new ClauseBinder(from.scope(), "WHERE").bindConjuncts(select.where());
-    correlation = environment.correlation();
     calls = new CallCollector(fromBinder.getColumnCount() + select.groupBy().size());
     select.items().forEach(item -> refuseConditionalSetCalls(item.expression(), false));
     keyExpressions =
@@ -85,7 +87,8 @@ final class SelectPlanner {
     if (correlation != null
         && calls.isEmpty()
         && calls.getAggregates().isEmpty()
-        && select.having() == null) {
+        && select.having() == null
+        && conjuncts.stream().noneMatch(context::isVolatile)) {
       correlation.recordConjuncts(select, conjuncts);
     }
     boolean plainRows = !grouped && calls.isEmpty();

@@ -55,6 +55,7 @@ final class BodyLocks {
 
   private final TransactionState state;
   private final Set<Integer> tableIds = new IntArraySet(1);
+  private final Set<Integer> deletedTableIds = new IntArraySet(0);
   private final AttemptFence fence;
   private final AttemptLocks locks;
   private final Supplier<KeyReader> latestReaderFactory;
@@ -75,7 +76,7 @@ final class BodyLocks {
     this.snapshot = snapshot;
     this.state = state;
     catalogVersion = schema.getVersion();
-    fence = state.createFence(schema, tableIds);
+    fence = state.createFence(schema, tableIds, deletedTableIds);
     locks = state.createAttemptLocks(fence, cancellationCheck);
     latestReaderFactory =
         () -> new KeyReader(state.getGateway(), schema, null, fence, cancellationCheck);
@@ -255,6 +256,9 @@ final class BodyLocks {
     for (int index = 0; index < rows.size(); index++) {
       RowToLock row = rows.get(index);
       addTable(row.table().getId());
+      if (row.mode() == RowLockMode.DELETE) {
+        deletedTableIds.add(row.table().getId());
+      }
       // New storage gets no lock while a version with the old storage is live.
       if (row.table().getTable().state() != ElementState.PUBLIC) {
         throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
@@ -386,6 +390,10 @@ final class BodyLocks {
     }
     if (value == null) {
       return isDeleted(probe) ? null : row;
+    }
+    // Only the lock tells whether a key-share lock keeps the version that was read.
+    if (target.mode() == RowLockMode.KEY_SHARE) {
+      return row;
     }
     Row newest = target.table().getRowCodec().decodeRow(row.key(), value);
     return row.isSameRow(newest) && newest.version() > row.version() ? newest : row;

@@ -12,7 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * writes only those, which it identifies by their whole creation stamps.
  */
 final class OriginalTargets {
-  /** A lineage has 24 bits, so it tells a row only from this many others. */
+  /** A lineage has 24 bits, so it decides only this many pairs of a target and an unknown row. */
   private static final int MAX_IDENTIFYING_LINEAGE_COUNT = 64;
 
   private final LongSet creationStamps = new LongOpenHashSet(1);
@@ -23,6 +23,9 @@ final class OriginalTargets {
   private final LongSet lineages = new LongOpenHashSet(0);
   private int tableId;
   private boolean complete;
+
+  /** How many matching rows later attempts have skipped. */
+  private long skippedRowCount;
 
   void addRow(TableSchema table, Row row) {
     tableId = table.getId();
@@ -45,10 +48,17 @@ final class OriginalTargets {
     return complete && !containsLineage(row);
   }
 
-  /** Returns whether a plain scan has found few targets, and {@code row} has the lineage of one. */
+  void recordSkippedRows(int rowCount) {
+    skippedRowCount += rowCount;
+  }
+
+  /**
+   * Returns whether a plain scan has found few targets and few other rows, and {@code row} has the
+   * lineage of a target.
+   */
   boolean hasLineageOf(Row row) {
     return complete
-        && creationStamps.size() <= MAX_IDENTIFYING_LINEAGE_COUNT
+        && creationStamps.size() * (1 + skippedRowCount) <= MAX_IDENTIFYING_LINEAGE_COUNT
         && containsLineage(row);
   }
 

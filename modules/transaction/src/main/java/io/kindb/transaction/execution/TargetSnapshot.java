@@ -161,12 +161,15 @@ final class TargetSnapshot {
       return List.of();
     }
     // A node of cluster version 3 keeps no lineage.
-    return hasReplacedRows(table, attemptSchema) || !isVersion4Active()
-        ? List.of()
-        : IntStream.range(0, rows.size())
-            .filter(index -> targets.excludesRow(rows.get(index)))
-            .boxed()
-            .toList();
+    List<Integer> skippedIndexes =
+        hasReplacedRows(table, attemptSchema) || !isVersion4Active()
+            ? List.of()
+            : IntStream.range(0, rows.size())
+                .filter(index -> targets.excludesRow(rows.get(index)))
+                .boxed()
+                .toList();
+    targets.recordSkippedRows(skippedIndexes.size());
+    return skippedIndexes;
   }
 
   /** Precedes the locks of {@code rows}. Throws SQLSTATE 40001 if one must not be written. */

@@ -273,6 +273,12 @@ final class TransactionState {
    * locked tables nor those that {@code otherTableIds} holds at that time.
    */
   AttemptFence createFence(Schema schema, Set<Integer> otherTableIds) {
+    return createFence(schema, otherTableIds, Set.of());
+  }
+
+  /** As above. {@code deletedTableIds} count as written before their deletes are buffered. */
+  AttemptFence createFence(
+      Schema schema, Set<Integer> otherTableIds, Set<Integer> deletedTableIds) {
     if (!transactionSchema.followsLatestVersion()) {
       return new AttemptFence(gateway, schema);
     }
@@ -282,7 +288,9 @@ final class TransactionState {
         later -> {
           var lockedIds = new HashSet<>(otherTableIds);
           lockedIds.addAll(locks == null ? Set.of() : locks.listRelationIds());
-          return CheckedCatalog.isUnchanged(schema, later, buffer.listChangedTableIds(), lockedIds);
+          var writtenIds = new HashSet<>(deletedTableIds);
+          writtenIds.addAll(buffer.listChangedTableIds());
+          return CheckedCatalog.isUnchanged(schema, later, writtenIds, lockedIds);
         });
   }
 
