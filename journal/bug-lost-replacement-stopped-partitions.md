@@ -10,6 +10,9 @@
 
 **Rejected.** Removing an unreachable voter first passes through {A, B}. If that voter was only restarting, the loss of A alone would then stop the partition for good.
 
-**Cost.** None measured. It needs cluster version 4, and does not revive a partition that is already in this state. A move away from the leader's own node still has four plain voters, which do not survive the simultaneous loss of its source and its target.
+**Cost.** None measured. It needs cluster version 4, and does not revive a partition that is already in this state.
 
-**Test.** `MoveTest.survivesTheLossOfAReplacementDuringItsPromotion` failed before the fix.
+**Incomplete at first.** A move away from the leader's own node kept four plain voters, and an independent model tester (recovery) lost partitions by killing a leaving node together with its replacement.
+The leader now names itself as the old voter, and transfers its leadership within the joint configuration.
+
+**Tests.** `MoveTest.survivesTheLossOfAReplacementDuringItsPromotion` and `survivesTheLossOfALeaderAndItsReplacement` failed before their fixes.

@@ -156,11 +156,7 @@ final class MoveTest {
   @ValueSource(booleans = {false, true})
   void survivesTheLossOfAReplacementDuringItsPromotion(boolean restartsSurvivors) {
     TestCluster cluster = createCluster(7);
-    for (TestNode node : cluster.nodes) {
-      node.machine.kill();
-      node.clusterVersion = ClusterVersion.LATEST;
-      node.start();
-    }
+    upgradeNodes(cluster);
     cluster.moveGroup(GROUP_ID, List.of(1, 2, 3), 1);
     cluster.getNode(3).machine.kill();
     cluster.simulation.runFor(2_000);
@@ -187,6 +183,36 @@ final class MoveTest {
     cluster.moveGroup(GROUP_ID, List.of(1, 2, 5), 1);
     cluster.awaitConvergence();
     assertThat(cluster.getNode(5).getStateMachine(GROUP_ID).getCommandCount()).isEqualTo(101);
+  }
+
+  @Test
+  void survivesTheLossOfALeaderAndItsReplacement() {
+    TestCluster cluster = createCluster(7);
+    upgradeNodes(cluster);
+    cluster.moveGroup(GROUP_ID, List.of(1, 2, 3), 3);
+    cluster.awaitConvergence();
+    TestNode survivor = cluster.getNode(1);
+    long promotionIndex = survivor.getStatus(GROUP_ID).lastLogIndex() + 2;
+    cluster.getNode(3).getHost(GROUP_ID).reconfigureGroup(GROUP_ID, 1, List.of(1, 2, 4), 1);
+    cluster.simulation.runUntil(
+        () -> survivor.getStatus(GROUP_ID).lastLogIndex() >= promotionIndex);
+
+    cluster.getNode(3).machine.kill();
+    cluster.getNode(4).machine.kill();
+    cluster.simulation.runFor(5_000);
+
+    assertThat(cluster.findLeader(GROUP_ID)).isNotNull();
+    cluster.moveGroup(GROUP_ID, List.of(1, 2, 5), 1);
+    cluster.awaitConvergence();
+    assertThat(cluster.getNode(5).getStateMachine(GROUP_ID).getCommandCount()).isEqualTo(101);
+  }
+
+  private static void upgradeNodes(TestCluster cluster) {
+    for (TestNode node : cluster.nodes) {
+      node.machine.kill();
+      node.clusterVersion = ClusterVersion.LATEST;
+      node.start();
+    }
   }
 
   @Test

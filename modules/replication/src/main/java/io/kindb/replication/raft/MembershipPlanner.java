@@ -87,27 +87,32 @@ final class MembershipPlanner {
     if (removal != null) {
       return removal;
     }
+    if (current.learners().contains(state.localNodeId)
+        && !targetVoters.contains(state.localNodeId)
+        && current.voters().containsAll(targetVoters)) {
+      // The leader transfers its leadership next, and its successor removes it.
+      return null;
+    }
     Configuration union = createConfiguration(current.voters(), listNonVoters());
     return state.isQuorumReachable(union) ? union : null;
   }
 
   private @Nullable Configuration planVoterRemoval(List<Integer> candidateIds) {
     return listRemovableVoters(candidateIds).stream()
+        .filter(nodeId -> nodeId != state.localNodeId)
         .map(nodeId -> createConfiguration(removeNode(current.voters(), nodeId), listNonVoters()))
         .filter(state::isQuorumReachable)
         .findFirst()
         .orElse(null);
   }
 
-  /** Returns the unreachable ones first. */
+  /** Returns the unreachable ones first, and the leader last. */
   private List<Integer> listRemovableVoters(List<Integer> candidateIds) {
     return candidateIds.stream()
-        .filter(
-            nodeId ->
-                current.isVoter(nodeId)
-                    && nodeId != state.localNodeId
-                    && !targetVoters.contains(nodeId))
-        .sorted(Comparator.comparing(state.context::isReachable))
+        .filter(nodeId -> current.isVoter(nodeId) && !targetVoters.contains(nodeId))
+        .sorted(
+            Comparator.comparing((Integer nodeId) -> nodeId == state.localNodeId)
+                .thenComparing(state::isReachable))
         .toList();
   }
 
