@@ -72,6 +72,17 @@ public record ClusterImage(
         foundingVoters);
   }
 
+  /** Returns this image with its definitions as both {@code version} and its predecessor. */
+  public ClusterImage withCatalogVersion(long version) {
+    return new ClusterImage(
+        clusterId,
+        revision,
+        topology,
+        catalog.withVersion(version).withTransitional(catalog.transitional()),
+        catalog.withVersion(version - 1).withTransitional(catalog.transitional()),
+        foundingVoters);
+  }
+
   /** Returns the next revision. */
   public ClusterImage applyDelta(ImageDelta delta) {
     return switch (delta) {

@@ -14,6 +14,7 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -113,6 +114,20 @@ final class PartitionBroadcast {
   Promise<Unit> retirePredecessor(long version) {
     return advanceFence(
         listPartitionIds(), new Fence(version, version, version), 0, (_, _) -> true);
+  }
+
+  Promise<Unit> closeVersionsBelow(long version) {
+    return advanceFence(listPartitionIds(), new Fence(0, version, version), 0, (_, _) -> true);
+  }
+
+  Promise<Long> fetchMaxInstalledVersion() {
+    var versions = new ArrayList<Long>();
+    return advanceFence(
+            listPartitionIds(),
+            Fence.INITIAL,
+            0,
+            (_, status) -> versions.add(status.fence().installedVersion()))
+        .map(_ -> Collections.max(versions));
   }
 
   /** Brings the router's knowledge of the partitions' leaders up to date. */

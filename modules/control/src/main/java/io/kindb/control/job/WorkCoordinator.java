@@ -39,7 +39,6 @@ final class WorkCoordinator {
   private final Gateway gateway;
   private final Leadership leadership;
   private final PartitionBroadcast broadcast;
-  private final long catalogVersion;
   private final Work work;
   private final BitSet completedPartitionIds;
   private final Map<Worker, Integer> bufferBytesByWorker = new HashMap<>();
@@ -52,7 +51,6 @@ final class WorkCoordinator {
     this.work = work;
     this.completedPartitionIds = completedPartitionIds;
     broadcast = new PartitionBroadcast(leadership, gateway.router());
-    catalogVersion = leadership.getState().getCatalogVersion();
     // Yields for the first second, until every worker has reported whether it sees clients.
 
   }
@@ -124,6 +122,8 @@ final class WorkCoordinator {
   private Promise<Boolean> runTask(Worker worker, List<Cursor> cursors, long timeoutMillis) {
     int bufferBytes =
         Objects.requireNonNullElse(bufferBytesByWorker.remove(worker), ScanTask.MIN_BUFFER_BYTES);
+    // The step's version is renumbered if lost versions are skipped.
+    long catalogVersion = leadership.getState().getCatalogVersion();
     var task = new ScanTask(catalogVersion, work, bufferBytes, List.copyOf(cursors));
     long startMillis = gateway.loop().getMonotonicMillis();
     return gateway

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 public final class MetadataLeader {
 
   private static final long MIN_WATCH_TIMEOUT_MILLIS = 1_000;
+  private static final long ADOPTION_POLL_MILLIS = 50;
 
   private final Messenger messenger;
   private final RandomGenerator random;
@@ -49,7 +50,7 @@ public final class MetadataLeader {
     jobQueue = new JobQueue(gateway.loop(), leadership);
     jobRunner = new JobRunner(gateway, leadership);
     blockService = new BlockService(gateway.loop(), leadership);
-    imageAdopter = new ImageAdopter(messenger, leadership);
+    imageAdopter = new ImageAdopter(gateway, leadership);
     cascadeGate = new CascadeGate(gateway, leadership);
   }
 
@@ -79,16 +80,16 @@ public final class MetadataLeader {
 
   private Promise<MetadataResponse> dispatchRequest(int sourceNodeId, MetadataRequest request) {
     return switch (request) {
-      case MetadataRequest.Watch watch ->
-          imageAdopter
-              .adoptNewerImage(sourceNodeId, watch)
-              .then(_ -> watchImage(sourceNodeId, watch));
+      case MetadataRequest.Watch watch -> handleWatch(sourceNodeId, watch);
       case MetadataRequest.AdmitNode(NodeDescriptor node) -> admitNode(sourceNodeId, node);
       case MetadataRequest.ReportMove report -> {
         topologyManager.recordMove(report.groupId(), report.moveCount());
         yield Promise.of(new MetadataResponse.Done());
       }
-      case MetadataRequest.AcquireTurn(TransactionId requestId) -> jobQueue.acquireTurn(requestId);
+      case MetadataRequest.AcquireTurn(TransactionId requestId) ->
+          imageAdopter.isAdopting()
+              ? leadership.sleep(ADOPTION_POLL_MILLIS).map(_ -> new MetadataResponse.Pending())
+              : jobQueue.acquireTurn(requestId);
       case MetadataRequest.ReleaseTurn(TransactionId requestId) ->
           Promise.of(jobQueue.releaseTurn(requestId));
       case MetadataRequest.AwaitCascades await -> cascadeGate.awaitCascades(await);
@@ -146,6 +147,18 @@ public final class MetadataLeader {
                     : Promise.of(new MetadataResponse.Rejected()));
   }
 
+  /** A node that is ahead gets no update, so it is not ready, until its image is adopted. */
+  private Promise<MetadataResponse> handleWatch(int nodeId, MetadataRequest.Watch watch) {
+    topologyManager.recordHeartbeat(nodeId, watch.sender(), watch.servesReads(), watch.hasPins());
+    if (!imageAdopter.isAhead(watch)) {
+      return watchImage(watch);
+    }
+    imageAdopter.startAdoption(nodeId, watch);
+    return leadership
+        .waitUntil(() -> !imageAdopter.isAhead(watch), MetadataRequest.MAX_WAIT_MILLIS)
+        .map(_ -> new MetadataResponse.Pending());
+  }
+
   /**
    * A new catalog version is delivered at once. Other revisions first collect for an interval,
    * because joins and moves create several a second and each goes to every member.
@@ -153,8 +166,7 @@ public final class MetadataLeader {
    * <p>A revision answers all watches together. Their timeouts are random, so that the following
    * responses, and the pings that long polls cause, do not reach this node's network in bursts.
    */
-  private Promise<MetadataResponse> watchImage(int nodeId, MetadataRequest.Watch watch) {
-    topologyManager.recordHeartbeat(nodeId, watch.sender(), watch.servesReads(), watch.hasPins());
+  private Promise<MetadataResponse> watchImage(MetadataRequest.Watch watch) {
     long timeoutMillis = random.nextLong(MIN_WATCH_TIMEOUT_MILLIS, MetadataRequest.MAX_WAIT_MILLIS);
     long intervalMillis =
         Math.min(timeoutMillis, imageStore.getTopology().computeRequestIntervalMillis());

@@ -54,8 +54,13 @@ public sealed interface MetadataCommand {
   @Since(2)
   record ResolveBlock(long jobId, boolean committed) implements MetadataCommand {}
 
-  /** Continues from a node's {@code image}, if that has revisions which the log has lost. */
+  /**
+   * Continues from a node's {@code image}, if that has revisions which the log has lost.
+   *
+   * @param catalogVersion the number under which the log's own catalog supersedes that of {@code
+   *     image}, or 0 to take the later catalog
+   */
   @Tag(11)
   @Since(4)
-  record AdoptImage(ClusterImage image) implements MetadataCommand {}
+  record AdoptImage(ClusterImage image, long catalogVersion) implements MetadataCommand {}
 }

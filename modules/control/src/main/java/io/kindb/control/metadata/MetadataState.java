@@ -48,14 +48,20 @@ public record MetadataState(ClusterImage image, @Nullable Job job, List<JobResul
         && (catalogVersion > getCatalogVersion() ? job == null : revision > image.revision());
   }
 
+  /**
+   * Returns whether a node's {@code catalogVersion} is so far ahead that the partitions at this
+   * state's version refuse it, and so hold no write that depends on it.
+   */
+  public boolean canSkipCatalogVersion(long catalogVersion) {
+    return image.topology().clusterVersion() >= 4 && catalogVersion > getCatalogVersion() + 1;
+  }
+
   Transition applyCommand(MetadataCommand command) {
     var unchanged = new Transition(this, null);
     return switch (command) {
       case MetadataCommand.Found _ -> unchanged;
-      case MetadataCommand.AdoptImage(ClusterImage other) ->
-          canAdoptImage(other.revision(), other.catalog().version())
-              ? new Transition(new MetadataState(image.mergeImage(other), job, recentResults), null)
-              : unchanged;
+      case MetadataCommand.AdoptImage(ClusterImage other, long version) ->
+          adoptImage(other, version);
       case MetadataCommand.ChangeTopology(var change) -> applyDelta(change, job);
       case MetadataCommand.StartJob(JobHeader header, List<Step> steps) ->
           job == null && header.jobId() == getCatalogVersion() + 1
@@ -80,6 +86,16 @@ public record MetadataState(ClusterImage image, @Nullable Job job, List<JobResul
       case MetadataCommand.ResolveBlock(long jobId, boolean committed) ->
           resolveBlock(findJob(jobId), committed);
     };
+  }
+
+  private Transition adoptImage(ClusterImage other, long catalogVersion) {
+    ClusterImage newImage = image;
+    if (catalogVersion > getCatalogVersion()) {
+      newImage = image.withCatalogVersion(catalogVersion).mergeImage(other);
+    } else if (canAdoptImage(other.revision(), other.catalog().version())) {
+      newImage = image.mergeImage(other);
+    }
+    return new Transition(new MetadataState(newImage, job, recentResults), null);
   }
 
   private Transition startBatch(@Nullable Job blockJob, Batch batch) {

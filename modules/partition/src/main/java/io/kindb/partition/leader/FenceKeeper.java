@@ -50,6 +50,12 @@ final class FenceKeeper {
       leadership.context.fenceRefusalCount().increment();
       return new PartitionResponse.SenderBehind(minimumVersion);
     }
+    if (tag.version() > fence.installedVersion() + 1) {
+      // The predecessor was installed everywhere, so this leader is deposed, or the partition has
+      // lost a schema change and possibly its backfill.
+      leadership.context.fenceRefusalCount().increment();
+      return new PartitionResponse.PartitionBehind();
+    }
     if (tag.version() > fence.installedVersion()) {
       // Closing the predecessor too keeps its readers from values that only this version allows.
       proposeFence(new Fence(0, tag.version(), tag.version()));
