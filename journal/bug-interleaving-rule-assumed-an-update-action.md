@@ -7,6 +7,8 @@ references, finds none, and succeeds. No row dangles and no update is lost; [the
 `CHECK_OF_NEWEST_ROWS` did not excuse it. The rule excludes a key change that may write the other transaction's rows, and it assumed that of every
 table with an ON DELETE action. The SET NULL tables have no ON UPDATE action, so the rule now treats their key changes like those of NO ACTION.
 The rule also took a third session's `INSERT ... ON CONFLICT DO NOTHING` for a write of the parent, although that never changes an existing row.
+That exemption now needs both steps to write one table: an independent model tester (entries and operators) showed that it excused a cascading key change over a newly inserted child
+(`cascadingKeyChangeMayNotPassAChildInsertedWithDoNothing`).
 Its experiment on PostgreSQL is unchanged, and so is the database.
 
 Seed 722284 shows the same with a cascading DELETE, which waits for a child's delete and then succeeds. PostgreSQL gives 40001 only because it has waited: it succeeds

@@ -234,12 +234,12 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
 
   /** A write to a parent may also write its children, by an action. */
   private boolean mayWriteSameRow(Step keyChange, Step other) {
-    if (!other.sql().matches("(INSERT|UPDATE|DELETE).*") || other.sql().contains("DO NOTHING")) {
+    if (!other.sql().matches("(INSERT|UPDATE|DELETE).*")) {
       return false;
     }
     boolean writesChildren = writesChildren(keyChange);
     if (writesChildren == writesChildren(other)) {
-      return keyChange.mayNameSameRow(other);
+      return !other.sql().contains("DO NOTHING") && keyChange.mayNameSameRow(other);
     }
     return writesChildren
         ? trace.tables().changesChildrenOnDelete() && other.freesKey()

@@ -206,6 +206,28 @@ class WaitClassifierTest {
   }
 
   @Test
+  void cascadingKeyChangeMayNotPassAnInsertedChild() throws Exception {
+    assertThat(classifyKeyChangeAfterChildInsert("")).isEmpty();
+  }
+
+  @Test
+  void cascadingKeyChangeMayNotPassAChildInsertedWithDoNothing() throws Exception {
+    assertThat(classifyKeyChangeAfterChildInsert(" ON CONFLICT DO NOTHING")).isEmpty();
+  }
+
+  private static Optional<WaitExplanation> classifyKeyChangeAfterChildInsert(String onConflict)
+      throws Exception {
+    String children = CASCADE_TABLES.getChildren();
+    var steps =
+        List.of(
+            SNAPSHOT,
+            createWrite(0, "INSERT INTO " + children + " VALUES (9, 0, 5)" + onConflict),
+            createWrite(2, "UPDATE " + CASCADE_TABLES.getParents() + " SET id = 5 WHERE id = 0"),
+            createCommit(0));
+    return classifyLastStep(CASCADE_TABLES, steps, Map.of(0, DONE, 2, WRITTEN));
+  }
+
+  @Test
   void cascadeMayPassADeletedChildButNotAnUpdatedOne() throws Exception {
     String children = CASCADE_TABLES.getChildren();
     Step childDelete = createWrite(0, "DELETE FROM " + children + " WHERE id = 0");
