@@ -14,3 +14,6 @@ Found by independent model testers (clients and connectors, with fuzzers that co
 Cost: none.
 
 Tests: `rare_input_forms.test`, which also runs on PostgreSQL and failed before the fix, and `rare_forms_refused.test`.
+
+The octal rule then also applied to the unquoted `SET lock_timeout = 010`, as an independent model tester (entries and operators) found. The parser now drops the leading zeros
+of an unquoted integer. The test is in `rare_input_forms.test`.

@@ -48,6 +48,7 @@ import io.kindb.sql.ast.SessionStatement.SetParameter;
 import io.kindb.sql.ast.SessionStatement.SetTransaction;
 import io.kindb.sql.ast.SessionStatement.ShowParameter;
 import java.util.List;
+import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
 
 /** Converts SET, RESET, SHOW, DISCARD and DEALLOCATE. */
 final class SessionConverter {
@@ -92,7 +93,10 @@ final class SessionConverter {
     if (node.peekRule() == RULE_signediconst) {
       return node.readNextRule(SessionConverter::convertSettingValue);
     }
-    return sign + node.readText();
+    boolean isInteger = node.getNextToken().getType() == SQLParser.Integer;
+    String text = sign + node.readText();
+    // An unquoted integer is decimal, whereas a setting reads a leading zero as octal.
+    return isInteger ? text.replaceFirst("^(-?)0+(?=\\d)", "$1") : text;
   }
 
   private static SessionStatement convertSetAction(SyntaxNode node) {
