@@ -13,3 +13,6 @@ Cost: a client that sent `DISCARD ALL` together with other statements now gets P
 
 Tests, which failed before the fix: `transaction_modes.test`, `PortalTest.standaloneCommandIsRefusedInAnImplicitBlock` and
 `standaloneCommandsCommitBeforeSync`.
+
+Later, an independent model tester (entries and operators) changed the modes after `DEALLOCATE ALL`. PostgreSQL takes a snapshot for `DEALLOCATE`, `CLOSE` and `DISCARD`, so they now
+count as queries. `transaction_modes.test` has these cases too.

@@ -43,6 +43,13 @@ final class SessionCommands {
   }
 
   Promise<StatementResult> execute(SessionStatement statement, Interruption interruption) {
+    // PostgreSQL takes a snapshot for these. DISCARD ALL also ends its transaction there.
+    if (statement instanceof SessionStatement.Deallocate
+        || statement instanceof SessionStatement.CloseCursor
+        || (statement instanceof SessionStatement.Discard(var target)
+            && target != SessionStatement.Discard.Target.ALL)) {
+      block.recordQuery();
+    }
     return switch (statement) {
       case SessionStatement.Begin begin ->
           complete(begin.commandTag(), () -> beginBlock(begin.modes()));

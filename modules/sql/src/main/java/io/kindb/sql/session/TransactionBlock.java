@@ -109,12 +109,14 @@ final class TransactionBlock {
   }
 
   void setIsolation(String level, boolean isReset) {
-    if (transaction != null && !level.equals(getIsolation())) {
+    if (!level.equals(getIsolation())) {
       checkModesChangeable("SET TRANSACTION ISOLATION LEVEL must be called", isReset);
       if (stagedChanges != null) {
         throw SqlException.createUnsupported("changing the isolation level after LOCK TABLE");
       }
-      transaction.setIsolationLevel(parseIsolationLevel(level));
+      if (transaction != null) {
+        transaction.setIsolationLevel(parseIsolationLevel(level));
+      }
     }
     isolation = level;
   }
