@@ -19,3 +19,16 @@ If 0.2.0 takes over that state, through a snapshot or a downgrade, it leaves tho
 
 **Test.** `LongKeyTest.staleEntriesFitTheHeapOfEachReplicaAndSurviveRestarts` and `queuedStepsPauseAtTheLimitOfStaleEntries`.
 The stores that 0.2.0 left in both loops opened with 512 MB, finished their cascades without an exit, and passed `kindb check`.
+
+## Open: a replica of 0.2.0 diverges
+
+Found by an independent model tester (entries and operators). With 14,000 rows of three 4 kB entries and two of five 512 MB nodes down, a return to 0.2.0 or a joining node of it left 2 to 6 diverged replicas. No wrong row was seen.
+These designs were rejected without being built:
+
+| Design | Reason |
+|---|---|
+| No spilling below version 4, or a higher threshold | A leader of 0.2.0 bounds the queue only by its count, so the crash loop returns or the threshold is still reached |
+| Spilled keys inside a snapshot's image or the last checkpoint | The image is one array, in the heap of both its writer and 0.2.0 |
+| No snapshot while keys are spilled | Partitions can hold each other's stale entries, so their repairs could wait for each other |
+
+`LongKeyTest.version3StoresNoRelationThatItsReleaseWouldRetain` is expected to fail.

@@ -14,6 +14,7 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -62,6 +63,25 @@ class LongKeyTest {
     assertThat(connection.query("SELECT FROM links")).isEmpty();
     assertThat(cluster.listStoredRelationIds())
         .allMatch(id -> id >= 0 && id < Catalog.INITIAL.nextId());
+  }
+
+  @Test
+  @ExpectedFailure("version 3 has no way to keep stale entries outside the heap")
+  void version3StoresNoRelationThatItsReleaseWouldRetain() {
+    startCluster(3, 4);
+    createLinks("CASCADE", 1_200);
+    addDefaultAndIndexes("id, url", 1);
+    // These leaders, like one of 0.2.0, queue more than a small replica keeps in its heap.
+    restartWithBudget(16 * SMALL_BUDGET_BYTES);
+    simulation.setCallDelay(request -> isRemoval(request) ? 600_000 : 0);
+
+    connection.query("SET cascade_wait = 0");
+    connection.query("DELETE FROM workspaces");
+    simulation.runFor(10_000);
+    restartWithBudget(SMALL_BUDGET_BYTES);
+
+    assertThat(cluster.listStoredRelationIds()).allMatch(id -> id >= 0);
+    assertStaleEntriesFit();
   }
 
   @Test
