@@ -5,7 +5,17 @@ import io.kindb.runtime.MemoryReservation;
 
 /** Reserves memory for a statement, or fails it with the error that tells the client what to do. */
 public final class MemoryRefusals {
+  private static final String CONTENTION_MESSAGE_PREFIX =
+      "other statements hold this node's memory for ";
+
   private MemoryRefusals() {}
+
+  /** Returns whether {@code failure} reports an exceeded limit, or memory that others hold. */
+  public static boolean isRefusal(RuntimeException failure) {
+    return failure instanceof SqlException error
+        && (error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+            || String.valueOf(error.getMessage()).startsWith(CONTENTION_MESSAGE_PREFIX));
+  }
 
   /**
    * Resizes {@code reservation}. Throws SQLSTATE 54000 if {@code byteCount} can never be granted,
@@ -21,8 +31,7 @@ public final class MemoryRefusals {
   /** Returns the error for memory that others hold. */
   public static SqlException createRefusal(MemoryClass memoryClass) {
     return new SqlException(
-        SqlState.SERIALIZATION_FAILURE,
-        "other statements hold this node's memory for " + describeUse(memoryClass));
+        SqlState.SERIALIZATION_FAILURE, CONTENTION_MESSAGE_PREFIX + describeUse(memoryClass));
   }
 
   private static void checkLimit(MemoryReservation reservation, long byteCount) {

@@ -89,7 +89,7 @@ class OperatorMemoryTest extends MemoryTestBase {
     client.executeQuery("CREATE TABLE files (id int PRIMARY KEY, body text)");
     client.executeQuery("INSERT INTO files SELECT generate_series(1, 20), repeat('x', 200000)");
     String sql =
-        "SELECT sum(length(body)) FROM members JOIN files ON id IN (%s) WHERE project_id < 65"
+        "SELECT sum(length(body)) FROM members, LATERAL (SELECT body FROM files WHERE id IN (%s) OFFSET 0) f WHERE project_id < 65"
             .formatted(formatList("user_id + %d", 20));
 
     assertThat(
@@ -136,6 +136,46 @@ class OperatorMemoryTest extends MemoryTestBase {
             client.queryValue(
                 "SELECT count(*) FROM generate_series(1, 64) g, unnest(ARRAY[repeat('x', 2000000 + g)])"))
         .isEqualTo("64");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXISTS (SELECT FROM unnest(%s) w WHERE w = 'word')",
+        "(SELECT w FROM unnest(%s) w LIMIT 1) = 'word'",
+        "EXISTS (WITH RECURSIVE r (w) AS (SELECT '' UNION ALL SELECT u FROM r, unnest(%s) u) SELECT FROM r WHERE w = 'word')"
+      })
+  void subqueryThatStopsEarlyReleasesItsArguments(String condition) {
+    String sql =
+        "SELECT count(*) FROM generate_series(1, 600) g WHERE "
+            + condition.formatted("string_to_array(repeat('word ', 1500) || g, ' ')");
+
+    assertThat(client.queryValue(sql)).isEqualTo("600");
+  }
+
+  @Test
+  void joinReadsWideKeyListsOneAtATimeAfterARefusal() {
+    client.executeQuery("CREATE TABLE files (id int PRIMARY KEY, body text)");
+    client.executeQuery("INSERT INTO files SELECT generate_series(2, 41), repeat('x', 16000)");
+    String sql =
+        "SELECT sum(length(body)) FROM members JOIN files ON id IN (%s) WHERE project_id < 65"
+            .formatted(formatList("user_id + %d", 40));
+
+    assertThat(client.queryValue(sql)).isEqualTo(Integer.toString(64 * 40 * 16_000));
+  }
+
+  @Test
+  @ExpectedFailure("a lookup holds the rows of up to 1,024 keys together, whatever their size")
+  void selfJoinReadsAKeyListOfWideRowsInParts() {
+    client.executeQuery("CREATE TABLE files (id int PRIMARY KEY, body text)");
+    for (int id = 1; id <= 16; id++) {
+      client.executeQuery("INSERT INTO files VALUES (%d, repeat('x', 1000000))".formatted(id));
+    }
+    String sql =
+        "SELECT sum(length(a.body) + length(b.body)) FROM files a JOIN files b USING (id) WHERE a.id IN (%s)"
+            .formatted(formatList("%d", 16));
+
+    assertThat(catchThrowableOfType(SqlException.class, () -> client.executeQuery(sql))).isNull();
   }
 
   @Test

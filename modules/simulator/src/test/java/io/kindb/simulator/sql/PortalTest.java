@@ -386,6 +386,15 @@ class PortalTest extends TwoSessionTestBase {
   }
 
   @Test
+  @ExpectedFailure("a lateral subquery does not wait for the demand of a portal")
+  void lateralSubqueryLocksOnlyTheFetchedRows() {
+    suspendPortal(
+        "SELECT id FROM generate_series(1, 3) g, LATERAL (SELECT id FROM t WHERE id = g FOR UPDATE) s");
+
+    assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE SKIP LOCKED")).hasSize(2);
+  }
+
+  @Test
   void portalWhoseUnsentRowsLostTheirLocksIsRefused() {
     rollbackFirstExecute("SELECT DISTINCT id FROM (SELECT id FROM t FOR UPDATE) s", 1);
 

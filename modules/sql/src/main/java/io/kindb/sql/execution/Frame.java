@@ -19,8 +19,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -54,12 +56,16 @@ public final class Frame extends SessionEvaluation {
   private final StatementExecution execution;
   private final @Nullable Object[] arguments;
   private final int depth;
+  private @Nullable Frame parent;
+  private @Nullable Set<Frame> openChildren;
+  private boolean closed;
   private @Nullable RowEvaluation evaluation;
   private @Nullable VolatileResults volatileResults;
   private @Nullable HeldBatches heldBatches;
   private List<@Nullable Object[]> workingRows = List.of();
   private long reservedBytes;
   private boolean stableOrderRequired;
+  private boolean callsOnDemand;
 
   /** The size of the values that were computed for the current batch. */
   private long computedBytes;
@@ -82,26 +88,49 @@ public final class Frame extends SessionEvaluation {
   Frame openChild(@Nullable Object[] childArguments) {
     var child = new Frame(execution, childArguments, depth + 1);
     child.workingRows = workingRows;
-    child.stableOrderRequired = stableOrderRequired;
-    return child;
+    return addChild(child);
   }
 
   /** Returns a frame for one run of a recursive term, which reads {@code rows}. */
   Frame openIteration(List<@Nullable Object[]> rows) {
     var iteration = new Frame(execution, arguments, depth);
     iteration.workingRows = rows;
-    iteration.stableOrderRequired = stableOrderRequired;
-    return iteration;
+    return addChild(iteration);
+  }
+
+  private Frame addChild(Frame child) {
+    child.stableOrderRequired = stableOrderRequired;
+    child.parent = this;
+    if (openChildren == null) {
+      openChildren = new LinkedHashSet<>();
+    }
+    openChildren.add(child);
+    return child;
   }
 
   List<@Nullable Object[]> getWorkingRows() {
     return workingRows;
   }
 
+  /**
+   * Releases the memory of this frame and its descendants. A read that is still in progress can
+   * reserve more, so its owner closes the frame again afterwards.
+   */
   void close() {
+    closed = true;
+    if (openChildren != null) {
+      List.copyOf(openChildren).forEach(Frame::close);
+    }
+    if (parent != null) {
+      requireNonNull(parent.openChildren).remove(this);
+    }
     releaseBatches(null);
     execution.releaseMemory(reservedBytes);
     reservedBytes = 0;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   StatementExecution getExecution() {
@@ -311,7 +340,13 @@ public final class Frame extends SessionEvaluation {
 
   /** See {@link Effects#requiresSingleRows}. */
   boolean requiresSingleRows(List<BoundExpression> expressions) {
-    return Effects.collectEffects(execution.getSlots(), expressions).requiresSingleRows(execution);
+    Effects effects = Effects.collectEffects(execution.getSlots(), expressions);
+    return effects.requiresSingleRows(execution) || (callsOnDemand && !effects.calls().isEmpty());
+  }
+
+  /** Declares that the consumer of this frame's rows may stop at any of them. */
+  void requireCallsOnDemand() {
+    callsOnDemand = true;
   }
 
   /** Splits {@code items} into chunks whose reads may be in progress together. */
@@ -429,11 +464,14 @@ public final class Frame extends SessionEvaluation {
         row ->
             execution.getReservedBytes() < maxBytes
                 ? opener.apply(row).prefetch()
-                : ConcatenatedSource.of(
-                    List.of(Collections.singletonList(row)),
-                    singleRow ->
-                        RowSource.defer(
-                            evaluateRows(singleRow, opener::apply).map(List::getFirst))));
+                : openOnDemand(row, opener));
+  }
+
+  /** Returns a source that applies {@code opener} to {@code row} at its first read. */
+  RowSource openOnDemand(@Nullable Object[] row, Function<@Nullable Object[], RowSource> opener) {
+    return ConcatenatedSource.of(
+        List.of(Collections.singletonList(row)),
+        singleRow -> RowSource.defer(evaluateRows(singleRow, opener::apply).map(List::getFirst)));
   }
 
   /** Releases what the cursors of {@code scan} hold, or everything if it is null. */
@@ -461,6 +499,9 @@ public final class Frame extends SessionEvaluation {
   }
 
   void releaseRow(@Nullable Object[] row) {
+    if (closed) {
+      return;
+    }
     long byteCount = HeapSizes.estimateRowBytes(row);
     execution.releaseMemory(byteCount);
     reservedBytes -= byteCount;

@@ -49,10 +49,18 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    Matcher matcher = right.open(frame);
+    LateralInput limitedInput =
+        rowLimit != NO_LIMIT && right instanceof LateralInput lateral && lateral.hasCalls()
+            ? lateral
+            : null;
+    Matcher matcher =
+        limitedInput == null
+            ? right.open(frame)
+            : limitedInput.openMatcher(frame, /* callsOnDemand= */ true);
     RowSource leftRows = left.openMeasuredExpecting(frame, rowLimit);
     boolean isSerial =
-        frame.requiresSingleRows(List.of(condition))
+        limitedInput != null
+            || frame.requiresSingleRows(List.of(condition))
             || (right instanceof LateralInput
                 && frame.getExecution().getSlots().stream().anyMatch(Effects::isSerialCall));
     var window =

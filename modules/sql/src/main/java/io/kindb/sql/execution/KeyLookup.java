@@ -1,6 +1,7 @@
 package io.kindb.sql.execution;
 
 import io.kindb.catalog.HeapSizes;
+import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.Table;
 import io.kindb.runtime.Promise;
 import java.util.ArrayList;
@@ -63,11 +64,46 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
     if (key.hasMultipleValues()) {
       // An anti join abandons the sources of its previous rows.
       frame.releaseBatches(this);
-      return frame.openSources(outerRows, row -> openForRow(frame, row));
+      return openKeyLists(frame, outerRows);
     }
     return frame
         .evaluateRows(outerRows, row -> key.evaluateKeys(frame, row))
         .then(keyLists -> readTogether(frame, keyLists));
+  }
+
+  /** If the concurrent reads exceed the statement's memory, each list is read again alone. */
+  private Promise<List<RowSource>> openKeyLists(Frame frame, List<@Nullable Object[]> outerRows) {
+    var refusals = new ArrayList<Promise<Boolean>>();
+    return frame
+        .openSources(
+            outerRows,
+            row -> {
+              RowSource rows = openForRow(frame, row);
+              Promise<List<@Nullable Object[]>> firstBatch = rows.readBatch();
+              refusals.add(
+                  firstBatch.handle(
+                      _ -> Promise.of(false),
+                      failure -> Promise.of(MemoryRefusals.isRefusal(failure))));
+              return rows.prependBatch(firstBatch);
+            })
+        .then(
+            sources ->
+                outerRows.size() == 1
+                        || frame.getExecution().getSlots().stream().anyMatch(Slot::hasSideEffects)
+                    ? Promise.of(sources)
+                    : Promise.all(List.copyOf(refusals))
+                        .map(
+                            refused ->
+                                refused.contains(true)
+                                    ? reopenOnDemand(frame, outerRows)
+                                    : sources));
+  }
+
+  private List<RowSource> reopenOnDemand(Frame frame, List<@Nullable Object[]> outerRows) {
+    frame.releaseBatches(this);
+    return outerRows.stream()
+        .map(outerRow -> frame.openOnDemand(outerRow, row -> openForRow(frame, row)))
+        .toList();
   }
 
   private Promise<List<RowSource>> readTogether(

@@ -1,19 +1,44 @@
 package io.kindb.sql.execution;
 
 import io.kindb.sql.expression.BoundExpression;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The right side of a join that runs again for each left row, with {@code arguments} from it. */
-public record LateralInput(Operator input, List<BoundExpression> arguments, ColumnRange columns)
+/**
+ * The right side of a join that runs again for each left row, with {@code arguments} from it.
+ *
+ * @param hasCalls whether {@code input} has {@link Effects#calls}
+ */
+public record LateralInput(
+    Operator input, List<BoundExpression> arguments, ColumnRange columns, boolean hasCalls)
     implements Join.Input {
   @Override
   public Join.Matcher open(Frame frame) {
-    return leftRows -> frame.openSources(leftRows, leftRow -> openForRow(frame, leftRow));
+    return openMatcher(frame, /* callsOnDemand= */ false);
   }
 
-  private RowSource openForRow(Frame frame, @Nullable Object[] leftRow) {
-    Frame child = frame.openChild(frame.evaluateAll(arguments, leftRow));
+  /** With {@code callsOnDemand}, {@code input} makes its calls only for the rows that are read. */
+  Join.Matcher openMatcher(Frame frame, boolean callsOnDemand) {
+    var children = new ArrayList<Frame>();
+    return leftRows -> {
+      // An anti join abandons the sources of its previous rows.
+      children.forEach(Frame::close);
+      children.clear();
+      return frame.openSources(
+          leftRows,
+          leftRow -> {
+            Frame child = frame.openChild(frame.evaluateAll(arguments, leftRow));
+            children.add(child);
+            if (callsOnDemand) {
+              child.requireCallsOnDemand();
+            }
+            return openForRow(child, leftRow);
+          });
+    };
+  }
+
+  private RowSource openForRow(Frame child, @Nullable Object[] leftRow) {
     RowSource source =
         input
             .openMeasured(child, Operator.NO_LIMIT)
@@ -23,7 +48,7 @@ public record LateralInput(Operator input, List<BoundExpression> arguments, Colu
             .readBatch()
             .map(
                 batch -> {
-                  if (batch.isEmpty()) {
+                  if (batch.isEmpty() || child.isClosed()) {
                     child.close();
                   }
                   return batch;

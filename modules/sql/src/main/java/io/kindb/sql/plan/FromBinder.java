@@ -9,6 +9,7 @@ import io.kindb.sql.ast.Query;
 import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.execution.ColumnRange;
+import io.kindb.sql.execution.Effects;
 import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.TableSource;
 import io.kindb.sql.execution.Values;
@@ -26,6 +27,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +114,17 @@ final class FromBinder {
 
   /** {@code lateralScope} holds the items before {@code item}. */
   private Items bindItem(FromItem item, Scope lateralScope) {
+    Supplier<Effects> effects = context.recordEffects();
+    Items items = dispatchItem(item, lateralScope);
+    return items.tree instanceof JoinTree.Derived derived && !effects.get().calls().isEmpty()
+        ? new Items(
+            new JoinTree.Derived(
+                derived.operator(), derived.arguments(), derived.range(), /* hasCalls= */ true),
+            items.scope)
+        : items;
+  }
+
+  private Items dispatchItem(FromItem item, Scope lateralScope) {
     return switch (item) {
       case FromItem.Relation relation -> bindRelation(relation);
       case FromItem.DerivedTable table -> {

@@ -209,7 +209,7 @@ final class JoinPlanner {
     return new Join(
         Join.Type.INNER,
         nullRow,
-        new LateralInput(rows, derived.arguments(), derived.range()),
+        new LateralInput(rows, derived.arguments(), derived.range(), derived.hasCalls()),
         BoundConstant.TRUE);
   }
 
@@ -275,7 +275,10 @@ final class JoinPlanner {
       List<BoundExpression> filters = planner.selectConjuncts(conditions);
       return new Step(
           new LateralInput(
-              planner.planRows(filters, readColumns), derived.arguments(), derived.range()),
+              planner.planRows(filters, readColumns),
+              derived.arguments(),
+              derived.range(),
+              derived.hasCalls()),
           removeAll(conditions, filters),
           DERIVED_ROWS,
           0);

@@ -19,8 +19,13 @@ sealed interface JoinTree {
   /**
    * Computed rows. If there are {@code arguments}, they are computed for each row that has those.
    */
-  record Derived(Operator operator, List<BoundExpression> arguments, ColumnRange range)
-      implements JoinTree {}
+  record Derived(
+      Operator operator, List<BoundExpression> arguments, ColumnRange range, boolean hasCalls)
+      implements JoinTree {
+    Derived(Operator operator, List<BoundExpression> arguments, ColumnRange range) {
+      this(operator, arguments, range, false);
+    }
+  }
 
   /** A join. A RIGHT join is a LEFT one with its sides swapped. */
   record Joined(
