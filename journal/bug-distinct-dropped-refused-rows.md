@@ -12,4 +12,4 @@ It now also keeps the results of the row's volatile calls.
 
 **Cost.** None.
 
-**Test.** The first case of `RefusedRowsTest.refusesRetainedValuesBeyondTheShare`, which returned a count instead of 54000.
+**Test.** The case with a subquery in `RefusedRowsTest.refusesRetainedValuesBeyondTheShare`, which returned a count instead of 54000.

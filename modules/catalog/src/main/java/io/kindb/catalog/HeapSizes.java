@@ -1,6 +1,7 @@
 package io.kindb.catalog;
 
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class HeapSizes {
         + switch (value) {
           case null -> 0;
           case String text -> ARRAY_BYTES + text.length();
+          case ByteBuffer buffer -> ARRAY_BYTES + BOXED_BYTES + buffer.capacity();
           case byte[] bytes -> BOXED_BYTES + bytes.length;
           case BigDecimal number -> ARRAY_BYTES + number.precision() / 2;
           case Object[] nestedRow -> estimateRowBytes(nestedRow);

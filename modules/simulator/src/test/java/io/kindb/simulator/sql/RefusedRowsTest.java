@@ -13,6 +13,7 @@ class RefusedRowsTest extends MemoryTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "SELECT count(*) FROM (SELECT DISTINCT (g || repeat('x', 30000))::bytea FROM generate_series(1, 2000) g) s",
         "SELECT count(*), (SELECT 1) FROM (SELECT DISTINCT left(g || repeat('x', 2000000), 300000) FROM generate_series(1, 60) g) s",
         "SELECT count(*) FROM (SELECT FROM generate_series(1, 2000) g GROUP BY g HAVING max(g || repeat('x', 30000)) > '') t",
         "SELECT count(*) FROM generate_series(1, 2) a LEFT JOIN generate_series(1, 2000) b ON a::text = b || repeat('x', 30000)",
