@@ -7,7 +7,8 @@
 **Cause.** PostgreSQL plans no semi-join if the subquery's `FROM` reads the enclosing row, or its `WHERE` is volatile. It does plan nested ones.
 
 **Fix.** The planner records no compared value in the first two cases, and passes on those of a nested semi-join that reads only the enclosing row.
+An equality has no compared value if both sides read that row, also through a subquery.
 
 **Cost.** None known.
 
-**Test.** Five new cases of `RowLockRecheckTest.semiJoinIsRecheckedWithTheRowThatMatched` failed before the fix.
+**Test.** Six new cases of `RowLockRecheckTest.semiJoinIsRecheckedWithTheRowThatMatched` failed before the fix.

@@ -328,6 +328,7 @@ class RowLockRecheckTest extends RowLockTestBase {
     EXISTS (SELECT FROM projects p WHERE code > project_id) | 3
     EXISTS (SELECT FROM projects p JOIN projects q ON q.counter <= state WHERE p.id = project_id) | 3
     EXISTS (SELECT FROM (SELECT id FROM projects WHERE counter <= state) p WHERE p.id = project_id) | 3
+    EXISTS (SELECT FROM projects WHERE project_id = (SELECT id FROM projects q WHERE q.id = project_id)) | 3
     EXISTS (SELECT FROM generate_series(state, 2) g WHERE g = project_id) | 3
     EXISTS (SELECT FROM projects p WHERE p.id = project_id AND random() < 2) | 3
     EXISTS (SELECT FROM projects WHERE project_id IN (SELECT id FROM projects)) | 2

@@ -213,6 +213,38 @@ class WaiterSnapshotTest extends RowLockTestBase {
   }
 
   @Test
+  void slowUpdateThatHasNotWaitedFollowsATableSwap() {
+    client.query("INSERT INTO holds VALUES (13, NULL)");
+    var update =
+        startBlocked(
+            otherClient,
+            "BEGIN; UPDATE holds SET task_id = NULL WHERE id = (SELECT max(id) FROM tasks WHERE pg_sleep(state + 1)::text = '')");
+    thirdClient.query(
+        """
+        BEGIN; LOCK TABLE holds; CREATE TABLE new_holds (id int PRIMARY KEY, task_id int);
+        INSERT INTO new_holds TABLE holds; ALTER TABLE holds RENAME TO old_holds;
+        ALTER TABLE new_holds RENAME TO holds; COMMIT""");
+
+    assertThat(format(simulation.await(update))).isEqualTo("UPDATE 1");
+  }
+
+  @Test
+  void slowInsertOutlastsFrequentUnrelatedSchemaChanges() {
+    client.query("CREATE TABLE archive (id int PRIMARY KEY)");
+    var insert =
+        startBlocked(
+            otherClient,
+            "INSERT INTO archive SELECT id FROM tasks WHERE pg_sleep(state + 0.4)::text = ''");
+    for (int index = 0; index < 60 && !insert.isDone(); index++) {
+      thirdClient.query("CREATE TABLE unrelated_%d (id int)".formatted(index));
+      simulation.runFor(300);
+    }
+
+    assertThat(insert.isDone()).isTrue();
+    assertThat(format(insert.getValue())).isEqualTo("INSERT 0 3");
+  }
+
+  @Test
   void deadlockVictimKeepsItsTargets() {
     client.query("BEGIN; SELECT FROM projects WHERE id = 3 FOR UPDATE");
     var delete = startBlocked(otherClient, "DELETE FROM projects WHERE id > (SELECT 1)");

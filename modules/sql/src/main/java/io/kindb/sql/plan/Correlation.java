@@ -92,9 +92,7 @@ final class Correlation {
       if (conjunct instanceof BoundComparison comparison
           && comparison.operator() == ComparisonOperator.EQUAL) {
         List<BoundExpression> correlated =
-            comparison.operands().stream()
-                .filter(side -> side.containsMatch(slots::contains))
-                .toList();
+            comparison.operands().stream().filter(this::readsArgument).toList();
         if (correlated.size() == 1 && context.collectColumns(correlated).isEmpty()) {
           values.add(correlated.getFirst());
         }
@@ -108,6 +106,16 @@ final class Correlation {
                 value.rewrite(
                     node -> slots.contains(node) ? arguments.get(slots.indexOf(node)) : null))
         .toList();
+  }
+
+  /** Returns whether {@code expression} or one of its subqueries reads the enclosing row. */
+  private boolean readsArgument(BoundExpression expression) {
+    return expression.containsMatch(
+        node ->
+            node instanceof BoundSlot slot
+                && (slotsByArgument.containsValue(slot)
+                    || outerScope.environment().context().getSlot(slot).operands().stream()
+                        .anyMatch(this::readsArgument)));
   }
 
   List<BoundExpression> getArguments() {

@@ -354,6 +354,10 @@ final class BodyAttempt implements RowAccess {
             .anyMatch(table -> selection.hasReplacedRows(table, schema))) {
       throw keys.restartWithCertainty();
     }
+    // A refused request would count as a wait, and restrict the next attempt to these targets.
+    if (locks == null && !retryDisabled && hasAlteredTable(rows)) {
+      throw new RetryException(RetryException.Reason.STALE_CATALOG);
+    }
     selection.recordLockRequest(rows, schema, snapshot.getTimestamp());
     return (policy == WaitPolicy.WAIT && !canWait(selection)
             ? getLocks().tryLockRows(rows, this::restartBeforeWait)
@@ -363,6 +367,18 @@ final class BodyAttempt implements RowAccess {
               selection.recordVersions(rows, versions);
               return versions;
             });
+  }
+
+  /** Returns whether this node knows a catalog version that alters a table of {@code rows}. */
+  private boolean hasAlteredTable(List<RowToLock> rows) {
+    Schema latest = state.getGateway().getLatestSchema();
+    return latest.getVersion() > schema.getVersion()
+        && state.getTransactionSchema().followsLatestVersion()
+        && rows.stream()
+            .map(RowToLock::table)
+            .distinct()
+            .anyMatch(
+                table -> SchemaAdoption.isAltered(table, schema, latest, keys.getLockHistory()));
   }
 
   /** Returns whether the attempt's targets are recorded, and can be found again after a wait. */

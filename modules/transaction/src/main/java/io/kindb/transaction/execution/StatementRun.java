@@ -55,6 +55,9 @@ final class StatementRun<T> {
   /** Whether a new catalog version has repeated a body that requests locks. */
   private boolean lockingBodySuperseded;
 
+  /** Whether one has repeated a body that reads. The commit of an insert plan passes no version. */
+  private boolean readingBodySuperseded;
+
   private @Nullable BodyAttempt bodyAttempt;
   private @Nullable WriteAttempt writeAttempt;
 
@@ -133,6 +136,7 @@ final class StatementRun<T> {
     // An older snapshot may precede the backfill of an index or table that this version reads.
     if (bodyAttempt != null && bodyAttempt.getCatalogVersion() != schema.getVersion()) {
       supersededCount += result == null && bodyAttempt.getKeyReader().isVersionConfirmed() ? 1 : 0;
+      readingBodySuperseded |= bodyAttempt.getKeyReader().isVersionConfirmed();
       lockingBodySuperseded |= bodyAttempt.hasLockRequest();
       snapshotOutdated = true;
     }
@@ -179,6 +183,7 @@ final class StatementRun<T> {
     InsertPlan insertPlan = writes.findInsertPlan();
     // The request of the plan is reused, so an attempt must not add conditions to it.
     if (insertPlan != null
+        && !readingBodySuperseded
         && !mode.verifies()
         && !mode.isLocking()
         && settings.commitGuard().listConditions().isEmpty()) {
