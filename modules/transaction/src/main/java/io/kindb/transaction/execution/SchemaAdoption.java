@@ -25,6 +25,7 @@ import io.kindb.transaction.buffer.BufferConverter;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
+import io.kindb.transaction.constraint.Edges;
 import io.kindb.transaction.constraint.WriteScope;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
@@ -56,12 +57,13 @@ final class SchemaAdoption {
     WriteBuffer buffer = scope.buffer();
     var alteredTables = new ArrayList<TableSchema>();
     // A rollback to a savepoint can restore any change, so not only the net effect counts.
-    for (TableSchema table :
+    List<TableSchema> writtenTables =
         buffer.listChanges().stream()
             .map(RowChange::tableId)
             .distinct()
             .map(previous::getTable)
-            .toList()) {
+            .toList();
+    for (TableSchema table : writtenTables) {
       if (!isSameDefinition(table, getSuccessor(table, previous, scope))) {
         alteredTables.add(table);
       }
@@ -81,6 +83,28 @@ final class SchemaAdoption {
     }
     alteredTables.forEach(table -> checkWrittenColumns(scope, table));
     alteredTables.forEach(table -> convertRows(scope, table));
+    writtenTables.forEach(table -> checkUpdateActions(scope, table));
+  }
+
+  /** Throws if a buffered key change of {@code table} has missed a new ON UPDATE action. */
+  private static void checkUpdateActions(WriteScope scope, TableSchema table) {
+    List<Action> earlierActions = listActions(table.getChildEdges());
+    for (Edge edge : scope.schema().getTable(table.getId()).getChildEdges()) {
+      if (edge.getForeignKey().onUpdate() != ReferentialAction.NO_ACTION
+          && !earlierActions.containsAll(listActions(List.of(edge)))
+          && scope.buffer().listChanges().stream()
+              .anyMatch(change -> changesReferencedKey(change, edge))) {
+        throw createAlteredError(table);
+      }
+    }
+  }
+
+  private static boolean changesReferencedKey(RowChange change, Edge edge) {
+    return change.tableId() == edge.getParent().getId()
+        && change.base() != null
+        && (change.rekeyed()
+            || (change.row() != null
+                && Edges.changesReferencedValues(edge, change.base(), change.row())));
   }
 
   /**

@@ -1,0 +1,44 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlState;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An open transaction has updated a parent when another session adds an ON UPDATE action. */
+class KeyChangeBesideMigrationTest extends TwoClientTestBase {
+  @BeforeEach
+  void createTables() {
+    client.query(
+        "CREATE TABLE teams (id int PRIMARY KEY, code int UNIQUE, name text); CREATE TABLE tasks (id int PRIMARY KEY, team int, title text)");
+    client.query("INSERT INTO teams VALUES (1, 1), (2, 2); INSERT INTO tasks VALUES (1, 1)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"code = 3 - code", "code = code + 2", "id = 3 - id", "id = id + 2"})
+  void keyChangeThatMissedTheActionMustBeRetried(String assignment) {
+    client.query("BEGIN; UPDATE tasks SET title = 'a'; UPDATE teams SET " + assignment);
+    addForeignKey(assignment.split(" ")[0]);
+
+    assertThat(client.awaitResult("COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void updateOfOtherColumnsCommits() {
+    client.query(
+        "BEGIN; UPDATE teams SET name = 'a', code = code + 2; INSERT INTO teams VALUES (3)");
+    addForeignKey("id");
+
+    assertThat(client.awaitResult("COMMIT").error()).isNull();
+  }
+
+  private void addForeignKey(String parentColumn) {
+    otherClient.query(
+        "ALTER TABLE tasks ADD FOREIGN KEY (team) REFERENCES teams (%s) ON UPDATE CASCADE"
+            .formatted(parentColumn));
+  }
+}
