@@ -14,5 +14,9 @@ maintain them. A table that has also lost an index is exempt, since the plan cou
 **Still open.** A waiter that loses its snapshot for another reason, such as the stop of a node, can still skip a target. Its result is
 that of a statement that began after the wait. `LostWaiterSnapshotTest.subqueryKeepsItsResultAfterANodeHasStopped` is expected to fail.
 
+**Failed attempt.** Giving 40001 to every such statement that reads unlocked rows passes that test. It also fails waiters that
+have correct results beside a migration, as in two cases of `WaiterSnapshotTest.waiterUsesNoValueThatAMigrationHasFilled`.
+Refusing only if an original target is missing was not tried; it must tell a deleted target from a skipped one.
+
 **Test.** `WaiterSnapshotTest.subqueryKeepsItsSnapshotAcrossANewIndex` failed before the fix. The tests that lost a snapshot through
 `CREATE INDEX` now also drop an index, and assert the same results.

@@ -8,6 +8,8 @@
 
 **Fix.** The fence counts the table of a delete lock as written, so the statement runs again.
 
+**Limit.** If the key changes while the statement waits in a locking subquery, before any delete lock, `COMMIT` can still get 40001.
+
 **Cost.** A schema change of an ancestor or descendant table also repeats a `DELETE` that waits for a lock.
 
 **Test.** `WaiterSnapshotTest.slowDeleteInABlockFollowsANewForeignKey` failed before the fix.
