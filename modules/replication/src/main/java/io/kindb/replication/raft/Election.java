@@ -29,6 +29,7 @@ final class Election {
 
   private static final int MIN_TIMEOUT_TICKS = 4;
   private static final int MAX_BACKOFF_FACTOR = 6;
+  private static final int SKIPPED_TERM_BOUND = 1 << 10;
 
   private final RaftState state;
   private final RestoreGuard restoreGuard;
@@ -45,9 +46,17 @@ final class Election {
   /** The term of this replica's last vote, or zero once that vote is durable. */
   private long unsyncedVoteTerm;
 
+  /**
+   * Whether a reopened replica has neither known a leader nor requested votes. Its campaign skips a
+   * random number of terms, so that {@link DivergenceGuard} can distinguish two histories that
+   * start from copies of one store.
+   */
+  private boolean skipsTerms;
+
   Election(RaftState state, RestoreGuard restoreGuard) {
     this.state = state;
     this.restoreGuard = restoreGuard;
+    skipsTerms = state.getTerm() > 1;
   }
 
   boolean isCampaigning() {
@@ -63,6 +72,7 @@ final class Election {
     phase = Phase.WAITING;
     attemptCount = 0;
     candidateTerm = 0;
+    skipsTerms = false;
   }
 
   /** Abandons the campaign, and starts the next one after a timeout plus {@code extraTicks}. */
@@ -102,7 +112,9 @@ final class Election {
     postpone(MIN_TIMEOUT_TICKS);
     phase = Phase.VOTE;
     voteNodeIds.clear();
-    castVote(state.getTerm() + 1, state.localNodeId);
+    int skippedCount = skipsTerms ? state.context.getRandom().nextInt(SKIPPED_TERM_BOUND) : 0;
+    skipsTerms = false;
+    castVote(state.getTerm() + 1 + skippedCount, state.localNodeId);
     candidateTerm = state.getTerm();
     RaftMessage request = createRequest();
     for (int nodeId : getVoters()) {

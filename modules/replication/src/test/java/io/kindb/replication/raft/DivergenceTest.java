@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.replication.raft.RaftMessage.Append;
 import io.kindb.replication.raft.RaftMessage.AppendAccepted;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +71,29 @@ final class DivergenceTest {
 
     assertThat(replica.takeMessages(2)).containsExactly(new RaftMessage.Diverged(2));
     assertThat(replica.campaign(2)).isNull();
+  }
+
+  @Test
+  void twoStartsFromOneStoreLeadDifferentTerms() {
+    var copy = new ScriptedReplica(/* isRestored= */ false, List.of(1, 2, 3), 2, 1);
+    var original = new ScriptedReplica(/* isRestored= */ false, List.of(1, 2, 3), 2, 2);
+
+    assertThat(copy.campaign(2)).isNotNull();
+    assertThat(original.campaign(3)).isNotNull();
+
+    assertThat(original.log.getLastEntryId()).isNotEqualTo(copy.log.getLastEntryId());
+  }
+
+  @Test
+  @ExpectedFailure("entries are compared only by term and index")
+  void followerRefusesAnotherHistoryOfTheSameTerm() {
+    commitEntriesOfTerm2();
+
+    var otherEntry = new LogEntry(2, LogEntry.Kind.COMMAND, new byte[] {1});
+    replica.group.handleMessage(3, new Append(2, 3, 2, List.of(otherEntry), 4, 0, false));
+    replica.syncDisk();
+
+    assertThat(replica.takeMessages(3)).containsExactly(new RaftMessage.Diverged(2));
   }
 
   private void commitEntriesOfTerm2() {

@@ -19,7 +19,7 @@ final class ScriptedReplica implements RaftContext {
   boolean areFramesCostly;
   private final List<Sent> sentMessages = new ArrayList<>();
   private final List<Sent> unsyncedMessages = new ArrayList<>();
-  private final RandomGenerator random = new SplittableRandom(1);
+  private final RandomGenerator random;
   private long walPosition;
 
   /** Starts in term 1, after the committed entry 1 that names {@code voters}. */
@@ -28,8 +28,13 @@ final class ScriptedReplica implements RaftContext {
   }
 
   ScriptedReplica(boolean isRestored, List<Integer> voters) {
+    this(isRestored, voters, 1, 1);
+  }
+
+  ScriptedReplica(boolean isRestored, List<Integer> voters, long term, long seed) {
+    random = new SplittableRandom(seed);
     log = new RaftLog(new EntryId(1, 1), new Configuration(1, voters, List.of(), 0));
-    group = new RaftGroup(0, NODE_ID, this, new RaftGroup.InitialState(log, 1, 0, isRestored));
+    group = new RaftGroup(0, NODE_ID, this, new RaftGroup.InitialState(log, term, 0, isRestored));
   }
 
   static LogEntry createCommand(long term) {
