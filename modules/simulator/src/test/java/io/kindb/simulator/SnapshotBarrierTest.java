@@ -14,6 +14,8 @@ import java.util.Arrays;
 import java.util.HashSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rate of writes, in simulated time, while every node takes certain snapshots. */
 class SnapshotBarrierTest {
@@ -72,6 +74,26 @@ class SnapshotBarrierTest {
     simulation.runFor(10);
 
     assertThat(openIds).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SNAPSHOT_QUERY, "UPDATE counters SET value = 0 WHERE value < 0"})
+  void unrelatedDdlStarvesNoReaderOfASlowPartition(String query) {
+    simulation.setCallDelay(request -> readsSlowPartition(request) ? 300 : 0);
+    createTablesPeriodically(0);
+    SimulatedConnection reader = cluster.connect(1);
+
+    for (int index = 0; index < 5; index++) {
+      long startMillis = simulation.getNowMillis();
+      assertThat(simulation.await(reader.execute(query)).error()).isNull();
+      assertThat(simulation.getNowMillis() - startMillis).isLessThan(8_000);
+    }
+  }
+
+  private void createTablesPeriodically(int tableIndex) {
+    writer
+        .execute("CREATE TABLE other%d (id int PRIMARY KEY)".formatted(tableIndex))
+        .onValue(_ -> simulation.schedule(1_000, () -> createTablesPeriodically(tableIndex + 1)));
   }
 
   private void assertWriteRateIsKept(long readDelayMillis) {

@@ -17,13 +17,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
  * Chooses the timestamp of a certain snapshot in two rounds to all partitions. The first opens a
  * barrier to commits and reads the clocks. The second raises the clocks to the highest of them, and
  * closes the barrier. While rounds are slow, the reader waits before it opens one, so that readers
- * cannot stall writers.
+ * cannot stall writers. A new catalog version neither ends nor repeats that wait.
  *
  * <p>A partition that accepts the catalog version in the second round has accepted no later one, so
  * every write of a later version follows the timestamp too.
@@ -45,9 +46,12 @@ final class CertainTimestamp {
 
   private final Gateway gateway;
   private final ReadSender sender;
+  private final Snapshot snapshot;
   private final boolean recordsTombstones;
 
-  CertainTimestamp(Gateway gateway, ReadSender sender, boolean recordsTombstones) {
+  CertainTimestamp(
+      Gateway gateway, ReadSender sender, Snapshot snapshot, boolean recordsTombstones) {
+    this.snapshot = snapshot;
     this.recordsTombstones = recordsTombstones;
     this.gateway = gateway;
     this.sender = sender;
@@ -55,7 +59,10 @@ final class CertainTimestamp {
 
   Promise<Long> chooseTimestamp() {
     if (gateway.clusterVersion().getActive() >= MIN_BARRIER_CLUSTER_VERSION) {
-      return chooseWithBarrier(0);
+      long roundMillis = snapshot.takeFencedRoundMillis();
+      return roundMillis > RoundMonitor.MAX_FAST_ROUND_MILLIS
+          ? runBarrierRounds(0, roundMillis)
+          : chooseWithBarrier(0);
     }
     return runRound(ReadTime.LATEST)
         .then(timestamp -> runRound(new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.CERTAIN)));
@@ -86,10 +93,11 @@ final class CertainTimestamp {
                         .map(secondMillis -> Math.min(firstMillis, secondMillis)));
   }
 
-  /** Runs a round without a barrier. Fails if a partition is unavailable. */
+  /** Runs a round without a barrier. Fails if a partition is unavailable, but ignores its fence. */
   private Promise<Long> measureRoundMillis() {
     long startMillis = gateway.loop().getMonotonicMillis();
-    return runRound(ReadTime.LATEST).map(_ -> gateway.loop().getMonotonicMillis() - startMillis);
+    return runRound(ReadTime.LATEST, _ -> 0)
+        .map(_ -> gateway.loop().getMonotonicMillis() - startMillis);
   }
 
   /**
@@ -118,6 +126,11 @@ final class CertainTimestamp {
         .recover(
             failure -> {
               abandonBarrier(id);
+              if (failure instanceof RetryException retry
+                  && (retry.getReason() == RetryException.Reason.STALE_CATALOG
+                      || retry.getReason() == RetryException.Reason.PARTITION_BEHIND)) {
+                snapshot.setFencedRoundMillis(roundMillis);
+              }
               return Promise.failed(failure);
             })
         .then(
@@ -143,19 +156,27 @@ final class CertainTimestamp {
    * Has every partition confirm the catalog version at {@code time}. Yields the highest timestamp.
    */
   private Promise<Long> runRound(ReadTime time) {
+    return runRound(time, this::getTimestamp);
+  }
+
+  /** {@code timestampReader} gets each partition's response if one refuses the merged request. */
+  private Promise<Long> runRound(ReadTime time, ToLongFunction<PartitionResponse> timestampReader) {
     Promise<Long> round =
         sendMergedRound(sender, time)
             .then(
                 page ->
-                    page.isPresent() ? Promise.of(page.get().timestamp()) : askEachPartition(time));
+                    page.isPresent()
+                        ? Promise.of(page.get().timestamp())
+                        : askEachPartition(time, timestampReader));
     return gateway.roundMonitor().monitorRound(round);
   }
 
-  private Promise<Long> askEachPartition(ReadTime time) {
+  private Promise<Long> askEachPartition(
+      ReadTime time, ToLongFunction<PartitionResponse> timestampReader) {
     var request = new PartitionRequest.GetRows(sender.getTag(), time, List.of());
     return Parallel.map(
             IntStream.rangeClosed(1, sender.getPartitionCount()).boxed().toList(),
-            id -> sender.send(id, request).map(this::getTimestamp))
+            id -> sender.send(id, request).map(timestampReader::applyAsLong))
         .map(Collections::max);
   }
 

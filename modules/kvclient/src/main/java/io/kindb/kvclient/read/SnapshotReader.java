@@ -63,7 +63,7 @@ final class SnapshotReader {
     // Some partition accepted the catalog version at the highest timestamp, so the version can read
     // it.
     Promise<Unit> observation =
-        new CertainTimestamp(gateway, sender, pinsTombstones)
+        new CertainTimestamp(gateway, sender, snapshot, pinsTombstones)
             .chooseTimestamp()
             .then(
                 timestamp -> {

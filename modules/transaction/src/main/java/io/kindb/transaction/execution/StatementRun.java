@@ -389,7 +389,7 @@ final class StatementRun<T> {
     snapshotOutdated = false;
     if (!isRepeatableRead() && findPinnedView() == null) {
       snapshot.close();
-      snapshot = new Snapshot(state.getGateway());
+      snapshot = snapshot.createSuccessor();
     }
   }
 
