@@ -6,3 +6,4 @@
 - **Fix:** The dump takes another snapshot after that refusal, and its message names the remedies.
 - **Cost:** Until the upgrade ends, a dump still fails if the cascade outlasts 60 snapshots. With dangling rows it now fails only after those 60.
 - **Test:** `DumpTest.takesAnotherSnapshotIfTheDoomedKeysAreUnavailable`.
+- **Open:** `DumpTest.dumpsDanglingRowsIfTheDoomedKeysAreUnavailable` shows the remaining failure. It provokes the same refusal with `retain_catalog = off`.

@@ -12,4 +12,8 @@
 
 **Open.** `DROP` does not count the default as a dependency, where PostgreSQL gives 2BP01. `RegclassDefaultTest.preventsTheDropOfItsRelation` is expected to fail. No fix was attempted.
 
+**Checks.** An independent model tester (fixes of dumps and snapshots) found the same mistake in CHECK constraints. Their constants now get a schema and follow renames too.
+
+**Open, with no fix attempted.** A dump can write such a check before its relation, which PostgreSQL refuses (`BackupTest.postgresLoadsRegclassCheckOfARelationThatIsDumpedLater`). A relation that a constant names can be dropped (`RegclassDefaultTest.relationThatADefaultNamesCannotBeDropped`).
+
 **Test.** `RegclassDefaultTest`, `DdlExecutorTest.defersOnlyRegclassNamesWithoutASchema`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.kindb.cli.backup.Dump;
 import io.kindb.runtime.NodeAddress;
+import io.kindb.testing.ExpectedFailure;
 import io.kindb.testing.PostgresServer;
 import java.io.StringWriter;
 import java.io.Writer;
@@ -252,6 +253,16 @@ class BackupTest {
         """
         CREATE TABLE p (id integer UNIQUE);
         CREATE TABLE altered (a text DEFAULT 'p'::regclass::text || 'p_id_key'::regclass::text);
+        """);
+  }
+
+  @Test
+  @ExpectedFailure("a dump writes a check with its table, before the relations that it names")
+  void postgresLoadsRegclassCheckOfARelationThatIsDumpedLater() throws Exception {
+    assertPostgresLoadsDump(
+        """
+        CREATE TABLE p (id integer);
+        CREATE TABLE altered (a text DEFAULT 'other' CHECK (a <> 'p'::regclass::text));
         """);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.cli.backup.Dump;
 import io.kindb.cli.backup.Restore;
+import io.kindb.testing.ExpectedFailure;
 import java.io.StringWriter;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -184,6 +185,30 @@ class DumpTest {
               }
             });
     assertThat(dump.lines().filter(line -> line.endsWith("\t99")).count()).isZero();
+  }
+
+  /** A cascade that outlasts every snapshot has the same effect as these dangling rows. */
+  @Test
+  @ExpectedFailure("until cluster version 4 is active, the server refuses kindb.doomed_keys")
+  void dumpsDanglingRowsIfTheDoomedKeysAreUnavailable() throws Exception {
+    runSql(LINKS);
+    StatementInterceptor interceptor =
+        (statement, beginSql, snapshotNumber) -> {
+          // The rows do not change, so all further snapshots would be refused too.
+          assertThat(snapshotNumber).isLessThan(3);
+          statement.execute("SET retain_catalog = off");
+          statement.execute(beginSql);
+        };
+    assertThat(createInterceptedDump(interceptor)).contains("-1\t7", "-2\t99");
+  }
+
+  @Test
+  void restoresRegclassCheckAfterARename() throws Exception {
+    runSql("CREATE TABLE p (id integer)");
+    runSql("CREATE TABLE a (source text CHECK (source <> 'p'::regclass::text))");
+    runSql("INSERT INTO a VALUES ('other');\nALTER TABLE p RENAME TO q");
+    assertSameAfterRestore(
+        "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c'");
   }
 
   /** The program that reads a dump's output may pause for any time. */

@@ -32,6 +32,31 @@ class RegclassDefaultTest extends TwoClientTestBase {
   }
 
   @Test
+  void checkFollowsARenamedRelation() {
+    client.query("CREATE TABLE tasks (source text CHECK (source = 'tasks'::regclass::text))");
+    client.query("CREATE TABLE events (source text CHECK (source = 'tasks'::regclass::text))");
+
+    client.query("ALTER TABLE tasks RENAME TO issues");
+
+    for (String table : List.of("issues", "events")) {
+      assertThat(otherClient.query("INSERT INTO %s VALUES ('issues') RETURNING *".formatted(table)))
+          .containsExactly(List.of("issues"));
+    }
+    // As in PostgreSQL, a rename does not validate the existing rows again.
+    client.query("ALTER TABLE issues RENAME TO tickets");
+  }
+
+  @Test
+  @ExpectedFailure("a regclass constant is no dependency of its relation")
+  void relationThatADefaultNamesCannotBeDropped() {
+    client.query("CREATE TABLE tasks (id int)");
+    client.query("CREATE TABLE events (source text DEFAULT 'tasks'::regclass::text)");
+
+    assertThat(client.awaitResult("DROP TABLE tasks").error())
+        .hasMessageContaining("other objects depend on it");
+  }
+
+  @Test
   @ExpectedFailure("the table is dropped, and each INSERT that uses the default gives 42P01")
   void preventsTheDropOfItsRelation() {
     client.query("CREATE TABLE tasks (id int)");

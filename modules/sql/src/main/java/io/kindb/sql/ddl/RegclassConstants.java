@@ -1,5 +1,7 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.catalog.CheckConstraint;
+import io.kindb.catalog.Table;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.Cast;
 import io.kindb.sql.ast.Expression.FunctionCall;
@@ -14,7 +16,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites the constants {@code 'name'::regclass} in column defaults, apart from {@link
+ * Rewrites the constants {@code 'name'::regclass} in column defaults and checks, apart from {@link
  * SequenceReferences}. Release 0.2.0 stored them as written, so one without a schema is resolved on
  * the search path of each INSERT.
  */
@@ -32,17 +34,27 @@ public final class RegclassConstants {
         });
   }
 
-  /** Rewrites the defaults that name {@code relation} with its schema. */
+  /** Rewrites the defaults and checks that name {@code relation} with its schema. */
   static void renameRelation(CatalogDraft draft, CatalogRelation relation, String newName) {
     String oldName = createLiteral(relation, relation.getName()).text();
+    Function<String, @Nullable Expression> mapping =
+        name -> name.equals(oldName) ? createLiteral(relation, newName) : null;
+    for (Table table : CatalogRelation.streamTables(draft.getCatalog()).toList()) {
+      for (CheckConstraint check : table.checks()) {
+        String newText = replaceNames(check.expression(), mapping);
+        if (!newText.equals(check.expression())) {
+          draft.editTable(
+              table.id(),
+              builder -> builder.replaceCheck(check, check.name(), newText, check.validated()));
+        }
+      }
+    }
     for (TableColumn candidate : TableColumn.streamColumns(draft.getCatalog()).toList()) {
       String text = candidate.column().defaultExpression();
       if (text == null) {
         continue;
       }
-      String newText =
-          replaceNames(
-              text, name -> name.equals(oldName) ? createLiteral(relation, newName) : null);
+      String newText = replaceNames(text, mapping);
       if (!newText.equals(text)) {
         draft.editColumn(
             candidate.table().id(),

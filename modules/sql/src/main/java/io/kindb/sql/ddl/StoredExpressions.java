@@ -135,7 +135,8 @@ final class StoredExpressions {
     if (bindCheck(storedFunctions, table, condition).isVolatile()) {
       throw SqlException.createUnsupported("a volatile function in a CHECK constraint");
     }
-    return formatRowExpression(table, condition);
+    return formatRowExpression(
+        table, RegclassConstants.qualifyNames(draft, context.getDatabaseName(), condition));
   }
 
   /** Returns the stored form of a valid {@code expression} over the columns of {@code table}. */
