@@ -8,6 +8,7 @@
 
 **Fix.** A lineage identifies a target only while targets × (1 + skipped rows) is at most 64. Otherwise such a row gives 40001.
 A statement that has lost its snapshot can still meet a collision, with a probability of at most 2^-18.
+`LostWaiterSnapshotTest.waiterSkipsAnInsertedRowWithACollidingLineage` forces one, and is expected to fail.
 
 **Cost.** A moved row that no lock can follow gives 40001 more often.
 

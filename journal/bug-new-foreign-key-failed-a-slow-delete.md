@@ -9,6 +9,7 @@
 **Fix.** The fence counts the table of a delete lock as written, so the statement runs again.
 
 **Limit.** If the key changes while the statement waits in a locking subquery, before any delete lock, `COMMIT` can still get 40001.
+`WaiterSnapshotTest.deleteThatWaitsInASubqueryFollowsANewForeignKey`, whose subquery locks the target table, is expected to fail.
 
 **Cost.** A schema change of an ancestor or descendant table also repeats a `DELETE` that waits for a lock.
 

@@ -8,6 +8,7 @@
 
 **Fix.** A statement runs again without its first lock request if its node already knows that the table was altered. One whose
 node learns that only from the refusal still gets 40001.
+`WaiterSnapshotTest.updateWithADelayedLockRequestFollowsATableSwap` commits the swap while that request is in flight, and is expected to fail.
 
 **Cost.** A comparison of table definitions after a new catalog version; not measured.
 

@@ -142,6 +142,20 @@ class LostWaiterSnapshotTest extends RowLockTestBase {
     assertThat(format(simulation.await(update))).isEqualTo("40001");
   }
 
+  @Test
+  @ExpectedFailure("After a lost snapshot, an inserted row with a target's lineage is updated")
+  void waiterSkipsAnInsertedRowWithACollidingLineage() {
+    simulation.addCallObserver((_, _, request, _) -> clearLineages(request));
+    client.query("INSERT INTO jobs VALUES (50, 7)");
+
+    assertThat(
+            runAcrossNewIndex(
+                "SELECT FROM jobs WHERE id = 50 FOR UPDATE",
+                "INSERT INTO jobs VALUES (51, 7)",
+                "UPDATE jobs SET state = 1 WHERE state = 7 RETURNING id"))
+        .isIn("[[50]]", "40001");
+  }
+
   /** Sets the lineage, the first 3 bytes of a new row's payload, to 0. Release 0.2.0 keeps none. */
   private static void clearLineages(Object request) {
     if (request instanceof PartitionRequest.Envelope envelope

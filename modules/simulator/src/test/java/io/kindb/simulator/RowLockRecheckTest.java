@@ -427,6 +427,19 @@ class RowLockRecheckTest extends RowLockTestBase {
   }
 
   @Test
+  @ExpectedFailure("A recheck evaluates NOT EXISTS again, and PostgreSQL keeps its first result")
+  void antiJoinKeepsItsResultInARecheck() {
+    client.query("BEGIN; UPDATE tasks SET state = 1 WHERE id = 11");
+    var delete =
+        startBlocked(
+            otherClient,
+            "DELETE FROM tasks WHERE NOT EXISTS (SELECT FROM projects p WHERE p.id = state)");
+    client.query("COMMIT");
+
+    assertThat(format(simulation.await(delete))).isEqualTo("DELETE 3");
+  }
+
+  @Test
   void keyShareKeepsItsVersionAfterSeveralDeletedRows() {
     client.query("INSERT INTO tasks SELECT generate_series(14, 30), NULL, 0");
     cluster.waitUntilLatestVersionIsActive();

@@ -2,6 +2,8 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -213,17 +215,45 @@ class WaiterSnapshotTest extends RowLockTestBase {
   }
 
   @Test
+  @ExpectedFailure("A DELETE that waits in a subquery misses a new foreign key until COMMIT")
+  void deleteThatWaitsInASubqueryFollowsANewForeignKey() {
+    client.query("INSERT INTO holds VALUES (13, NULL)");
+    client.query("BEGIN; SELECT FROM holds FOR UPDATE");
+    var delete =
+        startBlocked(
+            otherClient, "BEGIN; DELETE FROM holds WHERE id IN (SELECT id FROM holds FOR UPDATE)");
+    thirdClient.query("CREATE TABLE notes (hold_id int REFERENCES holds ON DELETE CASCADE)");
+    client.query("COMMIT");
+
+    assertThat(List.of(format(simulation.await(delete)), format(otherClient.awaitResult("COMMIT"))))
+        .containsExactly("DELETE 1", "COMMIT");
+  }
+
+  @Test
   void slowUpdateThatHasNotWaitedFollowsATableSwap() {
     client.query("INSERT INTO holds VALUES (13, NULL)");
     var update =
         startBlocked(
             otherClient,
             "BEGIN; UPDATE holds SET task_id = NULL WHERE id = (SELECT max(id) FROM tasks WHERE pg_sleep(state + 1)::text = '')");
-    thirdClient.query(
-        """
-        BEGIN; LOCK TABLE holds; CREATE TABLE new_holds (id int PRIMARY KEY, task_id int);
-        INSERT INTO new_holds TABLE holds; ALTER TABLE holds RENAME TO old_holds;
-        ALTER TABLE new_holds RENAME TO holds; COMMIT""");
+    swapHoldsTable();
+
+    assertThat(format(simulation.await(update))).isEqualTo("UPDATE 1");
+  }
+
+  @Test
+  @ExpectedFailure("A lock request that is refused for its catalog version counts as a wait")
+  void updateWithADelayedLockRequestFollowsATableSwap() {
+    client.query("INSERT INTO holds VALUES (13, NULL)");
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.AcquireLocks
+                ? 1_500
+                : 0);
+    var update = startBlocked(otherClient, "BEGIN; UPDATE holds SET task_id = NULL");
+    simulation.setCallDelay(_ -> 0);
+    swapHoldsTable();
 
     assertThat(format(simulation.await(update))).isEqualTo("UPDATE 1");
   }
@@ -342,5 +372,13 @@ class WaiterSnapshotTest extends RowLockTestBase {
 
     assertThat(countRows("projects WHERE id IN (2, 4) AND counter = 1")).as(statement).isEqualTo(2);
     return result;
+  }
+
+  private void swapHoldsTable() {
+    thirdClient.query(
+        """
+        BEGIN; LOCK TABLE holds; CREATE TABLE new_holds (id int PRIMARY KEY, task_id int);
+        INSERT INTO new_holds TABLE holds; ALTER TABLE holds RENAME TO old_holds;
+        ALTER TABLE new_holds RENAME TO holds; COMMIT""");
   }
 }

@@ -1,0 +1,13 @@
+# A recheck evaluates NOT EXISTS again
+
+**Found by** a comparison with PostgreSQL that an independent model tester of waiting statements wrote.
+
+**Symptom.** A waiting `DELETE ... WHERE NOT EXISTS (...)` skips a row that the holder has changed so that the subquery finds a match.
+PostgreSQL 15 deletes it, under a hash, merge or nested-loop anti-join.
+
+**Cause.** KinDB evaluates the whole condition again on the newest version of the row. PostgreSQL's recheck of an anti-join does not search
+the subquery's table again.
+
+**Still open.** No fix was tried. PostgreSQL's result deletes a row that no longer passes the condition; KinDB's keeps it.
+
+**Test.** `RowLockRecheckTest.antiJoinKeepsItsResultInARecheck` is expected to fail.
