@@ -3,6 +3,7 @@ package io.kindb.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
+import io.kindb.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,15 @@ class KeyChangeBesideMigrationTest extends TwoClientTestBase {
     client.query(
         "BEGIN; UPDATE teams SET name = 'a', code = code + 2; INSERT INTO teams VALUES (3)");
     addForeignKey("id");
+
+    assertThat(client.awaitResult("COMMIT").error()).isNull();
+  }
+
+  @Test
+  @ExpectedFailure("a primary key update counts as a change of every referenced key")
+  void updateOfAnUnreferencedPrimaryKeyCommits() {
+    client.query("BEGIN; UPDATE teams SET id = 6 WHERE id = 2");
+    addForeignKey("code");
 
     assertThat(client.awaitResult("COMMIT").error()).isNull();
   }

@@ -47,16 +47,6 @@ class RegclassDefaultTest extends TwoClientTestBase {
   }
 
   @Test
-  @ExpectedFailure("a regclass constant is no dependency of its relation")
-  void relationThatADefaultNamesCannotBeDropped() {
-    client.query("CREATE TABLE tasks (id int)");
-    client.query("CREATE TABLE events (source text DEFAULT 'tasks'::regclass::text)");
-
-    assertThat(client.awaitResult("DROP TABLE tasks").error())
-        .hasMessageContaining("other objects depend on it");
-  }
-
-  @Test
   @ExpectedFailure("the table is dropped, and each INSERT that uses the default gives 42P01")
   void preventsTheDropOfItsRelation() {
     client.query("CREATE TABLE tasks (id int)");
