@@ -14,6 +14,6 @@
 
 **Checks.** An independent model tester (fixes of dumps and snapshots) found the same mistake in CHECK constraints. Their constants now get a schema and follow renames too.
 
-**Open, with no fix attempted.** A dump can write such a check before its relation, which PostgreSQL refuses (`BackupTest.postgresLoadsRegclassCheckOfARelationThatIsDumpedLater`). A relation that a constant names can be dropped (`RegclassDefaultTest.preventsTheDropOfItsRelation`).
+**Open, with no fix attempted.** A relation that a constant names can be dropped (`RegclassDefaultTest.preventsTheDropOfItsRelation`).
 
 **Test.** `RegclassDefaultTest`, `DdlExecutorTest.defersOnlyRegclassNamesWithoutASchema`.

@@ -18,8 +18,7 @@ The first rebuilder listened only for new catalog versions, and missed the one t
 **Cost.** Three fields of format 4, a branch at each corrected rule, and one backfill for each outdated index, whose queries use another path until then. RE2/J is a dependency again, for these definitions only.
 A pattern on which it could [hang](bug-regex-case-folding-hang.md) or [exhaust the heap](bug-regex-cache-exhausted-heap.md) goes to the current matcher. Both tests overestimate, so a few patterns that 0.2.0 could run get the current results.
 
-**Still open.** A rebuild that meets duplicates or an invalid pattern is left to the operator, and a restore stops at that index, as it does at a definition that no longer binds.
-`ReleasedDataTest.dumpWithAnIndexThatCannotBeRebuiltRestores` is expected to fail.
+A rebuild that meets duplicates or an invalid pattern is left to the operator. Such an index also [stopped a restore](bug-restore-stopped-at-outdated-index.md).
 
 **Tests.** `ReleasedDataTest` opens data that release 0.2.0 wrote; `rebuildsIndexesWhoseExpressionsHaveOtherResults`, `rowsSatisfyTheirValidatedCheck` and `storedPatternWithQuotedTextEvaluates` failed before their fixes.
 `OutdatedIndexTest` runs a rolling upgrade in the simulator, and compares 23 expressions with the results of a 0.2.0 node.

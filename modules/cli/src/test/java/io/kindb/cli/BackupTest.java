@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.kindb.cli.backup.Dump;
 import io.kindb.runtime.NodeAddress;
-import io.kindb.testing.ExpectedFailure;
 import io.kindb.testing.PostgresServer;
 import java.io.StringWriter;
 import java.io.Writer;
@@ -257,7 +256,6 @@ class BackupTest {
   }
 
   @Test
-  @ExpectedFailure("a dump writes a check with its table, before the relations that it names")
   void postgresLoadsRegclassCheckOfARelationThatIsDumpedLater() throws Exception {
     assertPostgresLoadsDump(
         """

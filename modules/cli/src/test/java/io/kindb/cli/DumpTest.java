@@ -211,6 +211,14 @@ class DumpTest {
         "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c'");
   }
 
+  @Test
+  void restoresCheckThatNamesAnIndex() throws Exception {
+    runSql("CREATE TABLE p (id integer UNIQUE)");
+    runSql("CREATE TABLE a (source text CHECK (source <> 'p_id_key'::regclass::text))");
+    runSql("INSERT INTO a VALUES ('other')");
+    assertSameAfterRestore("SELECT source, conname FROM a, pg_constraint WHERE contype = 'c'");
+  }
+
   /** The program that reads a dump's output may pause for any time. */
   @Test
   void disablesTheStallTimeout() throws Exception {

@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kindb.testing.ExpectedFailure;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -135,24 +136,17 @@ class ReleasedDataTest {
   }
 
   @Test
-  void dumpWithOutdatedChecksRestores() throws Exception {
-    assertDumpRestores("DROP INDEX tickets_number, quotes_body");
-  }
-
-  @Test
-  @ExpectedFailure(
-      "a restore creates an outdated index under the current rules, like the failed rebuild")
   void dumpWithAnIndexThatCannotBeRebuiltRestores() throws Exception {
-    assertDumpRestores("DROP INDEX quotes_body");
-  }
-
-  private void assertDumpRestores(String preparation) throws Exception {
     var cluster = new TestCluster(directory);
     extractFixture("format-3-expressions", cluster.getAddress(0).port());
     Path file = directory.resolve("dump.sql");
     try {
       cluster.runClusterCommand("start");
-      cluster.execute(preparation);
+      cluster.execute(
+          """
+          SET kindb.outdated_expressions = on;
+          CREATE TABLE notes (id serial, body text DEFAULT regexp_replace('a.b', '\\Q.\\E', ''),
+            created_at timestamptz DEFAULT now(), token uuid DEFAULT gen_random_uuid(), state text DEFAULT 'open')""");
       cluster.execute("CREATE DATABASE restored");
       TestCluster.Result dump =
           TestCluster.runCommand("dump", "--host", cluster.getAddress(0), "--file", file);
@@ -161,6 +155,19 @@ class ReleasedDataTest {
           TestCluster.runCommand(
               "restore", "--host", cluster.getAddress(0), "--file", file, "--database", "restored");
       assertThat(restore.exitStatus()).as(restore.output()).isZero();
+      assertThat(file).content().containsOnlyOnce("= on;\nALTER TABLE public.notes ALTER COLUMN");
+      try (Connection connection =
+              DriverManager.getConnection(
+                  "jdbc:postgresql://%s/restored?user=kindb".formatted(cluster.getAddress(0)));
+          Statement statement = connection.createStatement()) {
+        assertThat(statement.executeUpdate("UPDATE codes SET code = code")).isOne();
+        statement.execute("INSERT INTO quotes VALUES (5, 'a.'); INSERT INTO notes DEFAULT VALUES");
+        assertThat(statement.executeUpdate("DELETE FROM notes WHERE body = 'ab'")).isOne();
+        assertThatThrownBy(() -> statement.execute("INSERT INTO quotes VALUES (6, 'ab')"))
+            .hasMessageContaining("quotes_check");
+        assertThatThrownBy(() -> statement.execute("INSERT INTO tickets VALUES (3, 'other 12')"))
+            .hasMessageContaining("tickets_number");
+      }
     } finally {
       cluster.stop();
     }

@@ -2,6 +2,7 @@ package io.kindb.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.sql.ddl.OutdatedDefinitions;
 import io.kindb.sql.ddl.RegclassConstants;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -44,6 +46,9 @@ final class SchemaReader {
         'CONSTRAINT ' || quote_ident(conname) || ' ' || pg_get_constraintdef(oid)
       FROM pg_catalog.pg_constraint""";
 
+  private static final String INDEX_CONSTANTS_QUERY =
+      "SELECT quote_literal(indexrelid::regclass::text) || '::regclass' FROM pg_catalog.pg_index WHERE NOT indisprimary";
+
   private static final String REFERENCES_QUERY =
       """
       SELECT oid, conrelid, conkey, confrelid, confkey, confdeltype, confdelsetcols, convalidated,
@@ -53,7 +58,11 @@ final class SchemaReader {
   private record TableConstraint(
       long oid, long tableOid, long indexOid, String type, boolean validated, String definition) {
     boolean precedesRows() {
-      return type.equals("p") || (type.equals("c") && validated);
+      return type.equals("p") || (type.equals("c") && validated && !followsRelations());
+    }
+
+    boolean followsRelations() {
+      return type.equals("c") && namesRelation(definition);
     }
 
     boolean isForeignKey() {
@@ -80,7 +89,8 @@ final class SchemaReader {
             "SELECT adrelid, adnum, adbin FROM pg_catalog.pg_attrdef",
             ColumnId::readFrom,
             row -> row.getString(3));
-    constraints = snapshot.queryRows(CONSTRAINTS_QUERY, SchemaReader::readConstraint);
+    List<String> indexConstants = snapshot.queryStrings(INDEX_CONSTANTS_QUERY);
+    constraints = snapshot.queryRows(CONSTRAINTS_QUERY, row -> readConstraint(row, indexConstants));
     constraints.sort(Comparator.comparingLong(TableConstraint::oid));
     var columnsByOid = new HashMap<Long, List<DumpTable.DumpColumn>>();
     snapshot.queryRows(COLUMNS_QUERY, row -> Map.entry(row.getLong(1), readColumn(row))).stream()
@@ -151,6 +161,8 @@ final class SchemaReader {
         formatDefault(table, column, SchemaReader::usesOnlySequences).ifPresent(statements::add);
       }
     }
+    // KinDB cannot validate stored rows against a check that names a relation.
+    statements.addAll(formatAdditions(check -> check.followsRelations() && check.validated()));
     return statements;
   }
 
@@ -162,13 +174,17 @@ final class SchemaReader {
     var statements =
         new ArrayList<>(
             formatAdditions(
-                constraint -> !constraint.precedesRows() && !constraint.isForeignKey()));
+                constraint ->
+                    !constraint.precedesRows()
+                        && !constraint.isForeignKey()
+                        && !constraint.followsRelations()));
     statements.addAll(formatIndexes(true));
     statements.addAll(formatAdditions(TableConstraint::isForeignKey));
-    formatIndexes(false).stream().map(DumpFormat::hideLocalClause).forEach(statements::add);
+    statements.addAll(formatIndexes(false));
+    statements.addAll(formatAdditions(check -> check.followsRelations() && !check.validated()));
     for (DumpTable table : tablesByOid.values()) {
       for (DumpTable.DumpColumn column : table.columns()) {
-        formatDefault(table, column, SchemaReader::namesRelation).ifPresent(statements::add);
+        formatDefault(table, column, SchemaReader::isSetLast).ifPresent(statements::add);
       }
     }
     return statements;
@@ -219,7 +235,31 @@ final class SchemaReader {
     constraints.stream()
         .filter(constraint -> !constraint.isForeignKey())
         .forEach(constraint -> definitionsByOid.remove(constraint.indexOid()));
-    return definitionsByOid.values().stream().sorted().toList();
+    return definitionsByOid.values().stream()
+        .sorted()
+        .map(definition -> formatUnderItsRules(definition, DumpFormat::hideLocalClause))
+        .toList();
+  }
+
+  /**
+   * Applies {@code formatter}, and selects the older expression rules for an outdated definition.
+   */
+  private static String formatUnderItsRules(String definition, UnaryOperator<String> formatter) {
+    if (!definition.endsWith(OutdatedDefinitions.MARKER)) {
+      return formatter.apply(definition);
+    }
+    String unmarked =
+        definition.substring(0, definition.length() - OutdatedDefinitions.MARKER.length());
+    return "SET "
+        + OutdatedDefinitions.SETTING
+        + " = on;\n"
+        + formatter.apply(unmarked)
+        + ";\nRESET "
+        + OutdatedDefinitions.SETTING;
+  }
+
+  private static boolean isSetLast(String expression) {
+    return namesRelation(expression) || expression.endsWith(OutdatedDefinitions.MARKER);
   }
 
   /** Such a default is set after all tables exist, because the sequence may be another table's. */
@@ -241,11 +281,14 @@ final class SchemaReader {
         .filter(filter)
         .map(
             expression ->
-                "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s"
-                    .formatted(
-                        table.name(),
-                        column.name(),
-                        RegclassConstants.deferUnqualifiedNames(expression)));
+                formatUnderItsRules(
+                    expression,
+                    text ->
+                        "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s"
+                            .formatted(
+                                table.name(),
+                                column.name(),
+                                RegclassConstants.deferUnqualifiedNames(text))));
   }
 
   private DumpTable.DumpColumn readColumn(ResultSet row) throws SQLException {
@@ -261,20 +304,25 @@ final class SchemaReader {
               .formatted(
                   identity.equals("a") ? "ALWAYS" : "BY DEFAULT",
                   sequences.formatIdentityOptions(id, type));
-    } else if (expression != null && !usesOnlySequences(expression) && !namesRelation(expression)) {
+    } else if (expression != null && !usesOnlySequences(expression) && !isSetLast(expression)) {
       clauses += " DEFAULT " + expression;
     }
     return new DumpTable.DumpColumn(id.number(), row.getString("name"), type, clauses);
   }
 
-  private static TableConstraint readConstraint(ResultSet row) throws SQLException {
+  /** A check that names an index follows that index, and so the rows, and becomes NOT VALID. */
+  private static TableConstraint readConstraint(ResultSet row, List<String> indexConstants)
+      throws SQLException {
+    String definition = row.getString(6);
+    boolean validated = row.getBoolean(5) && !definition.endsWith(OutdatedDefinitions.MARKER);
+    if (validated
+        && namesRelation(definition)
+        && indexConstants.stream().anyMatch(definition::contains)) {
+      validated = false;
+      definition += " NOT VALID";
+    }
     return new TableConstraint(
-        row.getLong(1),
-        row.getLong(2),
-        row.getLong(3),
-        row.getString(4),
-        row.getBoolean(5) && !row.getString(6).endsWith(" NOT VALID"),
-        row.getString(6));
+        row.getLong(1), row.getLong(2), row.getLong(3), row.getString(4), validated, definition);
   }
 
   private DumpReference readReference(ResultSet row) throws SQLException {
@@ -304,8 +352,11 @@ final class SchemaReader {
         .filter(filter)
         .map(
             constraint ->
-                "ALTER TABLE %s ADD %s"
-                    .formatted(getTable(constraint.tableOid()).name(), constraint.definition()))
+                formatUnderItsRules(
+                    constraint.definition(),
+                    definition ->
+                        "ALTER TABLE %s ADD %s"
+                            .formatted(getTable(constraint.tableOid()).name(), definition)))
         .toList();
   }
 

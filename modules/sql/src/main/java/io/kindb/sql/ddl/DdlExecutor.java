@@ -173,7 +173,12 @@ public final class DdlExecutor {
 
   private SchemaChange bindCommand(
       DdlCommand command, CatalogDraft draft, EvaluationContext context) {
-    var expressions = new StoredExpressions(draft, functions, context, clusterVersion.getActive());
+    var expressions =
+        new StoredExpressions(
+            draft,
+            functions,
+            context,
+            OutdatedDefinitions.selectVersion(context, clusterVersion.getActive()));
     var roles = new RoleCommands(draft, context);
     var namespaces = new NamespaceCommands(draft, expressions, roles);
     if (!(command instanceof RoleCommand)) {

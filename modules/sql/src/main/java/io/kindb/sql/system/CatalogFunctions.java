@@ -16,6 +16,7 @@ import io.kindb.catalog.Table;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.ddl.OutdatedDefinitions;
 import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.expression.Arguments;
 import io.kindb.sql.expression.FunctionRegistry;
@@ -153,16 +154,17 @@ public final class CatalogFunctions {
         .map(
             constraint ->
                 DefinitionFormatter.formatConstraint(constraint, pretty)
-                    + (isDumpedAsNotValid(arguments, constraint) ? " NOT VALID" : ""))
+                    + formatDumpSuffix(arguments, constraint))
         .orElse(null);
   }
 
-  /** A restore creates an outdated CHECK under the current rules, which its rows may violate. */
-  private static boolean isDumpedAsNotValid(Arguments arguments, CatalogConstraint constraint) {
+  /** PostgreSQL creates an outdated CHECK under its own rules, which the rows may violate. */
+  private static String formatDumpSuffix(Arguments arguments, CatalogConstraint constraint) {
     return constraint instanceof CatalogConstraint.OfCheck check
-        && check.check().validated()
-        && check.isOutdated()
-        && "on".equals(arguments.getContext().findSetting("kindb.dumping"));
+            && OutdatedDefinitions.isDumping(arguments.getContext())
+            && check.isOutdated()
+        ? (check.check().validated() ? " NOT VALID" : "") + OutdatedDefinitions.MARKER
+        : "";
   }
 
   /** Returns the index's definition or, if {@code columnNumber} is not 0, that part of its key. */
@@ -173,7 +175,11 @@ public final class CatalogFunctions {
       return null;
     }
     if (columnNumber == 0) {
-      return DefinitionFormatter.formatIndex(index, pretty);
+      boolean isMarked =
+          OutdatedDefinitions.isDumping(arguments.getContext())
+              && OutdatedDefinitions.isOutdatedIndex(index.index());
+      return DefinitionFormatter.formatIndex(index, pretty)
+          + (isMarked ? OutdatedDefinitions.MARKER : "");
     }
     List<String> parts = DefinitionFormatter.listKeyParts(index);
     return columnNumber > 0 && columnNumber <= parts.size() ? parts.get(columnNumber - 1) : "";

@@ -1,7 +1,10 @@
 package io.kindb.sql.system;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.sql.ast.Expression.Cast;
 import io.kindb.sql.ast.Expression.Literal;
+import io.kindb.sql.ddl.OutdatedDefinitions;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
@@ -26,6 +29,10 @@ final class DefaultFormatter {
     String text = attribute.findDefault();
     if (text == null) {
       return null;
+    }
+    if (OutdatedDefinitions.isDumping(context)
+        && OutdatedDefinitions.hasOutdatedDefault(requireNonNull(attribute.tableColumn()))) {
+      return text + OutdatedDefinitions.MARKER;
     }
     return switch (SqlParser.parseExpression(text)) {
       case Literal literal when literal.kind() == Literal.Kind.STRING ->

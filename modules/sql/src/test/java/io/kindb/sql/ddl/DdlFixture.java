@@ -63,6 +63,11 @@ public final class DdlFixture implements SchemaChanger {
   public EvaluationContext getContext() {
     return new DetachedContext(() -> 0) {
       @Override
+      public String findSetting(String name) {
+        return null;
+      }
+
+      @Override
       public Catalog getCatalog() {
         return DdlFixture.this.getCatalog();
       }
