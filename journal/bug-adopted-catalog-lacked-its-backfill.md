@@ -13,7 +13,12 @@ If none is ahead of the log, it publishes the log's own definitions under a far 
 
 **Cost.** That decision waits for every partition. Until then the nodes that are ahead receive no revision.
 
-**Still open.** If only some partitions have lost a change, neither catalog fits: the others may have deleted the source of a rewrite. The former refuse, until the next DDL advances their fences
-without repeating the backfill. A permanent refusal was rejected, because it would also lock away the intact tables.
+**Second fix.** If only some partitions had lost a change, the next DDL ended their refusal without repeating the backfill, and pinned snapshots were never refused. A partition whose fence skips a version now records the ids
+that were allocated since its last finished job. It refuses those relations, and the writes that consult them, until they are dropped. Renaming such a table makes its remaining rows readable.
 
-**Tests.** `LostBackfillTest`. Three cases failed before the fix, and `laterChangeExposesNoPartialBackfill` is expected to fail.
+**Rejected.** Refusing the whole partition locks away the intact tables. Repeating a rewrite is impossible once other partitions have deleted its source. Refusing cascade steps too would block the drop of the key, which waits for them.
+
+**Limits.** Until an incomplete key is dropped, a cascade from a higher table can miss rows below it. The source rows of a lost rewrite stay in the partition, but cannot be read.
+A partition that has seen no job end since the upgrade to version 4 counts all its relations as incomplete.
+
+**Tests.** `LostBackfillTest`. Three cases failed before the first fix, and `laterChangeExposesNoPartialBackfill` before the second. It expected a repaired index, and now expects the refusal and then a clean rebuild.

@@ -7,6 +7,10 @@
 **Cause.** A regression of [the wait for every partition](bug-adopted-catalog-lacked-its-backfill.md). The metadata leader admits nodes meanwhile, at the log's low revisions.
 `ImageFetcher` on such a node takes the image of a peer that is ahead. That has a higher revision and lacks the new member, which counts as a removal.
 
-**Still open.** No fix has been attempted.
+**Fix.** `ImageStore` ignores an image that precedes the node's own admission. A leader admits no node while its own image has admissions that the log has lost.
 
-**Test.** `LostBackfillTest.nodeThatJoinsBeforeTheAdoptionIsNotRemoved` is expected to fail.
+**Failed attempts.** Ignoring such images only in `ImageFetcher` left the watch, and all four nodes still exited. Admitting no node while the leader's image is ahead did not cover the images of other nodes.
+
+**Cost.** None.
+
+**Test.** `LostBackfillTest.nodeThatJoinsBeforeTheAdoptionIsNotRemoved` failed before the fix.

@@ -11,7 +11,9 @@ every node's whole image. An image never goes back to an older catalog, and an a
 
 **Cost.** A field and a command of format 4.
 
-**Still open.** DDL that runs while every node with the lost versions is down still reuses them. The running nodes cannot tell that from an ordinary outage, so the only remedy is that all DDL waits for all members.
-An image holds no job, so a schema change that was unfinished at the end of the lost log is not resumed. The procedure now says to start every node before any DDL.
+**Second fix.** DDL that ran while every node with the lost versions was down still reused them. But a store knows that it has started as a copy. It now reports that, and the next DDL starts a new generation of versions and ids
+unless every member has reported its own. That costs this statement two to four requests to each partition, and the version then exceeds 2^32.
 
-**Tests.** `LostMetadataTest`. Three cases failed before the fix, and `catalogsAgreeAfterDdlWithoutTheNodeThatHasTheLostVersions` is expected to fail.
+**Limits.** An image holds no job, so a schema change that began in the lost end is not resumed. A rollback that no store detects is not reported.
+
+**Tests.** `LostMetadataTest`. Three cases failed before the first fix, and `catalogsAgreeAfterDdlWithoutTheNodeThatHasTheLostVersions` before the second.

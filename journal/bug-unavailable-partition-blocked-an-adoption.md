@@ -6,6 +6,11 @@
 
 **Cause.** A regression of [undoing lost schema changes](bug-adopted-catalog-lacked-its-backfill.md). `LostVersionCloser` waits for every partition. Meanwhile the nodes keep the lost catalog version, which every partition refuses, and DDL waits.
 
-**Still open.** No fix has been attempted. A timeout alone would be unsafe: the absent partition may have the change, and may have deleted the source of a rewrite.
+**Fix.** During the wait, each partition serves reads of the relations from before the lost change. The decision no longer waits for a partition whose nodes the operator has decommissioned.
+If it returns with the undone change, it sees that from the version's generation and refuses its relations.
 
-**Test.** `LostBackfillTest.unavailablePartitionDoesNotBlockTheOthers` is expected to fail.
+**Rejected.** A timeout: the absent partition may have the change, and may have deleted the source of a rewrite. Writes during the wait: they could depend on a catalog that is then undone.
+
+**Cost.** Writes and DDL still wait for the partition or the decommission.
+
+**Tests.** `LostBackfillTest.unavailablePartitionDoesNotBlockTheOthers`, whose delete now follows the decommission, and the two cases of an abandoned partition.

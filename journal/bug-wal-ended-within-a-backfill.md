@@ -7,6 +7,9 @@
 **Cause.** The version that publishes the index directly follows that of the backfill. `FenceKeeper` accepts the successor of its installed version, as ordinary use requires,
 so [the refusal of lost versions](bug-adopted-catalog-lacked-its-backfill.md) does not apply.
 
-**Still open.** No fix has been attempted. An additional version between a backfill and its publication would make the loss detectable, at the cost of one more roll-out in every such change.
+**Fix.** The end of a backfill is recorded in each partition's own log, and a partition accepts a version only after that record for its predecessor. A running step also repeats its work when a restored store reports,
+since the metadata log may hold progress that a partition has lost.
 
-**Test.** `LostBackfillTest.indexWhoseBackfillWasTruncatedMissesNoRow` is expected to fail.
+**Cost.** One more request to each partition for a version with a backfill or a copy. Not measured.
+
+**Tests.** `LostBackfillTest.indexWhoseBackfillWasTruncatedMissesNoRow` and `backfillIsRepeatedIfTheLogRecordsProgressThatAPartitionHasLost`.

@@ -78,6 +78,22 @@ public final class CatalogEditor {
     return this;
   }
 
+  public CatalogEditor renameTable(String name, String newName) {
+    Table table = getTable(name);
+    tables.put(
+        table.id(),
+        new Table(
+            table.id(),
+            newName,
+            table.columns(),
+            table.primaryKeyName(),
+            table.primaryKeyColumnIds(),
+            table.indexes(),
+            table.checks(),
+            table.state()));
+    return this;
+  }
+
   public CatalogEditor truncateTable(String name) {
     truncatedTableIds.add(getTable(name).id());
     return this;

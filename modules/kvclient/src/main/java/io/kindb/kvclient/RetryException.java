@@ -110,6 +110,8 @@ public final class RetryException extends RuntimeException implements ExpectedFa
                   .withField(
                       SqlException.Field.HINT,
                       "Split the work into smaller transactions, or delete the rows through their parent.");
+          case INCOMPLETE_RELATION ->
+              throw createIncompleteError("a table or index that the transaction needs");
           case INTERNAL_ERROR ->
               throw new SqlException(
                   SqlState.INTERNAL_ERROR,
@@ -126,6 +128,18 @@ public final class RetryException extends RuntimeException implements ExpectedFa
     if (response instanceof PartitionResponse.PartitionBehind) {
       throw new RetryException(Reason.PARTITION_BEHIND);
     }
+    if (response instanceof PartitionResponse.IncompleteRelation(String description)) {
+      throw createIncompleteError(description);
+    }
+  }
+
+  private static SqlException createIncompleteError(String description) {
+    return new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            description + " may be incomplete, because a partition has lost a schema change")
+        .withField(
+            SqlException.Field.HINT,
+            "Drop it and create it again; the log of the partition's leader names it. To read the remaining rows of such a table, give it a name that starts with \"incomplete_\".");
   }
 
   public Reason getReason() {

@@ -91,6 +91,16 @@ public final class ReplicationNode implements AutoCloseable {
     return StoreIdentity.isStoreUsed(disk);
   }
 
+  /** Returns whether the store has started as a copy since {@link #recordRestoreReport}. */
+  public boolean hasUnreportedRestore() {
+    return identity.hasUnreportedRestore();
+  }
+
+  /** Blocks to record that the cluster knows of the restore. */
+  public Unit recordRestoreReport() {
+    return identity.recordRestoreReport();
+  }
+
   public ReplicaHost getHost(EventLoop loop) {
     return hosts.get(loop.getIndex());
   }

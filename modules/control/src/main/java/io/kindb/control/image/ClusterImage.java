@@ -1,6 +1,7 @@
 package io.kindb.control.image;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.CatalogVersions;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.placement.PlacementPlanner;
 import io.kindb.control.plan.CatalogDelta;
@@ -26,6 +27,9 @@ public record ClusterImage(
     List<List<Integer>> foundingVoters) {
   /** Exceeds every history of deltas, so that each node replaces its whole image after a merge. */
   private static final long MERGE_REVISION_GAP = 1 << 20;
+
+  /** Exceeds the number of ids that the lost end of a log can have allocated. */
+  private static final int GENERATION_ID_GAP = 1 << 18;
 
   /** Returns revision 1 of a cluster whose nodes, numbered from 1, are {@code founders}. */
   public static ClusterImage createFoundingImage(
@@ -72,14 +76,27 @@ public record ClusterImage(
         foundingVoters);
   }
 
-  /** Returns this image with its definitions as both {@code version} and its predecessor. */
-  public ClusterImage withCatalogVersion(long version) {
+  /**
+   * Returns this image with its definitions as both a version of {@code generation} and its
+   * predecessor. Later elements get ids that no lost version has used.
+   */
+  public ClusterImage withCatalogGeneration(long generation) {
+    long version = CatalogVersions.replaceGeneration(catalog.version(), generation);
+    Catalog previous = catalog.withVersion(version - 1).withTransitional(catalog.transitional());
+    var delta =
+        new CatalogDelta(
+            Math.addExact(catalog.nextId(), GENERATION_ID_GAP),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of());
     return new ClusterImage(
         clusterId,
         revision,
         topology,
-        catalog.withVersion(version).withTransitional(catalog.transitional()),
-        catalog.withVersion(version - 1).withTransitional(catalog.transitional()),
+        delta.applyTo(previous).withTransitional(catalog.transitional()),
+        previous,
         foundingVoters);
   }
 

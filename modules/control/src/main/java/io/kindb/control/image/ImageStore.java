@@ -110,8 +110,10 @@ public final class ImageStore {
           case ImageUpdate.Deltas deltas -> applyDeltas(oldImage, deltas);
           case ImageUpdate.Snapshot snapshot -> snapshot.image();
         };
-    // A later revision has an older catalog only until the metadata leader adopts this image.
+    // Until the metadata leader has adopted the revisions that its log has lost, a later revision
+    // can have an older catalog, or precede this node's admission.
     if (image.revision() > oldImage.revision()
+        && image.topology().nextNodeId() > network.getLocalNodeId()
         && image.catalog().version() >= oldImage.catalog().version()) {
       if (update instanceof ImageUpdate.Snapshot) {
         history.clear();

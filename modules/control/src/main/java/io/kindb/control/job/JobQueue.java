@@ -124,6 +124,7 @@ public final class JobQueue {
 
   private boolean isNextInTurn(TransactionId requestId) {
     return leadership.getState().job() == null
+        && !leadership.getState().hasUnresolvedRestore()
         && (turnHolder == null
             ? waitingRequestIds.getFirst().equals(requestId)
             : turnHolder.equals(requestId));

@@ -46,6 +46,7 @@ public final class JobRunner {
   private final PartitionBroadcast broadcast;
   private @Nullable WorkCoordinator runningWork;
   private int runningWorkIndex;
+  private long workRestoreCount;
 
   /**
    * Whether a backfill task of the running job may have ended between its write and its recheck.
@@ -115,12 +116,15 @@ public final class JobRunner {
 
   private Promise<Unit> runStep() {
     long version = leadership.getState().getCatalogVersion();
+    boolean hasBackfill = getJob().getStep().hasBackfill();
     return broadcast
-        .rollOutVersion(version)
+        .rollOutVersion(version, hasBackfill)
+        .then(_ -> leadership.runIfActive(() -> runStepWorks(getJob().progress())))
         .then(
             _ ->
-                leadership.runIfActive(
-                    () -> runWorks(getJob().getStep().works(), getJob().progress())))
+                hasBackfill
+                    ? leadership.runIfActive(() -> broadcast.completeVersion(version))
+                    : Promise.done())
         .then(
             _ ->
                 leadership.runIfActive(
@@ -143,6 +147,20 @@ public final class JobRunner {
             leadership.getState().image().catalog(),
             job.steps().subList(job.stepIndex() + 1, job.steps().size()));
     return foreignKeyIds.isEmpty() ? Promise.done() : broadcast.awaitCascades(foreignKeyIds);
+  }
+
+  /** Starts again if a store was restored meanwhile, since it may have lost finished work. */
+  private Promise<Unit> runStepWorks(WorkProgress progress) {
+    workRestoreCount = leadership.getState().restoreCount();
+    return runWorks(getJob().getStep().works(), progress)
+        .then(
+            _ ->
+                leadership.runIfActive(
+                    () -> isProgressValid() ? Promise.done() : runStepWorks(WorkProgress.INITIAL)));
+  }
+
+  private boolean isProgressValid() {
+    return workRestoreCount == leadership.getState().restoreCount();
   }
 
   private Promise<Unit> runWorks(List<Work> works, WorkProgress progress) {
@@ -217,7 +235,7 @@ public final class JobRunner {
   }
 
   private Promise<Unit> recordProgress() {
-    if (runningWork == null) {
+    if (runningWork == null || !isProgressValid()) {
       return Promise.done();
     }
     var progress =

@@ -2,6 +2,7 @@ package io.kindb.control.job;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Keys;
 import io.kindb.control.async.Tasks;
 import io.kindb.control.metadata.Leadership;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ final class PartitionBroadcast {
   /** Below the router's call timeout, so that a long drain is not mistaken for a failure. */
   private static final long DRAIN_WAIT_MILLIS = 1_000;
 
+  private static final int COMPLETION_CLUSTER_VERSION = 4;
   private static final long RETRY_DELAY_MILLIS = 2;
   private static final long CASCADE_POLL_MILLIS = 20;
 
@@ -44,11 +47,18 @@ final class PartitionBroadcast {
 
   private final Leadership leadership;
   private final PartitionRouter router;
+  private final IntPredicate isOptional;
 
   /** What each partition that is still being asked has last been waiting for. */
   private final NavigableMap<Integer, String> obstaclesByPartitionId = new TreeMap<>();
 
   PartitionBroadcast(Leadership leadership, PartitionRouter router) {
+    this(leadership, router, _ -> false);
+  }
+
+  /** A request to a partition that {@code isOptional} is not repeated if it reaches no leader. */
+  PartitionBroadcast(Leadership leadership, PartitionRouter router, IntPredicate isOptional) {
+    this.isOptional = isOptional;
     this.leadership = leadership;
     this.router = router;
   }
@@ -93,10 +103,11 @@ final class PartitionBroadcast {
 
   /**
    * Installs {@code version}, closes its predecessor, and waits until that has drained. The version
-   * before the predecessor has drained everywhere already, and is retired by the same request.
+   * before the predecessor has drained everywhere already, and is retired by the same request. A
+   * version that {@code hasBackfill} also needs {@link #completeVersion}.
    */
-  Promise<Unit> rollOutVersion(long version) {
-    var fence = new Fence(version - 1, version, version);
+  Promise<Unit> rollOutVersion(long version, boolean hasBackfill) {
+    Fence fence = createFence(version - 1, version, hasBackfill ? version - 1 : version, 0);
     // Only the partitions that have not drained at the first request get one that waits.
     var drainingIds = new ArrayList<Integer>();
     return advanceFence(
@@ -110,18 +121,19 @@ final class PartitionBroadcast {
                     drainingIds, fence, DRAIN_WAIT_MILLIS, (_, status) -> status.drained()));
   }
 
-  /** Makes {@code version}, which is rolled out, the only live one. */
-  Promise<Unit> retirePredecessor(long version) {
-    return advanceFence(
-        listPartitionIds(), new Fence(version, version, version), 0, (_, _) -> true);
+  /** Records that the backfills of {@code version} have ended, which admits its successor. */
+  Promise<Unit> completeVersion(long version) {
+    return advanceAllFences(createFence(0, version, version, 0));
   }
 
-  Promise<Unit> closeVersionsBelow(long version) {
-    return advanceFence(listPartitionIds(), new Fence(0, version, version), 0, (_, _) -> true);
+  /** Makes {@code version}, which is rolled out and ends its job, the only live one. */
+  Promise<Unit> retirePredecessor(long version) {
+    int nextId = leadership.getState().image().catalog().nextId();
+    return advanceAllFences(createFence(version, version, version, nextId));
   }
 
   Promise<Long> fetchMaxInstalledVersion() {
-    var versions = new ArrayList<Long>();
+    var versions = new ArrayList<>(List.of(0L));
     return advanceFence(
             listPartitionIds(),
             Fence.INITIAL,
@@ -149,15 +161,28 @@ final class PartitionBroadcast {
         (_, response) -> response instanceof PartitionResponse.Done);
   }
 
+  private Fence createFence(long minStepVersion, long version, long completedVersion, int idBound) {
+    var fence = new Fence(minStepVersion, version, version);
+    return leadership.getState().image().topology().clusterVersion() >= COMPLETION_CLUSTER_VERSION
+        ? fence.withCompletion(completedVersion, idBound)
+        : fence;
+  }
+
+  private Promise<Unit> advanceAllFences(Fence fence) {
+    return advanceFence(listPartitionIds(), fence, 0, (_, _) -> true);
+  }
+
   private Promise<Unit> advanceFence(
       List<Integer> partitionIds,
       Fence fence,
       long drainWaitMillis,
       BiPredicate<Integer, PartitionResponse.FenceStatus> requirement) {
+    Catalog previous = leadership.getState().image().previousCatalog();
+    int previousNextId = previous == null || fence.completedVersion() == 0 ? 0 : previous.nextId();
     return sendToAll(
         partitionIds,
         FENCE_CONCURRENCY,
-        new PartitionRequest.AdvanceFence(fence, drainWaitMillis),
+        new PartitionRequest.AdvanceFence(fence, drainWaitMillis, previousNextId),
         (partitionId, response) ->
             response instanceof PartitionResponse.FenceStatus status
                 && status.fence().advanceTo(fence).equals(status.fence())
@@ -242,7 +267,10 @@ final class PartitionBroadcast {
                 .send(partitionId, request)
                 .handle(
                     response -> Promise.of(obstacleFinder.apply(response)),
-                    _ -> Promise.of(Optional.of(describeLeader(partitionId))))
+                    _ ->
+                        Promise.of(
+                            Optional.of(describeLeader(partitionId))
+                                .filter(_ -> !isOptional.test(partitionId))))
                 .then(
                     obstacle -> {
                       obstaclesByPartitionId.compute(partitionId, (_, _) -> obstacle.orElse(null));

@@ -6,7 +6,6 @@ import io.kindb.control.job.LostVersionCloser;
 import io.kindb.control.metadata.Leadership;
 import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.control.metadata.MetadataRequest;
-import io.kindb.kvclient.Gateway;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -27,10 +26,10 @@ final class ImageAdopter {
   private final LostVersionCloser versionCloser;
   private Promise<Unit> attempt = Promise.done();
 
-  ImageAdopter(Gateway gateway, Leadership leadership) {
+  ImageAdopter(EventLoop loop, Leadership leadership, LostVersionCloser versionCloser) {
     this.leadership = leadership;
-    loop = gateway.loop();
-    versionCloser = new LostVersionCloser(gateway, leadership);
+    this.loop = loop;
+    this.versionCloser = versionCloser;
   }
 
   /** Returns whether the sender of {@code watch} has revisions that must be recovered first. */
@@ -50,11 +49,11 @@ final class ImageAdopter {
       attempt =
           leadership
               .confirm()
-              .then(_ -> versionCloser.closeLostVersions(watch.catalogVersion()))
+              .then(_ -> versionCloser.selectUndoGeneration(watch.catalogVersion()))
               .then(
-                  nextVersion ->
-                      nextVersion != 0 || canAdoptImage(watch)
-                          ? adoptImage(nodeId, nextVersion)
+                  generation ->
+                      generation != 0 || canAdoptImage(watch)
+                          ? adoptImage(nodeId, generation)
                           : Promise.done())
               .reportDefect(loop, "the adoption of a node's image");
     }
@@ -64,7 +63,7 @@ final class ImageAdopter {
     return leadership.getState().canAdoptImage(watch.revision(), watch.catalogVersion());
   }
 
-  private Promise<Unit> adoptImage(int nodeId, long nextVersion) {
+  private Promise<Unit> adoptImage(int nodeId, long generation) {
     return loop.getMessenger()
         .call(ImageUpdate.FETCH_SERVICE, nodeId, 0, new ImageUpdate.Fetch(0), FETCH_TIMEOUT_MILLIS)
         .then(
@@ -75,10 +74,10 @@ final class ImageAdopter {
                   image.revision(),
                   image.catalog().version(),
                   nodeId,
-                  nextVersion == 0
+                  generation == 0
                       ? "They are recovered from that node"
                       : "The schema changes among them are undone, because no partition has them");
-              return leadership.propose(new MetadataCommand.AdoptImage(image, nextVersion));
+              return leadership.propose(new MetadataCommand.AdoptImage(image, generation));
             });
   }
 }

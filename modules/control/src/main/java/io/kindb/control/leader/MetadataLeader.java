@@ -7,6 +7,7 @@ import io.kindb.control.job.BlockService;
 import io.kindb.control.job.CascadeGate;
 import io.kindb.control.job.JobQueue;
 import io.kindb.control.job.JobRunner;
+import io.kindb.control.job.LostVersionCloser;
 import io.kindb.control.membership.ApplicantProbe;
 import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.Leadership;
@@ -37,6 +38,7 @@ public final class MetadataLeader {
   private final JobRunner jobRunner;
   private final BlockService blockService;
   private final CascadeGate cascadeGate;
+  private final LostVersionCloser versionCloser;
   private final ImageAdopter imageAdopter;
 
   /** {@code gateway} is that of loop 0. */
@@ -50,7 +52,8 @@ public final class MetadataLeader {
     jobQueue = new JobQueue(gateway.loop(), leadership);
     jobRunner = new JobRunner(gateway, leadership);
     blockService = new BlockService(gateway.loop(), leadership);
-    imageAdopter = new ImageAdopter(gateway, leadership);
+    versionCloser = new LostVersionCloser(gateway, leadership);
+    imageAdopter = new ImageAdopter(gateway.loop(), leadership, versionCloser);
     cascadeGate = new CascadeGate(gateway, leadership);
   }
 
@@ -59,6 +62,7 @@ public final class MetadataLeader {
     version1Cascades.start();
     jobRunner.start();
     blockService.start();
+    versionCloser.start();
   }
 
   public boolean isActive() {
@@ -86,10 +90,7 @@ public final class MetadataLeader {
         topologyManager.recordMove(report.groupId(), report.moveCount());
         yield Promise.of(new MetadataResponse.Done());
       }
-      case MetadataRequest.AcquireTurn(TransactionId requestId) ->
-          imageAdopter.isAdopting()
-              ? leadership.sleep(ADOPTION_POLL_MILLIS).map(_ -> new MetadataResponse.Pending())
-              : jobQueue.acquireTurn(requestId);
+      case MetadataRequest.AcquireTurn(TransactionId requestId) -> acquireTurn(requestId);
       case MetadataRequest.ReleaseTurn(TransactionId requestId) ->
           Promise.of(jobQueue.releaseTurn(requestId));
       case MetadataRequest.AwaitCascades await -> cascadeGate.awaitCascades(await);
@@ -131,8 +132,24 @@ public final class MetadataLeader {
     };
   }
 
+  private Promise<MetadataResponse> acquireTurn(TransactionId requestId) {
+    if (!imageAdopter.isAdopting()) {
+      if (!leadership.getState().hasUnresolvedRestore()) {
+        return jobQueue.acquireTurn(requestId);
+      }
+      versionCloser.startResolution();
+    }
+    return leadership.sleep(ADOPTION_POLL_MILLIS).map(_ -> new MetadataResponse.Pending());
+  }
+
   /** Asks the node first, because a delayed request may name a store that was removed since. */
   private Promise<MetadataResponse> admitNode(int sourceNodeId, NodeDescriptor node) {
+    if (imageStore.getTopology().nextNodeId()
+        > leadership.getState().image().topology().nextNodeId()) {
+      // The log has lost admissions, whose ids must not be reused. The applicant repeats its
+      // request.
+      return Promise.of(new MetadataResponse.Rejected());
+    }
     return ApplicantProbe.checkWaiting(
             messenger, node, sourceNodeId, imageStore.getTopology().clusterVersion())
         .then(
@@ -147,9 +164,18 @@ public final class MetadataLeader {
                     : Promise.of(new MetadataResponse.Rejected()));
   }
 
-  /** A node that is ahead gets no update, so it is not ready, until its image is adopted. */
   private Promise<MetadataResponse> handleWatch(int nodeId, MetadataRequest.Watch watch) {
     topologyManager.recordHeartbeat(nodeId, watch.sender(), watch.servesReads(), watch.hasPins());
+    versionCloser.recordWatch(nodeId, watch.catalogVersion());
+    return watch.reportsRestore()
+        ? leadership
+            .propose(new MetadataCommand.RecordRestore())
+            .map(_ -> new MetadataResponse.Done())
+        : answerWatch(nodeId, watch);
+  }
+
+  /** A node that is ahead gets no update, so it is not ready, until its image is adopted. */
+  private Promise<MetadataResponse> answerWatch(int nodeId, MetadataRequest.Watch watch) {
     if (!imageAdopter.isAhead(watch)) {
       return watchImage(watch);
     }

@@ -57,10 +57,20 @@ public sealed interface MetadataCommand {
   /**
    * Continues from a node's {@code image}, if that has revisions which the log has lost.
    *
-   * @param catalogVersion the number under which the log's own catalog supersedes that of {@code
+   * @param generation the generation in which the log's own catalog supersedes that of {@code
    *     image}, or 0 to take the later catalog
    */
   @Tag(11)
   @Since(4)
-  record AdoptImage(ClusterImage image, long catalogVersion) implements MetadataCommand {}
+  record AdoptImage(ClusterImage image, long generation) implements MetadataCommand {}
+
+  /** States that a node has started on a store that may have lost synced writes. */
+  @Tag(21)
+  @Since(4)
+  record RecordRestore() implements MetadataCommand {}
+
+  /** States that no version which the first {@code restoreCount} restores lost can be reused. */
+  @Tag(22)
+  @Since(4)
+  record ResolveRestores(long restoreCount) implements MetadataCommand {}
 }

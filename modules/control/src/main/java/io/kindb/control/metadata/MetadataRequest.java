@@ -29,6 +29,8 @@ public sealed interface MetadataRequest {
    * @param servesReads whether the sender has pinned snapshots, or replicas that can still pin one
    * @param hasPins whether it has pinned snapshots
    * @param catalogVersion that of the sender's image, or 0 before cluster version 4
+   * @param reportsRestore whether the sender's store may have lost synced writes. The request then
+   *     yields {@code Done} once the log has recorded that
    */
   @Tag(1)
   record Watch(
@@ -37,7 +39,8 @@ public sealed interface MetadataRequest {
       boolean awaitChange,
       @Since(4) boolean servesReads,
       @Since(4) boolean hasPins,
-      @Since(4) long catalogVersion)
+      @Since(4) long catalogVersion,
+      @Since(4) boolean reportsRestore)
       implements MetadataRequest {}
 
   /** Adds a member for a store that has none. Yields {@code Update} with the whole image. */

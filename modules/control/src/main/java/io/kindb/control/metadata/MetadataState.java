@@ -2,9 +2,11 @@ package io.kindb.control.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.CatalogVersions;
 import io.kindb.control.image.ClusterImage;
 import io.kindb.control.image.ImageDelta;
 import io.kindb.control.plan.Step;
+import io.kindb.runtime.Since;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,15 +18,31 @@ import org.jspecify.annotations.Nullable;
  * running, or after {@code CompleteStep} for the version before it.
  *
  * @param recentResults the most recently finished jobs, oldest first
+ * @param restoreCount the number of signs that a log has lost its end: starts of restored stores,
+ *     and adopted images
+ * @param resolvedRestoreCount the {@code restoreCount} up to which no lost version can be reused
  */
-public record MetadataState(ClusterImage image, @Nullable Job job, List<JobResult> recentResults) {
+public record MetadataState(
+    ClusterImage image,
+    @Nullable Job job,
+    List<JobResult> recentResults,
+    @Since(4) long restoreCount,
+    @Since(4) long resolvedRestoreCount) {
   private static final int MAX_RESULT_COUNT = 256;
+
+  public MetadataState(ClusterImage image, @Nullable Job job, List<JobResult> recentResults) {
+    this(image, job, recentResults, 0, 0);
+  }
 
   /** The state after a command, and the change of the image if there is one. */
   record Transition(MetadataState state, @Nullable ImageDelta delta) {}
 
   public long getCatalogVersion() {
     return image.catalog().version();
+  }
+
+  public boolean hasUnresolvedRestore() {
+    return resolvedRestoreCount < restoreCount;
   }
 
   /** Returns the running job if its id is {@code jobId}. */
@@ -60,8 +78,11 @@ public record MetadataState(ClusterImage image, @Nullable Job job, List<JobResul
     var unchanged = new Transition(this, null);
     return switch (command) {
       case MetadataCommand.Found _ -> unchanged;
-      case MetadataCommand.AdoptImage(ClusterImage other, long version) ->
-          adoptImage(other, version);
+      case MetadataCommand.AdoptImage(ClusterImage other, long generation) ->
+          adoptImage(other, generation);
+      case MetadataCommand.RecordRestore _ -> recordRestore(image);
+      case MetadataCommand.ResolveRestores(long count) ->
+          new Transition(new MetadataState(image, job, recentResults, restoreCount, count), null);
       case MetadataCommand.ChangeTopology(var change) -> applyDelta(change, job);
       case MetadataCommand.StartJob(JobHeader header, List<Step> steps) ->
           job == null && header.jobId() == getCatalogVersion() + 1
@@ -88,14 +109,20 @@ public record MetadataState(ClusterImage image, @Nullable Job job, List<JobResul
     };
   }
 
-  private Transition adoptImage(ClusterImage other, long catalogVersion) {
-    ClusterImage newImage = image;
-    if (catalogVersion > getCatalogVersion()) {
-      newImage = image.withCatalogVersion(catalogVersion).mergeImage(other);
-    } else if (canAdoptImage(other.revision(), other.catalog().version())) {
-      newImage = image.mergeImage(other);
+  private Transition adoptImage(ClusterImage other, long generation) {
+    if (generation > CatalogVersions.getGeneration(getCatalogVersion())) {
+      return recordRestore(image.withCatalogGeneration(generation).mergeImage(other));
     }
-    return new Transition(new MetadataState(newImage, job, recentResults), null);
+    return canAdoptImage(other.revision(), other.catalog().version())
+        ? recordRestore(image.mergeImage(other))
+        : new Transition(this, null);
+  }
+
+  private Transition recordRestore(ClusterImage newImage) {
+    Job newJob = job == null ? null : job.withProgress(WorkProgress.INITIAL);
+    return new Transition(
+        new MetadataState(newImage, newJob, recentResults, restoreCount + 1, resolvedRestoreCount),
+        null);
   }
 
   private Transition startBatch(@Nullable Job blockJob, Batch batch) {
@@ -135,7 +162,8 @@ public record MetadataState(ClusterImage image, @Nullable Job job, List<JobResul
     if (results.size() > MAX_RESULT_COUNT) {
       results.removeFirst();
     }
-    return new Transition(new MetadataState(image, null, results), null);
+    return new Transition(
+        new MetadataState(image, null, results, restoreCount, resolvedRestoreCount), null);
   }
 
   private Transition publishStep(Job newJob) {
@@ -144,10 +172,14 @@ public record MetadataState(ClusterImage image, @Nullable Job job, List<JobResul
   }
 
   private Transition applyDelta(ImageDelta delta, @Nullable Job newJob) {
-    return new Transition(new MetadataState(image.applyDelta(delta), newJob, recentResults), delta);
+    return new Transition(
+        new MetadataState(
+            image.applyDelta(delta), newJob, recentResults, restoreCount, resolvedRestoreCount),
+        delta);
   }
 
   private Transition replaceJob(Job newJob) {
-    return new Transition(new MetadataState(image, newJob, recentResults), null);
+    return new Transition(
+        new MetadataState(image, newJob, recentResults, restoreCount, resolvedRestoreCount), null);
   }
 }

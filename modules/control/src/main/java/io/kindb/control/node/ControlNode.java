@@ -221,7 +221,7 @@ public final class ControlNode {
     store.addListener(() -> handleImageChange(nodeId));
     controlGateway.complete(gateways.getFirst());
     var ready = new Promise<Unit>();
-    watcher.start(membership.getDescriptor()).forwardTo(ready);
+    watcher.start(membership.getDescriptor(), replication).forwardTo(ready);
     controlLoop.sleep(FIRST_UPDATE_TIMEOUT_MILLIS).forwardTo(ready);
     return ready;
   }

@@ -8,6 +8,7 @@ import io.kindb.control.image.Topology;
 import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.replication.ReplicationNode;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -39,8 +40,8 @@ final class ImageWatcher {
   }
 
   /** Starts watching. The result completes when the leader has first answered. */
-  Promise<Unit> start(NodeDescriptor descriptor) {
-    Promise.repeatWhile(() -> watchOnce(descriptor)).onValue(_ -> {});
+  Promise<Unit> start(NodeDescriptor descriptor, ReplicationNode replication) {
+    Promise.repeatWhile(() -> watchOnce(descriptor, replication)).onValue(_ -> {});
     return firstUpdate;
   }
 
@@ -49,7 +50,7 @@ final class ImageWatcher {
     return nowMillis < freshUntilMillis;
   }
 
-  private Promise<Boolean> watchOnce(NodeDescriptor identity) {
+  private Promise<Boolean> watchOnce(NodeDescriptor identity, ReplicationNode replication) {
     NodeDescriptor descriptor =
         identity.withMemoryBudget(
             loop.getMemoryBudget().getCapacityBytes(), store.getTopology().clusterVersion());
@@ -64,16 +65,20 @@ final class ImageWatcher {
                 store.getTopology().clusterVersion() >= 4 && pinCheck.getAsBoolean(),
                 store.getTopology().clusterVersion() >= 4
                     ? store.getImage().catalog().version()
-                    : 0))
-        .map(
+                    : 0,
+                store.getTopology().clusterVersion() >= 4 && replication.hasUnreportedRestore()))
+        .then(
             response -> {
+              if (response.orElse(null) instanceof MetadataResponse.Done) {
+                return loop.executeBlocking(replication::recordRestoreReport).map(_ -> true);
+              }
               connected = response.isPresent();
               if (response.orElse(null) instanceof MetadataResponse.Update(ImageUpdate update)) {
                 store.applyUpdate(update);
                 freshUntilMillis = startMillis + FRESHNESS_MILLIS;
                 firstUpdate.complete(Unit.VALUE);
               }
-              return true;
+              return Promise.of(true);
             });
   }
 

@@ -2,6 +2,7 @@ package io.kindb.control.plan;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CatalogObject;
+import io.kindb.catalog.CatalogVersions;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Sequence;
@@ -54,7 +55,10 @@ public record CatalogDelta(
   public Catalog applyTo(Catalog source) {
     return new Catalog(
         source.version() + 1,
-        nextId,
+        // A job that was planned before a new generation must not release its reserved ids.
+        CatalogVersions.getGeneration(source.version()) == 0
+            ? nextId
+            : Math.max(nextId, source.nextId()),
         merge(source.tables(), tables, Table::id),
         merge(source.foreignKeys(), foreignKeys, ForeignKey::id),
         merge(source.sequences(), sequences, Sequence::id),

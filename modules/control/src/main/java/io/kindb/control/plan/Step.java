@@ -24,6 +24,12 @@ public record Step(CatalogDelta delta, List<Work> works, List<CatalogDelta> roll
     return relationIds;
   }
 
+  /** Returns whether the step fills an index or the copy of a table. */
+  public boolean hasBackfill() {
+    return works.stream()
+        .anyMatch(work -> work instanceof Work.Backfill || work instanceof Work.CopyRows);
+  }
+
   /** Returns the steps that undo the change from this version on. */
   public List<Step> createRollbackSteps() {
     return rollback.stream().map(undo -> new Step(undo, List.of(), List.of())).toList();

@@ -321,6 +321,8 @@ final class PartitionAccess {
       case CommitOutcome.Committed _ -> Optional.of(true);
       case CommitOutcome.Aborted aborted when aborted.reason() == AbortReason.ROW_EXISTS ->
           Optional.of(false);
+      case CommitOutcome.Aborted aborted when aborted.reason() == AbortReason.INCOMPLETE_RELATION ->
+          throw RetryException.forAbort(aborted.reason(), null);
       case CommitOutcome.Aborted aborted when aborted.reason() != AbortReason.SENDER_BEHIND ->
           Optional.empty();
       case CommitOutcome.Aborted _, CommitOutcome.Unknown _ ->
@@ -361,6 +363,9 @@ final class PartitionAccess {
                       if (response instanceof PartitionResponse.SenderBehind) {
                         throw new UnreachableException(
                             "catalog version %d is closed".formatted(tag.version()));
+                      }
+                      if (response instanceof PartitionResponse.IncompleteRelation) {
+                        RetryException.throwIfFenced(response);
                       }
                       return Optional.of(response).filter(isExpected);
                     }));

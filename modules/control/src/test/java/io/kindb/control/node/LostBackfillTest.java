@@ -4,18 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.AdminRequest;
+import io.kindb.control.CatalogEditor;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.runtime.SimulatedNode.DiskImage;
-import io.kindb.testing.ExpectedFailure;
+import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.ScanRange;
+import io.kindb.transaction.audit.Auditor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,25 +59,67 @@ class LostBackfillTest {
   }
 
   @Test
-  void partitionThatAloneHasLostAChangeRefuses() {
-    TestCluster cluster = createClusterWithPartialBackfill();
+  void partitionThatAloneHasLostAChangeRefusesOnlyItsRelations() {
+    TestCluster cluster = createClusterWithPartialChange(LostBackfillTest::addIndex);
+    TestNode node = cluster.selectServingNode();
 
-    assertThat(cluster.awaitError(cluster.selectServingNode().readRows("t")).getSqlState())
-        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertIncomplete(cluster, readThroughIndex(node));
+    assertIncomplete(cluster, node.insertRows("t", createRows(100, 120)));
+    assertThat(cluster.readRows("t")).hasSize(100);
+    LongStream.range(10, 30).forEach(key -> cluster.await(node.insertRow("p", key)));
   }
 
   @Test
-  @ExpectedFailure("the next DDL ends the refusal, and does not repeat the lost backfill")
   void laterChangeExposesNoPartialBackfill() {
-    TestCluster cluster = createClusterWithPartialBackfill();
+    TestCluster cluster = createClusterWithPartialChange(LostBackfillTest::addIndex);
 
     cluster.changeSchema(editor -> editor.createTable("new_table", "id"));
+    cluster.nodes.forEach(node -> node.machine.kill());
+    List.copyOf(cluster.nodes).forEach(cluster::restartNode);
+    cluster.waitUntilReady();
 
+    TestNode node = cluster.selectServingNode();
+    assertIncomplete(cluster, readThroughIndex(node));
+    // The audit reads a pinned snapshot.
+    assertIncomplete(
+        cluster, new Auditor(node.gateway, TestNode.EVALUATOR).audit(new Cancellation()));
+    cluster.changeSchema(editor -> editor.dropIndex("t", "t_b"));
+    cluster.await(startIndexBuild(cluster));
+    assertThat(cluster.await(readThroughIndex(node))).hasSize(100);
     cluster.assertConsistent();
   }
 
   @Test
-  @ExpectedFailure("a fetched image from before the node's admission counts as its removal")
+  void partialReverseIndexAdmitsNoRestrictedDelete() {
+    UnaryOperator<CatalogEditor> addKey =
+        editor -> editor.addForeignKey("k", "t.a", "p.id", ReferentialAction.RESTRICT);
+    TestCluster cluster = createClusterWithPartialChange(addKey);
+
+    LongStream.range(0, 10)
+        .forEach(key -> cluster.awaitError(cluster.selectServingNode().deleteRow("p", key)));
+
+    assertThat(cluster.readRows("p")).hasSize(10);
+    cluster.changeSchema(editor -> editor.dropForeignKey("k"));
+    cluster.changeSchema(addKey);
+    cluster.assertConsistent();
+  }
+
+  @Test
+  void partiallyRewrittenTableIsReadableOnlyUnderAnotherName() {
+    TestCluster cluster = createClusterWithPartialChange(editor -> editor.addPrimaryKey("h", "b"));
+    assertIncomplete(cluster, cluster.selectServingNode().readRows("h"));
+    assertIncomplete(
+        cluster,
+        cluster
+            .selectServingNode()
+            .changeSchema(editor -> editor.addIndex("h", "h_a", Index.Kind.SECONDARY, "a")));
+
+    cluster.changeSchema(editor -> editor.renameTable("h", "incomplete_h"));
+
+    assertThat(cluster.readRows("incomplete_h")).hasSizeBetween(1, 99);
+  }
+
+  @Test
   void nodeThatJoinsBeforeTheAdoptionIsNotRemoved() {
     TestCluster cluster = createClusterWithPendingAdoption();
     TestNode joinedNode = cluster.addNode();
@@ -81,24 +129,56 @@ class LostBackfillTest {
     cluster.awaitError(joinedNode.readRows("t"));
 
     assertThat(joinedNode.control.getRemoval().isDone()).isFalse();
+    cluster.restartNode(findStoppedNode(cluster));
+    cluster.simulation.runFor(15_000);
+    assertThat(cluster.await(joinedNode.readRows("t"))).hasSize(100);
+    assertThat(joinedNode.control.getRemoval().isDone()).isFalse();
   }
 
   @Test
-  @ExpectedFailure("all partitions refuse the lost version until every partition has answered")
   void unavailablePartitionDoesNotBlockTheOthers() {
     TestCluster cluster = createClusterWithPendingAdoption();
     TestNode node = cluster.nodes.getFirst();
+    long key =
+        cluster.findKey(
+            id -> cluster.listServingNodes().stream().anyMatch(other -> other.isLeader(id)));
 
-    List<Promise<Boolean>> deletions =
-        LongStream.range(0, 10)
-            .mapToObj(key -> node.deleteRow("p", key).recover(_ -> Promise.of(false)))
-            .toList();
+    assertThat(cluster.await(readParent(node, key))).isTrue();
 
-    assertThat(deletions.stream().map(cluster::await)).contains(true);
+    abandonStoppedNode(cluster);
+    assertThat(cluster.await(node.deleteRow("p", key))).isTrue();
   }
 
   @Test
-  @ExpectedFailure("a partition accepts the version after that of a backfill which it has lost")
+  void abandonedPartitionThatHasLostTheSameChangeReturns() {
+    TestCluster cluster = createClusterWithPendingAdoption();
+
+    cluster.restartNode(abandonStoppedNode(cluster));
+
+    cluster.await(startIndexBuild(cluster));
+    assertThat(cluster.await(readThroughIndex(cluster.nodes.getFirst()))).hasSize(100);
+  }
+
+  @Test
+  void abandonedPartitionThatHasTheUndoneChangeRefuses() {
+    TestCluster cluster = createUnreplicatedCluster();
+    TestNode absentNode = findNonVoter(cluster);
+    List<TestNode> damagedNodes =
+        cluster.nodes.stream().filter(node -> !node.equals(absentNode)).toList();
+    List<DiskImage> copies = copyDisks(damagedNodes);
+    cluster.changeSchema(editor -> editor.addPrimaryKey("h", "b"));
+    restartWithTruncatedLogs(cluster, damagedNodes, copies);
+    absentNode.machine.kill();
+    cluster.simulation.runFor(15_000);
+
+    cluster.restartNode(abandonStoppedNode(cluster));
+    cluster.simulation.runFor(15_000);
+
+    // That partition has deleted the source of the rewrite.
+    assertIncomplete(cluster, cluster.nodes.getFirst().readRows("h"));
+  }
+
+  @Test
   void indexWhoseBackfillWasTruncatedMissesNoRow() {
     TestCluster cluster = TestCluster.createInitialized(1, 3, 4);
     cluster.createParentsAndChildren(10, 10_000);
@@ -114,11 +194,40 @@ class LostBackfillTest {
     List<DiskImage> copies = copyDisks(cluster.nodes);
     cluster.await(build);
     restartWithTruncatedLogs(cluster, List.copyOf(cluster.nodes), copies);
-    TestNode node = cluster.nodes.getFirst();
 
+    assertThat(cluster.await(readThroughIndex(cluster.nodes.getFirst())).size()).isEqualTo(10_000);
+  }
+
+  @Test
+  void backfillIsRepeatedIfTheLogRecordsProgressThatAPartitionHasLost() {
+    TestCluster cluster = createUnreplicatedCluster();
+    TestNode damagedNode = findNonVoter(cluster);
+    TestNode leader = cluster.findLeader(Replica.METADATA_GROUP_ID);
+    cluster.await(leader.insertRows("t", createRows(100, 10_000)));
+    Promise<Unit> build =
+        leader.changeSchema(editor -> editor.addIndex("t", "t_b", Index.Kind.UNIQUE, "b"));
+    cluster.simulation.runUntil(() -> listIndexStates(cluster).contains(ElementState.WRITE_ONLY));
+    int indexId = cluster.getSchema().findTable("t").getTable().indexes().getFirst().id();
+    cluster.simulation.runUntil(() -> !damagedNode.listLedKeys(indexId).isEmpty());
+    DiskImage copy = damagedNode.machine.copyDisk();
+    cluster.simulation.runUntil(
+        () ->
+            cluster.nodes.stream().mapToInt(node -> node.listLedKeys(indexId).size()).sum()
+                == 10_000);
+    damagedNode.machine.kill();
+    assertThat(build.isDone()).isFalse();
+
+    truncateLogs(cluster, List.of(damagedNode), List.of(copy));
+
+    assertThat(listIndexStates(cluster)).containsExactly(ElementState.PUBLIC);
+    assertThat(cluster.await(readThroughIndex(cluster.selectServingNode())).size())
+        .isEqualTo(10_000);
+  }
+
+  private static Promise<List<Row>> readThroughIndex(TestNode node) {
     var rows = new ArrayList<Row>();
-    cluster.await(
-        node.database.executeAutocommit(
+    return node.database
+        .executeAutocommit(
             TestNode.createSettings(0),
             access -> {
               rows.clear();
@@ -134,9 +243,59 @@ class LostBackfillTest {
                           ScanRange.Order.UNORDERED,
                           ScanRange.ALL_ROWS));
               return Promise.repeatWhile(() -> cursor.fetchRows().map(rows::addAll));
-            }));
+            })
+        .map(_ -> rows);
+  }
 
-    assertThat(rows.size()).isEqualTo(10_000);
+  private static Promise<Boolean> readParent(TestNode node, long key) {
+    return node.database.executeAutocommit(
+        TestNode.createSettings(0),
+        access -> {
+          var rows = new ArrayList<Row>();
+          var range =
+              new ScanRange(
+                  access.getSchema().findTable("p"),
+                  null,
+                  new Object[] {key},
+                  null,
+                  null,
+                  ScanRange.Order.UNORDERED,
+                  ScanRange.ALL_ROWS);
+          return access.scanRows(range).fetchRows().map(rows::addAll);
+        });
+  }
+
+  private static void assertIncomplete(TestCluster cluster, Promise<?> statement) {
+    SqlException error = cluster.awaitError(statement);
+    assertThat(error).hasMessageContaining("may be incomplete");
+    assertThat(error.getSqlState()).isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+  }
+
+  private static List<Long[]> createRows(long startKey, long endKey) {
+    return LongStream.range(startKey, endKey).mapToObj(key -> new Long[] {key, 0L, key}).toList();
+  }
+
+  private static TestNode findNonVoter(TestCluster cluster) {
+    return cluster.nodes.reversed().stream()
+        .filter(node -> node.getReplicaStatus(Replica.METADATA_GROUP_ID) == null)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static TestNode findStoppedNode(TestCluster cluster) {
+    return cluster.nodes.stream()
+        .filter(node -> !node.process.isRunning())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Decommissions the stopped node, and returns it. */
+  private static TestNode abandonStoppedNode(TestCluster cluster) {
+    var nodeIds = new TreeSet<>(cluster.nodes.getFirst().control.getMemberIds());
+    cluster.listServingNodes().forEach(node -> nodeIds.remove(node.getNodeId()));
+    cluster.administer(new AdminRequest.Decommission(nodeIds.first()));
+    cluster.simulation.runFor(15_000);
+    return findStoppedNode(cluster);
   }
 
   private static TestCluster createCluster(int nodeCount) {
@@ -148,6 +307,8 @@ class LostBackfillTest {
 
   private static TestCluster createUnreplicatedCluster() {
     TestCluster cluster = createCluster(4);
+    cluster.changeSchema(editor -> editor.createTable("h", "rowid", "a", "b"));
+    cluster.await(cluster.selectServingNode().insertRows("h", createRows(0, 100)));
     cluster.administer(new AdminRequest.Configure(1, null, null, null, null));
     cluster.simulation.runFor(30_000);
     return cluster;
@@ -156,11 +317,7 @@ class LostBackfillTest {
   /** All nodes lose an index build, and the only replica of one partition stays down. */
   private static TestCluster createClusterWithPendingAdoption() {
     TestCluster cluster = createUnreplicatedCluster();
-    TestNode absentNode =
-        cluster.nodes.reversed().stream()
-            .filter(node -> node.getReplicaStatus(Replica.METADATA_GROUP_ID) == null)
-            .findFirst()
-            .orElseThrow();
+    TestNode absentNode = findNonVoter(cluster);
     List<DiskImage> copies = copyDisks(cluster.nodes);
     cluster.await(startIndexBuild(cluster));
     restartWithTruncatedLogs(cluster, List.copyOf(cluster.nodes), copies);
@@ -169,8 +326,8 @@ class LostBackfillTest {
     return cluster;
   }
 
-  /** The only replica of one partition loses the backfill. The metadata log is complete. */
-  private static TestCluster createClusterWithPartialBackfill() {
+  /** The only replica of one partition loses {@code edit}. The metadata log is complete. */
+  private static TestCluster createClusterWithPartialChange(UnaryOperator<CatalogEditor> edit) {
     TestCluster cluster = createUnreplicatedCluster();
     List<TestNode> damagedNodes =
         cluster.nodes.stream()
@@ -178,15 +335,17 @@ class LostBackfillTest {
             .limit(1)
             .toList();
     List<DiskImage> copies = copyDisks(damagedNodes);
-    cluster.await(startIndexBuild(cluster));
+    cluster.changeSchema(edit);
     truncateLogs(cluster, damagedNodes, copies);
     return cluster;
   }
 
   private static Promise<Unit> startIndexBuild(TestCluster cluster) {
-    return cluster
-        .selectServingNode()
-        .changeSchema(editor -> editor.addIndex("t", "t_b", Index.Kind.UNIQUE, "b"));
+    return cluster.selectServingNode().changeSchema(LostBackfillTest::addIndex);
+  }
+
+  private static CatalogEditor addIndex(CatalogEditor editor) {
+    return editor.addIndex("t", "t_b", Index.Kind.UNIQUE, "b");
   }
 
   private static List<DiskImage> copyDisks(List<TestNode> nodes) {

@@ -6,7 +6,6 @@ import io.kindb.catalog.Table;
 import io.kindb.control.AdminRequest;
 import io.kindb.replication.Replica;
 import io.kindb.simulator.runtime.SimulatedNode.DiskImage;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +40,6 @@ class LostMetadataTest {
   }
 
   @Test
-  @ExpectedFailure("DDL reuses lost catalog versions while every node that has them is down")
   void catalogsAgreeAfterDdlWithoutTheNodeThatHasTheLostVersions() {
     TestNode nonVoter = loseChanges(this::createOldTable);
     for (TestNode node : cluster.listServingNodes()) {
@@ -54,7 +52,9 @@ class LostMetadataTest {
     TestNode returned = cluster.restartNode(nonVoter);
     cluster.simulation.runFor(15_000);
 
-    assertThat(listTableNames(returned)).contains("new_table");
+    assertThat(listTableNames(returned)).containsExactly("new_table");
+    assertThat(cluster.getSchema().findTable("new_table").getTable().id())
+        .isGreaterThanOrEqualTo(nonVoter.schemas.findLatestSchema().getCatalog().nextId());
   }
 
   private void createOldTable() {

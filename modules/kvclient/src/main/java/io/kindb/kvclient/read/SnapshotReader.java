@@ -150,6 +150,7 @@ final class SnapshotReader {
                 pin.recordLoss(partitionId);
                 return read(partitionId, false, requestFactory);
               }
+              RetryException.throwIfFenced(response);
               return Promise.of(response);
             });
   }

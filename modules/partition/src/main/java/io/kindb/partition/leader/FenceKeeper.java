@@ -2,12 +2,14 @@ package io.kindb.partition.leader;
 
 import io.kindb.catalog.CascadeReach;
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.Schema;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.read.PinnedState;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionState;
 import io.kindb.partition.state.SpilledCascade;
@@ -15,11 +17,15 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Tests catalog versions against the fence (I13), and advances it for a rollout (I14). */
 final class FenceKeeper {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FenceKeeper.class);
   private static final long DRAIN_POLL_MILLIS = 5;
 
   private final Leadership leadership;
@@ -28,6 +34,7 @@ final class FenceKeeper {
   private Fence fence;
 
   private Promise<Unit> fenceApplied = Promise.done();
+  private @Nullable IncompleteRelations incompleteRelations;
 
   FenceKeeper(Leadership leadership) {
     this.leadership = leadership;
@@ -36,6 +43,95 @@ final class FenceKeeper {
 
   /** Returns the refusal of {@code tag}, or null if it is accepted and the node has its schema. */
   @Nullable PartitionResponse findRefusal(FenceTag tag) {
+    PartitionResponse refusal = findVersionRefusal(tag);
+    if (refusal != null) {
+      return refusal;
+    }
+    if (findUnprovenIds(tag) != null) {
+      leadership.context.fenceRefusalCount().increment();
+      return new PartitionResponse.PartitionBehind();
+    }
+    if (tag.version() > fence.installedVersion()) {
+      // Closing the predecessor too keeps its readers from values that only this version allows.
+      proposeFence(new Fence(0, tag.version(), tag.version()));
+    }
+    return null;
+  }
+
+  /** As {@link #findRefusal}, for a request that locks or writes {@code keys}. */
+  @Nullable PartitionResponse findWriteRefusal(FenceTag tag, Supplier<Stream<byte[]>> keys) {
+    PartitionResponse refusal = findRefusal(tag);
+    return refusal != null ? refusal : findIncompleteRelation(tag, keys, /* isWrite= */ true);
+  }
+
+  /**
+   * As {@link #findRefusal}, for a read of {@code keys}. The relations that are proven complete
+   * stay readable under a version that this partition has lost. That leaves the fence unchanged, so
+   * the metadata leader can still undo the version.
+   */
+  @Nullable PartitionResponse findReadRefusal(FenceTag tag, Supplier<Stream<byte[]>> keys) {
+    Fence.IdRange unprovenIds = findUnprovenIds(tag);
+    PartitionResponse refusal =
+        unprovenIds != null && !tag.cascadeStep() && !containsAnyKey(unprovenIds, keys.get())
+            ? findVersionRefusal(tag)
+            : findRefusal(tag);
+    return refusal != null ? refusal : findIncompleteRelation(tag, keys, /* isWrite= */ false);
+  }
+
+  /** A pinned state is not fenced, but lacks the data that the partition lacks now. */
+  PinnedState.RelationCheck createRelationCheck() {
+    Schema schema = leadership.context.schemas().findLatestSchema();
+    Fence.IdRange unprovenIds =
+        findUnprovenIds(FenceTag.forTransaction(leadership.context.schemas().getLatestVersion()));
+    IncompleteRelations relations =
+        schema == null || fence.incompleteIds().isEmpty() ? null : getIncompleteRelations(schema);
+    return read -> {
+      if (unprovenIds != null && containsAnyKey(unprovenIds, read.streamKeys())) {
+        return new PartitionResponse.PartitionBehind();
+      }
+      return relations == null
+          ? null
+          : relations.findRefusal(read.streamKeys(), /* isWrite= */ false);
+    };
+  }
+
+  private static boolean containsAnyKey(Fence.IdRange range, Stream<byte[]> keys) {
+    return keys.mapToInt(Keys::getRelationId).anyMatch(range::containsId);
+  }
+
+  /** Returns null unless this leader is deposed, or a log has lost a schema change. */
+  private Fence.@Nullable IdRange findUnprovenIds(FenceTag tag) {
+    return fence.findUnprovenIds(tag.version(), Integer.MAX_VALUE);
+  }
+
+  /** A committed cascade is not refused, because the drop of the relation would wait for it. */
+  private @Nullable PartitionResponse findIncompleteRelation(
+      FenceTag tag, Supplier<Stream<byte[]>> keys, boolean isWrite) {
+    if (fence.incompleteIds().isEmpty() || tag.cascadeStep()) {
+      return null;
+    }
+    Schema schema = leadership.context.schemas().findSchema(tag.version());
+    if (schema == null) {
+      return new PartitionResponse.SenderBehind(tag.version() + 1);
+    }
+    return getIncompleteRelations(schema).findRefusal(keys.get(), isWrite);
+  }
+
+  private IncompleteRelations getIncompleteRelations(Schema schema) {
+    if (incompleteRelations == null
+        || !incompleteRelations.matchesInputs(schema.getVersion(), fence.incompleteIds())) {
+      incompleteRelations = new IncompleteRelations(schema.getCatalog(), fence.incompleteIds());
+      for (String cause : incompleteRelations.listCauses()) {
+        LOGGER.warn(
+            "partitionId={} has lost a schema change, and refuses what depends on {}",
+            leadership.getPartitionId(),
+            cause);
+      }
+    }
+    return incompleteRelations;
+  }
+
+  private @Nullable PartitionResponse findVersionRefusal(FenceTag tag) {
     long minimumVersion =
         tag.cascadeStep() ? fence.minStepVersion() : fence.minTransactionVersion();
     long nodeVersion = leadership.context.schemas().getLatestVersion();
@@ -50,16 +146,6 @@ final class FenceKeeper {
       leadership.context.fenceRefusalCount().increment();
       return new PartitionResponse.SenderBehind(minimumVersion);
     }
-    if (tag.version() > fence.installedVersion() + 1) {
-      // The predecessor was installed everywhere, so this leader is deposed, or the partition has
-      // lost a schema change and possibly its backfill.
-      leadership.context.fenceRefusalCount().increment();
-      return new PartitionResponse.PartitionBehind();
-    }
-    if (tag.version() > fence.installedVersion()) {
-      // Closing the predecessor too keeps its readers from values that only this version allows.
-      proposeFence(new Fence(0, tag.version(), tag.version()));
-    }
     return null;
   }
 
@@ -68,8 +154,12 @@ final class FenceKeeper {
   }
 
   Promise<PartitionResponse> advanceFence(PartitionRequest.AdvanceFence request) {
-
-    proposeFence(request.fence());
+    Fence.IdRange unprovenIds =
+        fence.findUnprovenIds(request.fence().installedVersion(), request.previousNextId());
+    proposeFence(
+        unprovenIds == null || unprovenIds.startId() >= unprovenIds.endId()
+            ? request.fence()
+            : request.fence().withIncompleteIds(unprovenIds));
     long deadlineMillis = leadership.getMonotonicMillis() + request.drainTimeoutMillis();
     return fenceApplied.then(
         _ -> new Drain(request.fence().minTransactionVersion()).awaitCompletion(deadlineMillis));

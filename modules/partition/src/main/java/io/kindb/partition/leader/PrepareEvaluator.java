@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +60,16 @@ final class PrepareEvaluator {
    */
   PartitionResponse.@Nullable Aborted evaluatePrepare(
       PartitionRequest.Prepare request, PendingMutation pending) {
-    PartitionResponse refusal = fence.findRefusal(request.tag());
+    PartitionResponse refusal =
+        fence.findWriteRefusal(
+            request.tag(),
+            () ->
+                Stream.concat(
+                    request.conditions().stream().map(Condition::key),
+                    request.writes().stream().map(Write::key)));
+    if (refusal instanceof PartitionResponse.IncompleteRelation) {
+      return new PartitionResponse.Aborted(AbortReason.INCOMPLETE_RELATION, -1);
+    }
     Schema schema = leadership.context.schemas().findSchema(request.tag().version());
     if (refusal != null || schema == null) {
       boolean behind = refusal instanceof PartitionResponse.PartitionBehind;

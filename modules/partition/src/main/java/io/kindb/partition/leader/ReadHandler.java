@@ -16,6 +16,7 @@ import io.kindb.storage.NonBlockingReader;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,7 @@ final class ReadHandler {
     if (time == null) {
       return new PartitionResponse.SnapshotUnavailable();
     }
-    PartitionResponse refusal = fence.findRefusal(request.tag());
+    PartitionResponse refusal = fence.findReadRefusal(request.tag(), request::streamKeys);
     if (refusal != null) {
       return refusal;
     }
@@ -80,7 +81,9 @@ final class ReadHandler {
    */
   @Nullable StoredRow readUnchangedRow(NonBlockingReader storage, ReadBatch.RowRead read) {
     leadership.context.runtime().getClock().observeTimestamp(read.timestamp());
-    if (fence.findRefusal(FenceTag.forTransaction(read.catalogVersion())) != null) {
+    if (fence.findReadRefusal(
+            FenceTag.forTransaction(read.catalogVersion()), () -> Stream.of(read.key()))
+        != null) {
       return null;
     }
     SnapshotView view = createView(storage, read.timestamp(), Long.MAX_VALUE);
@@ -141,7 +144,8 @@ final class ReadHandler {
                 request.timestamp(),
                 request.includesTombstones()
                     ? new PinnedTombstones(partitionId, leadership.state.getTombstones())
-                    : null);
+                    : null,
+                fence.createRelationCheck());
 
     return view.getOutcome() == SnapshotView.Outcome.VALID
             && (!request.includesTombstones()
@@ -165,7 +169,8 @@ final class ReadHandler {
     if (!leadership.isActive()) {
       return Promise.of(leadership.createNotLeader());
     }
-    PartitionResponse refusal = request == null ? null : fence.findRefusal(request.tag());
+    PartitionResponse refusal =
+        request == null ? null : fence.findReadRefusal(request.tag(), request::streamKeys);
     if (refusal != null) {
       return Promise.of(refusal);
     }

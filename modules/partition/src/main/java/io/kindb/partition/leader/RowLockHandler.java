@@ -83,7 +83,8 @@ final class RowLockHandler {
   }
 
   Promise<PartitionResponse> acquireLocks(AcquireLocks request) {
-    PartitionResponse refusal = fence.findRefusal(request.tag());
+    PartitionResponse refusal =
+        fence.findWriteRefusal(request.tag(), () -> request.locks().stream().map(LockRequest::key));
     if (refusal != null) {
       return Promise.of(refusal);
     }

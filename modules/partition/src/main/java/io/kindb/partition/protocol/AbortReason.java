@@ -41,6 +41,10 @@ public enum AbortReason {
   @Tag(22)
   @Since(4)
   DELETE_TOO_LARGE,
+  /** The transaction depends on a relation in {@link Fence#incompleteIds}. */
+  @Tag(31)
+  @Since(4)
+  INCOMPLETE_RELATION,
   /** The stale entries, or the size of the prepared transactions, are at their limit. */
   @Tag(10)
   OVERLOADED,

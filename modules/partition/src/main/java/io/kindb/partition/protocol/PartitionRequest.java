@@ -13,6 +13,7 @@ import io.kindb.runtime.Tag;
 import io.kindb.runtime.WorkClass;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A request to a partition. Besides the responses named here, any request may get {@code
@@ -69,6 +70,17 @@ public sealed interface PartitionRequest {
 
     /** Returns the most keys that the request reads. */
     int limit();
+
+    /** Returns a key of each relation whose rows or entries the request reads. */
+    default Stream<byte[]> streamKeys() {
+      return switch (this) {
+        case GetRows get -> get.keys().stream();
+        case ScanRows scan -> Stream.of(scan.startKey());
+        case ScanEntries scan -> Stream.of(scan.startKey());
+        case ProjectRows projection -> projection.scan().streamKeys();
+        case ScanTombstones _ -> Stream.empty();
+      };
+    }
   }
 
   /** A read of a range of keys, which yields {@code Page}. */
@@ -381,9 +393,17 @@ public sealed interface PartitionRequest {
    * Advances the fence, then waits up to {@code drainTimeoutMillis} for the prepared transactions
    * below {@code minTransactionVersion}, and the earlier cascades that it affects. Yields {@code
    * FenceStatus}.
+   *
+   * @param previousNextId the {@code nextId} of the catalog before the installed version, which
+   *     bounds the relations that the partition can have missed; or 0 to check for none
    */
   @Tag(14)
-  record AdvanceFence(Fence fence, long drainTimeoutMillis) implements PartitionRequest {}
+  record AdvanceFence(Fence fence, long drainTimeoutMillis, @Since(4) int previousNextId)
+      implements PartitionRequest {
+    public AdvanceFence(Fence fence, long drainTimeoutMillis) {
+      this(fence, drainTimeoutMillis, 0);
+    }
+  }
 
   /**
    * Deletes the data of tables, indexes or sequences that no live version has. Yields {@code Done}.

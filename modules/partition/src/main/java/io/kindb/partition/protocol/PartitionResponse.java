@@ -22,6 +22,13 @@ public sealed interface PartitionResponse {
   @Tag(3)
   record PartitionBehind() implements PartitionResponse {}
 
+  /**
+   * The request depends on a relation in {@link Fence#incompleteIds}, named by {@code description}.
+   */
+  @Tag(81)
+  @Since(4)
+  record IncompleteRelation(String description) implements PartitionResponse {}
+
   /** The request's catalog version is below the fence. */
   @Tag(4)
   record SenderBehind(long minimumVersion) implements PartitionResponse {}

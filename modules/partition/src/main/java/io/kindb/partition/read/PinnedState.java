@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  * A partition's state at one timestamp. It outlives the leadership and the replica that pinned it.
  */
 public final class PinnedState implements ChangeSource {
+  /** Refuses the reads of incomplete relations. Thread-safe. */
+  public interface RelationCheck {
+    @Nullable PartitionResponse findRefusal(PartitionRequest.Read read);
+  }
+
   private static final int OVERHEAD_BYTES = 200;
   private static final long MAP_ENTRY_BYTES = 40;
   private static final PendingWrites NO_PENDING_WRITES = new PendingWrites();
@@ -24,13 +29,16 @@ public final class PinnedState implements ChangeSource {
   private final List<KeySpan> unreadableRanges;
   private final long timestamp;
   private final @Nullable PinnedTombstones tombstones;
+  private final RelationCheck relationCheck;
 
   /** No write that voted by {@code timestamp} may be pending. */
   public PinnedState(
       StorageSnapshot storage,
       VersionHistory history,
       long timestamp,
-      @Nullable PinnedTombstones tombstones) {
+      @Nullable PinnedTombstones tombstones,
+      RelationCheck relationCheck) {
+    this.relationCheck = relationCheck;
     this.tombstones = tombstones;
     this.storage = storage;
     this.timestamp = timestamp;
@@ -64,6 +72,10 @@ public final class PinnedState implements ChangeSource {
 
   /** Blocks. It may be called from any thread. */
   PartitionResponse answerRead(PartitionRequest.Read request) {
+    PartitionResponse refusal = relationCheck.findRefusal(request);
+    if (refusal != null) {
+      return refusal;
+    }
     if (tombstones != null && request instanceof PartitionRequest.ScanTombstones scan) {
       return tombstones.readPage(scan, storage, changes);
     }

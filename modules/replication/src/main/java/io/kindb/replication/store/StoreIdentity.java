@@ -45,6 +45,9 @@ public final class StoreIdentity {
   /** The operator creates this file to declare that the store has lost nothing. */
   private static final String OVERRIDE_FILE = "assume-complete";
 
+  /** Exists from the start of a copy, even one that is taken as complete, until it is reported. */
+  private static final String RESTORE_FILE = "replication/restored";
+
   private static final int MAX_BOOT_COUNT = 256;
 
   /** Matches no stamp, so the next boot suspects a restore too. */
@@ -58,6 +61,7 @@ public final class StoreIdentity {
   private final List<Boot> boots;
   private final boolean isRestored;
   private long stampNumber;
+  private volatile boolean hasUnreportedRestore;
 
   /** Whether this boot has replaced the stamp. */
   private boolean isComplete;
@@ -69,6 +73,7 @@ public final class StoreIdentity {
     this.boots = boots;
     this.isRestored = isRestored;
     this.stampNumber = stampNumber;
+    hasUnreportedRestore = disk.readFile(RESTORE_FILE) != null;
   }
 
   /** Returns whether replication has run on {@code disk}. */
@@ -154,6 +159,7 @@ public final class StoreIdentity {
         && !(endMarker.isAbsent() && disk.isHardLinked(stampName))) {
       return false;
     }
+    disk.replaceFile(RESTORE_FILE, new byte[0]);
     if (disk.readFile(OVERRIDE_FILE) != null) {
       LOGGER.warn(
           "the store may be a copy, but is taken as complete because {} exists", OVERRIDE_FILE);
@@ -177,6 +183,17 @@ public final class StoreIdentity {
   /** Returns whether the store was restored from a copy, and had not caught up before this boot. */
   public boolean isRestored() {
     return isRestored;
+  }
+
+  public boolean hasUnreportedRestore() {
+    return hasUnreportedRestore;
+  }
+
+  /** Blocks on the disk. */
+  public Unit recordRestoreReport() {
+    disk.deleteFile(RESTORE_FILE);
+    hasUnreportedRestore = false;
+    return Unit.VALUE;
   }
 
   /** Blocks to record that the store is complete, and that every copy made so far is older. */
