@@ -225,7 +225,10 @@ class BackupTest {
   @Test
   void postgresLoadsCheckOfAnArrayWhoseTypeHasChanged() throws Exception {
     assertPostgresLoadsDump(
-        "CREATE TABLE altered (a varchar[] CHECK (a <> '{}')); ALTER TABLE altered ALTER a TYPE text[];");
+        """
+        SET kindb.outdated_expressions = on;
+        CREATE TABLE altered (a varchar[] CHECK (a <> '{}')); ALTER TABLE altered ALTER a TYPE text[];
+        """);
   }
 
   @Test
@@ -241,6 +244,7 @@ class BackupTest {
   void postgresLoadsIndexOfAnArrayWhoseTypeHasChanged() throws Exception {
     assertPostgresLoadsDump(
         """
+        SET kindb.outdated_expressions = on;
         CREATE TABLE altered (a integer[]); CREATE INDEX ON altered ((a @> '{1}')) WHERE a <> '{}';
         ALTER TABLE altered ALTER a TYPE bigint[];
         """);

@@ -31,7 +31,7 @@ class InsertGroupTest {
 
   @Test
   void groupRunsAheadAndReturnsEachResultOnce() {
-    announce("INSERT INTO children (parent_id) VALUES ($1) RETURNING id, parent_id", 3, 1, 2);
+    announce("INSERT INTO children VALUES ($1::bigint % 3, $1) RETURNING id, parent_id", 3, 1, 2);
     for (long parentId : new long[] {3, 1, 2}) {
       client.session.bind("", "", new Object[] {parentId}, new short[0]);
       assertThat(client.session.execute("", 0, false).isDone())
@@ -47,10 +47,19 @@ class InsertGroupTest {
 
   @Test
   void errorBelongsToTheFirstInvalidExecution() {
-    announce("INSERT INTO children (parent_id) VALUES ($1)", 1, 9, 1);
+    announce("INSERT INTO children VALUES ($1, $1)", 1, 9, 1);
     client.executePrepared("", false, 1L);
     assertExecutionFails(SqlState.FOREIGN_KEY_VIOLATION, 9);
     assertThat(client.executeQuery("SELECT * FROM children")).isEmpty();
+  }
+
+  @Test
+  void failedPipelineDrawsOneValueForEachExecution() {
+    announce("INSERT INTO children (parent_id) VALUES ($1) RETURNING id", 1, 9, 2);
+    client.executePrepared("", false, 1L);
+    assertThat(client.rows).containsExactly(List.of("1"));
+    assertExecutionFails(SqlState.FOREIGN_KEY_VIOLATION, 9);
+    assertThat(client.queryValue("SELECT nextval('children_id_seq')")).isEqualTo("3");
   }
 
   @Test
@@ -72,7 +81,7 @@ class InsertGroupTest {
 
   @Test
   void abortDiscardsRemainingResults() {
-    announce("INSERT INTO children (parent_id) VALUES ($1)", 1, 2);
+    announce("INSERT INTO children VALUES ($1, $1)", 1, 2);
     client.executePrepared("", false, 1L);
     client.session.abortTransaction();
     assertThat(client.executeQuery("SELECT count(*) FROM children")).containsExactly(List.of("0"));

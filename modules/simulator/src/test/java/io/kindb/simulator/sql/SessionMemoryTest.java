@@ -160,7 +160,8 @@ class SessionMemoryTest extends MemoryTestBase {
 
   @Test
   void releasesTheResultsOfGroupedInsertsWithARowLimit() {
-    client.executeQuery("CREATE TABLE t (id serial PRIMARY KEY, body text)");
+    client.executeQuery(
+        "CREATE TABLE t (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), body text)");
     client.prepare("", "INSERT INTO t (body) VALUES ($1) RETURNING *");
     Object[] parameters = {LARGE_TEXT.repeat(2)};
     simulation.await(client.session.executeAhead("", Collections.nCopies(3, parameters)));

@@ -97,14 +97,32 @@ class StatementRetryTest extends TwoSessionTestBase {
   }
 
   @Test
-  void failedStatementKeepsOnlyEarlierAdvisoryLocks() {
-    client.executeQuery("SELECT pg_advisory_lock(1)");
+  void failedStatementKeepsItsSessionLevelAdvisoryLocks() {
+    client.executeQuery("BEGIN; SAVEPOINT s");
 
     assertFails(
-        SqlState.UNIQUE_VIOLATION,
+        SqlState.DIVISION_BY_ZERO,
         () ->
             client.executeQuery(
-                "INSERT INTO users VALUES (1) RETURNING pg_advisory_lock(1), pg_advisory_lock(2)"));
+                "SELECT pg_advisory_lock(1), pg_advisory_xact_lock(2), 1 / visit_count FROM users"));
+    client.executeQuery("ROLLBACK TO s");
+
+    assertThat(other.queryValue("SELECT pg_try_advisory_lock(2)")).isEqualTo("t");
+    checkLockIsHeldOnce();
+  }
+
+  @Test
+  void serializationFailureKeepsOnlyEarlierAdvisoryLocks() {
+    client.executeQuery(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_advisory_lock(1) FROM users");
+    other.executeQuery(Interference.WRITE_CONFLICT.sql);
+
+    assertFails(
+        SqlState.SERIALIZATION_FAILURE,
+        () ->
+            client.executeQuery(
+                "UPDATE users SET visit_count = 5 WHERE pg_try_advisory_lock(1) AND pg_try_advisory_lock(2)"));
+    client.executeQuery("ROLLBACK");
 
     assertThat(other.queryValue("SELECT pg_try_advisory_lock(2)")).isEqualTo("t");
     checkLockIsHeldOnce();

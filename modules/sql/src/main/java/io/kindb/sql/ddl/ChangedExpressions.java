@@ -30,8 +30,9 @@ record ChangedExpressions(ExpressionBinder binder) {
   /** Patterns of one class, whose matches also have the same bounds. */
   private static final String SINGLE_CLASS_PATTERN = "(\\\\[dDwW]|\\[\\^?[\\w .+-]+])\\+?";
 
-  /** JSON paths in which no array index starts with whitespace. */
-  private static final String SIMPLE_PATH = "(?s)(?!.*\\p{javaWhitespace}[-+\\p{Nd}])[^\\\\]*";
+  /** Nonempty JSON paths in which no array index starts with whitespace. */
+  private static final String SIMPLE_PATH =
+      "(?s)(?![\\s{}]*$)(?!.*\\p{javaWhitespace}[-+\\p{Nd}])[^\\\\]*";
 
   /** Returns whether the index may have entries that differ from those of this release. */
   static boolean affectsIndex(IndexExpressions expressions) {
@@ -84,7 +85,7 @@ record ChangedExpressions(ExpressionBinder binder) {
           !(resolveType(arguments.get(1)).isInteger()
               || (matchesLiteral(arguments.get(1), SINGLE_CLASS_PATTERN)
                   && arguments.stream().skip(3).allMatch(flags -> matchesLiteral(flags, "g"))));
-      case "encode" -> !matchesLiteral(arguments.getLast(), "hex|escape");
+      case "encode", "decode" -> !matchesLiteral(arguments.getLast(), "hex|escape");
       case "nullif" -> hasMixedTypes(arguments.stream());
       case "#>",
           "#>>",

@@ -62,7 +62,8 @@ public final class ImplicitCasts {
     Expression expression = SqlParser.parseExpression(text);
     var casts =
         new ImplicitCasts(
-            BoundIndex.FUNCTIONS, StoredExpressions.createRowScope(table, expression));
+            BoundIndex.FUNCTIONS.withSemantics(0),
+            StoredExpressions.createRowScope(table, expression));
     try {
       casts.collectCasts(expression);
     } catch (SqlException _) {

@@ -100,9 +100,11 @@ public final class SessionLocks implements CommitGuard {
   }
 
   /** Ends the acquisitions since the checkpoint. A key that was unlocked since stays unlocked. */
-  public void restoreCheckpoint() {
+  public void restoreCheckpoint(boolean includesSessionLevel) {
     for (HeldLock held : locksByKey.values()) {
-      held.sessionHoldCount = Math.min(held.sessionHoldCount, held.savedSessionHoldCount);
+      if (includesSessionLevel) {
+        held.sessionHoldCount = Math.min(held.sessionHoldCount, held.savedSessionHoldCount);
+      }
       held.heldByTransaction &= held.savedHeldByTransaction;
     }
     releaseUnusedLocks();

@@ -62,7 +62,9 @@ final class BinaryFunctions {
                 arguments.getBytes(0), arguments.getText(1), !arguments.hasOlderSemantics()));
     registry.addImmutable(
         Signature.of("decode", BYTEA, TEXT, TEXT),
-        arguments -> decodeBytes(arguments.getText(0), arguments.getText(1)));
+        arguments ->
+            decodeBytes(
+                arguments.getText(0), arguments.getText(1), !arguments.hasOlderSemantics()));
     registry.addImmutable(
         Signature.of("convert_to", BYTEA, TEXT, NAME),
         arguments -> {
@@ -109,12 +111,16 @@ final class BinaryFunctions {
     };
   }
 
-  private static Object decodeBytes(String text, String format) {
+  private static Object decodeBytes(String text, String format, boolean isStrict) {
     return switch (format.toLowerCase(Locale.ROOT)) {
       case "hex" -> TypeCodec.of(BYTEA).parseText("\\x" + text, ZoneOffset.UTC);
       case "base64" -> {
+        String digits = text.replaceAll(isStrict ? "[ \t\n\r]" : "\\s", "");
+        if (isStrict && digits.length() % 4 != 0) {
+          throw TypeErrors.createInvalidParameter("invalid base64 end sequence");
+        }
         try {
-          yield Base64.getDecoder().decode(text.replaceAll("\\s", ""));
+          yield Base64.getDecoder().decode(digits);
         } catch (IllegalArgumentException _) {
           throw TypeErrors.createInvalidParameter("invalid base64 sequence");
         }

@@ -54,6 +54,15 @@ public final class CallResolver {
         .withField(SqlException.Field.HINT, "You might need to add explicit type casts.");
   }
 
+  /** Throws 42883 for arrays of two element types, which only a concatenation converts. */
+  static void checkArrayTypes(String operator, List<SqlType> types) {
+    if (types.stream().allMatch(SqlType::isArray)
+        && types.getFirst().getElementType().getOid()
+            != types.getLast().getElementType().getOid()) {
+      throw createUndefinedError(operator, types);
+    }
+  }
+
   /** Returns the type that an untyped literal gets on the right of {@code left operator}. */
   SqlType resolveRightOperandType(String operator, BoundExpression left) {
     List<BoundExpression> operands = List.of(left, new BoundConstant(null, SqlType.UNKNOWN));
@@ -72,6 +81,11 @@ public final class CallResolver {
     List<SqlType> types = TypeCoercer.getTypes(arguments);
     List<Signature> signatures = overloads.stream().map(getSignature).toList();
     Signature signature = chooseOverload(name, signatures, types);
+    if (!registry.hasOlderSemantics()
+        && isOperator(name)
+        && signature.returnType() == SqlType.BOOLEAN) {
+      checkArrayTypes(name, types);
+    }
     SqlType elementType = requireNonNull(OverloadResolver.findElementType(signature, types));
     var converted = new ArrayList<BoundExpression>();
     for (int index = 0; index < arguments.size(); index++) {

@@ -80,7 +80,7 @@ public final class ComparisonBinder {
     var types = new ArrayList<>(TypeCoercer.getTypes(unifiedCandidates));
     types.addFirst(operand.type());
     SqlType commonType = unifiedCandidates.size() > 1 ? TypeCoercer.findCommonType(types) : null;
-    if (commonType != null) {
+    if (commonType != null && !commonType.isArray()) {
       unifiedCandidates.replaceAll(
           candidate -> coercer.coerce(candidate, commonType, CastContext.IMPLICIT));
     }
@@ -203,6 +203,9 @@ public final class ComparisonBinder {
   List<BoundExpression> convertPair(
       ComparisonOperator operator, BoundExpression left, BoundExpression right) {
     SqlType type = resolveComparisonType(operator, left.type(), right.type());
+    if (!coercer.hasOlderSemantics()) {
+      CallResolver.checkArrayTypes(operator.getSymbol(), List.of(left.type(), right.type()));
+    }
     return List.of(convertOperand(left, type), convertOperand(right, type));
   }
 
@@ -212,11 +215,11 @@ public final class ComparisonBinder {
     }
     BoundExpression converted = coercer.coerce(operand, type, CastContext.IMPLICIT);
     if (coercer.hasOlderSemantics()
-        || operand.type() != SqlType.DATE
+        || (operand.type() != SqlType.DATE && operand.type() != SqlType.TIMESTAMP)
         || !(converted instanceof BoundCast cast)) {
       return converted;
     }
-    // A date after the last timestamp has no cast, but it sorts just before infinity.
+    // A value after the last timestamp has no cast, but it sorts just before infinity.
     Conversion conversion =
         (value, context) -> {
           try {

@@ -108,14 +108,22 @@ record JsonAccessors(FunctionRegistry registry, SqlType type) {
     return JsonSource.findElement(isWrapped ? "[" + text + "]" : text, arguments.getLong(1));
   }
 
-  private @Nullable String findAtPath(String text, List<?> path, boolean skipsSpace) {
+  private @Nullable String findAtPath(String text, List<?> path, boolean hasCurrentSemantics) {
+    if (hasCurrentSemantics
+        && path.isEmpty()
+        && !JsonSource.isArray(text)
+        && !JsonSource.isObject(text)) {
+      return text.stripTrailing(); // PostgreSQL keeps the whitespace before a top-level scalar.
+    }
     String current = text.strip();
     for (Object element : path) {
       if (current == null || !(element instanceof String step)) {
         return null;
       }
       Integer index =
-          JsonSource.isArray(current) ? JsonDocuments.tryParseIndex(step, skipsSpace) : null;
+          JsonSource.isArray(current)
+              ? JsonDocuments.tryParseIndex(step, hasCurrentSemantics)
+              : null;
       current = index == null ? findMember(current, step) : JsonSource.findElement(current, index);
     }
     return current;

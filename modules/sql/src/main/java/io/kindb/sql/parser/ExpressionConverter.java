@@ -118,13 +118,14 @@ final class ExpressionConverter {
       case EQUAL, NOT_EQUAL, LTH, LEQ, GTH, GEQ ->
           convertComparison(node, ExpressionConverter::isComparison);
       case LIKE, ILIKE, BETWEEN -> convertComparison(node, ExpressionConverter::isPatternOrRange);
+      case IS, ISNULL, NOTNULL -> convertComparison(node, tokenType -> tokenType == IS);
       default -> readOperation(node, readExpression(node));
     };
   }
 
   /**
-   * Refuses {@code a < b < c} and {@code a LIKE b LIKE c}, which the grammar accepts and PostgreSQL
-   * does not.
+   * Refuses {@code a < b < c}, {@code a LIKE b LIKE c} and {@code a IS DISTINCT FROM b IS NULL},
+   * which the grammar accepts and PostgreSQL does not.
    */
   private static Expression convertComparison(SyntaxNode node, IntPredicate hasSamePrecedence) {
     record LeftOperand(Expression expression, boolean comparison) {}
@@ -134,7 +135,9 @@ final class ExpressionConverter {
                 new LeftOperand(
                     convertExpression(child), hasSamePrecedence.test(child.getTokenTypeAt(1))));
     if (left.comparison()
-        && (left.expression() instanceof BinaryOperation || left.expression() instanceof Between)) {
+        && (left.expression() instanceof BinaryOperation
+            || left.expression() instanceof Between
+            || left.expression() instanceof IsDistinct)) {
       throw node.getNextToken().createSyntaxError();
     }
     return readOperation(node, left.expression());
@@ -187,7 +190,8 @@ final class ExpressionConverter {
   private static Expression readIsPredicate(SyntaxNode node, Expression operand) {
     boolean negated = node.acceptTokens(NOT);
     if (node.acceptTokens(DISTINCT, FROM)) {
-      return new IsDistinct(operand, readExpression(node), negated);
+      return new IsDistinct(
+          operand, node.readNextRule(ExpressionConverter::convertDistinctOperand), negated);
     }
     Is.Test test =
         switch (node.readToken().getType()) {
@@ -198,6 +202,14 @@ final class ExpressionConverter {
           default -> throw node.createUnsupportedError();
         };
     return new Is(operand, test, negated);
+  }
+
+  private static Expression convertDistinctOperand(SyntaxNode node) {
+    if (node.getTokenTypeAt(1) == IS) {
+      readExpression(node);
+      throw node.getNextToken().createSyntaxError();
+    }
+    return convertExpression(node);
   }
 
   private static Expression readInPredicate(SyntaxNode node, Expression operand, boolean negated) {
@@ -240,6 +252,9 @@ final class ExpressionConverter {
     int firstToken = node.getNextToken().getType();
     if (firstToken != ANY && firstToken != SOME && firstToken != ALL) {
       return new BinaryOperation(operator, left, readExpression(node));
+    }
+    if (node.getRule() == RULE_vex_b) {
+      throw node.getNextToken().createSyntaxError();
     }
     Expression right = node.readNextRule(ExpressionConverter::convertQuantifiedOperand);
     return right instanceof ScalarSubquery(Query query)

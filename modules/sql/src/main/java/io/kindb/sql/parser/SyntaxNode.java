@@ -102,6 +102,10 @@ final class SyntaxNode {
             : ((ParserRuleContext) child).getStart());
   }
 
+  int getRule() {
+    return context.getRuleIndex();
+  }
+
   SqlToken getFirstToken() {
     return (SqlToken) context.getStart();
   }

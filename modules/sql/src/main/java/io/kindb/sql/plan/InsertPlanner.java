@@ -15,14 +15,19 @@ import io.kindb.sql.execution.RowConstraints;
 import io.kindb.sql.execution.Upsert;
 import io.kindb.sql.execution.Values;
 import io.kindb.sql.expression.BoundAnd;
+import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans INSERT, with its ON CONFLICT clause. */
@@ -78,14 +83,45 @@ final class InsertPlanner {
   private Operator planRows(Query source) {
     if (source.body() instanceof Query.Values values && source.equals(Query.of(values))) {
       var binder = new ClauseBinder(Scope.createEmpty(environment), "VALUES");
-      return new Values(
-          values.rows().stream().map(row -> completeRow(bindValuesRow(binder, row))).toList());
+      List<List<BoundExpression>> listedRows =
+          values.rows().stream().map(row -> bindValuesRow(binder, row)).toList();
+      List<List<BoundExpression>> rows = listedRows.stream().map(this::completeRow).toList();
+      return rows.size() > 1
+              && listedRows.stream().flatMap(List::stream).anyMatch(InsertPlanner::dependsOnOrder)
+          ? planInListedOrder(rows)
+          : new Values(rows);
     }
     QueryPlan query = QueryPlanner.planQuery(environment, source);
     checkValueCount(query.columns().size());
     var values = new ArrayList<BoundExpression>();
     query.getValues().forEach(value -> values.add(assignValue(columns.get(values.size()), value)));
     return new Project(query.operator(), target.completeRow(columns, values));
+  }
+
+  private static boolean dependsOnOrder(BoundExpression value) {
+    return value.isVolatile() || value.containsMatch(BoundSlot.class::isInstance);
+  }
+
+  /**
+   * As in PostgreSQL, each of several rows evaluates its listed values first, then its defaults.
+   */
+  private Operator planInListedOrder(List<List<BoundExpression>> rows) {
+    List<Integer> columnIds =
+        IntStream.range(0, valueIndexesByColumnId.length)
+            .boxed()
+            .sorted(Comparator.comparingInt(columnId -> valueIndexesByColumnId[columnId]))
+            .toList();
+    var outputs = new BoundExpression[columnIds.size()];
+    for (int index = 0; index < outputs.length; index++) {
+      int columnId = columnIds.get(index);
+      outputs[columnId] = new BoundColumn(index, rows.getFirst().get(columnId).type(), -1);
+    }
+    return new Project(
+        new Values(
+            rows.stream()
+                .map(row -> createView(row.size(), index -> row.get(columnIds.get(index))))
+                .toList()),
+        List.of(outputs));
   }
 
   private List<BoundExpression> bindValuesRow(ClauseBinder binder, List<Expression> row) {
@@ -117,16 +153,25 @@ final class InsertPlanner {
 
   private static List<BoundExpression> createRowView(
       List<BoundExpression> firstRow, int[] valueIndexesByColumnId, List<BoundExpression> values) {
+    return createView(
+        firstRow.size(),
+        columnId -> {
+          int valueIndex = valueIndexesByColumnId[columnId];
+          return valueIndex < values.size() ? values.get(valueIndex) : firstRow.get(columnId);
+        });
+  }
+
+  private static List<BoundExpression> createView(
+      int size, IntFunction<BoundExpression> getElement) {
     return new AbstractList<>() {
       @Override
-      public BoundExpression get(int columnId) {
-        int valueIndex = valueIndexesByColumnId[columnId];
-        return valueIndex < values.size() ? values.get(valueIndex) : firstRow.get(columnId);
+      public BoundExpression get(int index) {
+        return getElement.apply(index);
       }
 
       @Override
       public int size() {
-        return firstRow.size();
+        return size;
       }
     };
   }

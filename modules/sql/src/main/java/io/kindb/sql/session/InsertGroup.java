@@ -9,7 +9,6 @@ import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.execution.Insert;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
-import io.kindb.sql.execution.SequenceCall;
 import io.kindb.sql.execution.Values;
 import io.kindb.sql.plan.Plan;
 import io.kindb.transaction.RowAccess;
@@ -123,7 +122,10 @@ final class InsertGroup {
             });
   }
 
-  /** Returns whether an execution reads no rows, and has no effect but its inserts and nextval. */
+  /**
+   * Returns whether an execution reads no rows, and draws no sequence value, which a failure would
+   * skip.
+   */
   private static boolean isIndependent(Plan plan) {
     Operator root = plan.root() instanceof Project returning ? returning.input() : plan.root();
     if (!(root instanceof Insert insert) || !(insert.input() instanceof Values)) {
@@ -132,9 +134,6 @@ final class InsertGroup {
     TableSchema table = insert.constraints().table();
     return table.getParentEdges().stream()
             .noneMatch(edge -> edge.getParent().getId() == table.getId())
-        && plan.slots().stream()
-            .allMatch(
-                slot ->
-                    slot instanceof SequenceCall call && call.kind() == SequenceCall.Kind.NEXTVAL);
+        && plan.slots().isEmpty();
   }
 }

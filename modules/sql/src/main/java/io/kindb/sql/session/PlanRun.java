@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -127,7 +129,10 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     finished.onComplete(
         (_, failure) -> {
           if (failure != null && !result.isDone()) {
-            checkpoint.releaseAdvisoryLocks();
+            // A client repeats the statement after 40001, and would then hold each lock twice.
+            checkpoint.releaseAdvisoryLocks(
+                /* includesSessionLevel= */ failure instanceof SqlException error
+                    && error.getSqlState() == SqlState.SERIALIZATION_FAILURE);
             result.fail(failure);
           }
           // A derived promise retains its function, and so the last attempt.

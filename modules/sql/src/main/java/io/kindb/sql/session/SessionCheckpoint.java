@@ -31,13 +31,13 @@ final class SessionCheckpoint {
       state.getSettings().restoreState(settings);
       state.getSequenceValues().restoreCheckpoint();
     }
-    releaseAdvisoryLocks();
+    releaseAdvisoryLocks(/* includesSessionLevel= */ true);
   }
 
   /** Ends the acquisitions of the current attempt, if one has begun. */
-  void releaseAdvisoryLocks() {
+  void releaseAdvisoryLocks(boolean includesSessionLevel) {
     if (settings != null) {
-      state.getAdvisoryLocks().restoreCheckpoint();
+      state.getAdvisoryLocks().restoreCheckpoint(includesSessionLevel);
     }
   }
 }
