@@ -23,11 +23,4 @@ updates a second before, and 1,548 and 1,839 after. The builds also differed in 
 
 **Test.** `ClockSkewTest.repeatableReadSeesNoWriteThatFollowsItsFirstStatement` and `snapshotHasNoWriteWithoutItsPredecessor`, which failed before their fixes.
 
-**Still open.** A READ COMMITTED statement that reads by key or makes a short scan has no barrier. If it has read one partition, a write
-commits there, and a later write commits on a partition with a slower clock before the statement reaches it, it sees only the later one
-(`readByKeysHasNoWriteWithoutItsPredecessor`). The two writes must come through different nodes, with no message between them.
-
-I tried running such a statement twice at one timestamp, the second time with newly observed clocks, and taking a certain snapshot after two
-restarts. That passed the test. But a locking join then returned another row than PostgreSQL (`RowLockTest.statementWaitsForTheHolder`), and a join
-by key fell from 13,837 and 15,771 to 7,618 and 9,428 a second, so I undid it. It also left out statements that write.
-Not tried: repeating only the read requests, and only when the statement has seen a version that is newer than its gateway's last message from that node.
+A snapshot without a barrier had [the same bug](bug-uncertain-snapshot-lacks-an-earlier-write.md).

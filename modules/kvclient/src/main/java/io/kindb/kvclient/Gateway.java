@@ -2,6 +2,7 @@ package io.kindb.kvclient;
 
 import io.kindb.catalog.Schema;
 import io.kindb.kvclient.lock.LockRegistry;
+import io.kindb.kvclient.read.ClosedTimestamps;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
@@ -27,6 +28,7 @@ public record Gateway(
     Committer committer,
     LockRegistry lockRegistry,
     RoundMonitor roundMonitor,
+    ClosedTimestamps closedTimestamps,
     AtomicInteger pinCount,
     Map<RetryException.Reason, Long> retryCounts) {
   public static Gateway create(
@@ -42,6 +44,7 @@ public record Gateway(
         new Committer(loop, runtime, router),
         new LockRegistry(loop, router, followedTerms),
         new RoundMonitor(loop),
+        new ClosedTimestamps(),
         new AtomicInteger(),
         new EnumMap<>(RetryException.Reason.class));
   }

@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.ReadTime;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
-import io.kindb.testing.ExpectedFailure;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Snapshots while one node's clock is ahead of the others. */
 class ClockSkewTest {
@@ -83,7 +86,6 @@ class ClockSkewTest {
   }
 
   @Test
-  @ExpectedFailure("an uncertain snapshot has no barrier, so it can hold the later write alone")
   void readByKeysHasNoWriteWithoutItsPredecessor() {
     for (int round = 0; round < 200; round++) {
       int firstId = simulation.getRandom().nextInt(ROW_COUNT);
@@ -113,6 +115,74 @@ class ClockSkewTest {
       reader.query("UPDATE counters SET value = 0");
       simulation.runFor(1_000);
     }
+  }
+
+  /** Each {@code query} returns whether it sees the insert, and whether the later update. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT EXISTS (SELECT FROM notes WHERE tag = %1$d), (SELECT value = %1$d FROM counters WHERE id = %2$d)",
+        "INSERT INTO flags SELECT EXISTS (SELECT FROM notes WHERE id = %1$d), (SELECT value = %1$d FROM counters WHERE id = %2$d) RETURNING *"
+      })
+  void statementMissesNoInsertThatPrecedesAWriteThatItSees(String query) {
+    reader.query("CREATE TABLE flags (is_inserted bool, is_updated bool)");
+    reader.query("CREATE TABLE notes (id int PRIMARY KEY, tag int); CREATE INDEX ON notes (tag)");
+    List<SimulatedConnection> writers =
+        IntStream.range(2, NODE_COUNT).mapToObj(cluster::connect).toList();
+    skewDelayedReads();
+    for (int tag = 1; tag <= 1_000; tag++) {
+      cluster.getMachine(1).jumpClock(10_000);
+      var result =
+          reader.execute(
+              query.formatted(tag, tag % ROW_COUNT));
+      simulation.runFor(simulation.getRandom().nextInt(20));
+      writers
+          .get(tag % writers.size())
+          .query("INSERT INTO notes VALUES (%1$d, %1$d)".formatted(tag));
+      writers
+          .get(simulation.getRandom().nextInt(writers.size()))
+          .query("UPDATE counters SET value = %d WHERE id = %d".formatted(tag, tag % ROW_COUNT));
+
+      assertThat(simulation.await(result).requireSuccess().rows())
+          .doesNotContain(List.of(false, true));
+    }
+  }
+
+  @Test
+  void slowReadOfRowsThatAlwaysChangeNeedsNoOtherPartition() {
+    var barrierPartitionIds = new TreeSet<Integer>();
+    simulation.setCallDelay(
+        request -> {
+          assertThat(request).isNotInstanceOf(MergedScan.class);
+          if (request instanceof ReadBatch batch) {
+            batch.items().stream()
+                .filter(item -> item.request().time() instanceof ReadTime.OpenBarrier)
+                .forEach(item -> barrierPartitionIds.add(item.partitionId()));
+            return 20;
+          }
+          return 0;
+        });
+    var result = reader.execute("SELECT value FROM counters WHERE id IN (1, 2) ORDER BY id");
+    SimulatedConnection writer = cluster.connect(2);
+    for (int count = 0; count < 2_000 && !result.isDone(); count++) {
+      writer.query("UPDATE counters SET value = value + 1 WHERE id = " + (1 + count % 2));
+    }
+
+    assertThat(result.getValue().requireSuccess().rows().stream().map(row -> (Long) row.getFirst()))
+        .isSortedAccordingTo(Comparator.reverseOrder());
+    assertThat(barrierPartitionIds).hasSize(2);
+  }
+
+  /** Delays each read, and steps one clock forward. */
+  private void skewDelayedReads() {
+    simulation.setCallDelay(
+        request -> {
+          if (!isRead(request) && !(request instanceof ReadBatch)) {
+            return 0;
+          }
+          cluster.getMachine(0).jumpClock(100);
+          return simulation.getRandom().nextInt(20);
+        });
   }
 
   @Test

@@ -158,13 +158,13 @@ class SnapshotTest extends IntegrityTestBase {
   }
 
   @Test
-  void uncertainScanTakesOneRoundUnlessTheTableIsLarge() {
+  void uncertainScanTakesOneRoundAndItsValidationUnlessTheTableIsLarge() {
     StatementBody<List<String>> scan = scanUncertainly(Order.UNORDERED, ScanRange.ALL_ROWS);
     cluster.waitUntilIdle();
     client.gate.takeRequestNames();
     assertThat(client.execute(scan)).hasSize(ITEM_COUNT);
     assertThat(client.gate.takeRequestNames())
-        .hasSize(TestCluster.PARTITION_COUNT)
+        .hasSize(2 * TestCluster.PARTITION_COUNT)
         .containsOnly("ScanRows");
     client.execute(insertRows("items", 9_000, number -> new Integer[] {ITEM_COUNT + number, null}));
     assertThat(client.execute(scan)).hasSize(ITEM_COUNT + 9_000).doesNotHaveDuplicates();

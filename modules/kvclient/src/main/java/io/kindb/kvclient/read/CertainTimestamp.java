@@ -13,12 +13,14 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Chooses the timestamp of a certain snapshot in two rounds to all partitions. The first opens a
@@ -66,6 +68,75 @@ final class CertainTimestamp {
     }
     return runRound(ReadTime.LATEST)
         .then(timestamp -> runRound(new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.CERTAIN)));
+  }
+
+  /** As {@link #chooseTimestamp}, for reads of {@code partitionIds} only. */
+  Promise<Long> choosePartialTimestamp(List<Integer> partitionIds) {
+    if (gateway.clusterVersion().getActive() >= MIN_BARRIER_CLUSTER_VERSION) {
+      return chooseWithPartialBarrier(partitionIds, 0);
+    }
+    return askPartitions(partitionIds, ReadTime.LATEST)
+        .then(
+            timestamp ->
+                askPartitions(
+                    partitionIds, new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.CERTAIN)));
+  }
+
+  /** A round without a barrier finds the slow partitions, and fails if one is unavailable. */
+  private Promise<Long> chooseWithPartialBarrier(List<Integer> partitionIds, int attemptIndex) {
+    if (attemptIndex == MAX_ATTEMPT_COUNT) {
+      return Promise.failed(new RetryException(RetryException.Reason.READ_RESTART));
+    }
+    long startMillis = gateway.loop().getMonotonicMillis();
+    var slowIds = new ArrayList<Integer>();
+    var fastIds = new ArrayList<Integer>();
+    return Parallel.map(
+            partitionIds,
+            partitionIds.size(),
+            id ->
+                sender
+                    .send(id, createRequest(ReadTime.LATEST))
+                    .map(
+                        _ -> {
+                          long elapsedMillis = gateway.loop().getMonotonicMillis() - startMillis;
+                          (elapsedMillis > RoundMonitor.MAX_FAST_ROUND_MILLIS ? slowIds : fastIds)
+                              .add(id);
+                          return elapsedMillis;
+                        }))
+        .map(Collections::max)
+        .then(
+            roundMillis ->
+                awaitBarrierPeriod(roundMillis)
+                    .then(_ -> runPartialBarrier(slowIds, fastIds, attemptIndex, roundMillis)))
+        .then(
+            timestamp ->
+                timestamp == EXPIRED
+                    ? chooseWithPartialBarrier(partitionIds, attemptIndex + 1)
+                    : Promise.of(timestamp));
+  }
+
+  /** Opens the barrier at {@code slowIds} first, so no commit of {@code fastIds} waits for them. */
+  private Promise<Long> runPartialBarrier(
+      List<Integer> slowIds, List<Integer> fastIds, int attemptIndex, long roundMillis) {
+    TransactionId id = gateway.committer().createTransactionId();
+    var open =
+        new ReadTime.OpenBarrier(
+            id, computeTimeoutMillis(attemptIndex, roundMillis), recordsTombstones);
+    List<Integer> partitionIds = Stream.concat(fastIds.stream(), slowIds.stream()).toList();
+    return askPartitions(slowIds, open)
+        .then(slowClock -> askPartitions(fastIds, open).map(clock -> Math.max(clock, slowClock)))
+        .then(timestamp -> askPartitions(partitionIds, new ReadTime.CloseBarrier(id, timestamp)))
+        .recover(
+            failure -> {
+              var close =
+                  createRequest(new ReadTime.CloseBarrier(id, gateway.clock().nextTimestamp()));
+              partitionIds.forEach(partitionId -> gateway.router().sendRead(partitionId, close));
+              return Promise.failed(failure);
+            });
+  }
+
+  private static long computeTimeoutMillis(int attemptIndex, long roundMillis) {
+    return Math.min((INITIAL_TIMEOUT_MILLIS << attemptIndex) + 3 * roundMillis, MAX_TIMEOUT_MILLIS);
   }
 
   private Promise<Long> chooseWithBarrier(int attemptIndex) {
@@ -119,8 +190,7 @@ final class CertainTimestamp {
   /** {@code roundMillis} is the expected duration of a round. A barrier lasts for up to two. */
   private Promise<Long> runBarrierRounds(int attemptIndex, long roundMillis) {
     TransactionId id = gateway.committer().createTransactionId();
-    long timeoutMillis =
-        Math.min((INITIAL_TIMEOUT_MILLIS << attemptIndex) + 3 * roundMillis, MAX_TIMEOUT_MILLIS);
+    long timeoutMillis = computeTimeoutMillis(attemptIndex, roundMillis);
     return runRound(new ReadTime.OpenBarrier(id, timeoutMillis, recordsTombstones))
         .then(timestamp -> runRound(new ReadTime.CloseBarrier(id, timestamp)))
         .recover(
@@ -173,11 +243,27 @@ final class CertainTimestamp {
 
   private Promise<Long> askEachPartition(
       ReadTime time, ToLongFunction<PartitionResponse> timestampReader) {
-    var request = new PartitionRequest.GetRows(sender.getTag(), time, List.of());
+    PartitionRequest.Read request = createRequest(time);
     return Parallel.map(
             IntStream.rangeClosed(1, sender.getPartitionCount()).boxed().toList(),
             id -> sender.send(id, request).map(timestampReader::applyAsLong))
         .map(Collections::max);
+  }
+
+  /**
+   * Yields the highest timestamp of {@code partitionIds} at {@code time}, or 0 if there are none.
+   */
+  private Promise<Long> askPartitions(List<Integer> partitionIds, ReadTime time) {
+    PartitionRequest.Read request = createRequest(time);
+    return Parallel.map(
+            partitionIds,
+            partitionIds.size(),
+            id -> sender.send(id, request).map(this::getTimestamp))
+        .map(timestamps -> timestamps.stream().reduce(0L, Math::max));
+  }
+
+  private PartitionRequest.Read createRequest(ReadTime time) {
+    return new PartitionRequest.GetRows(sender.getTag(), time, List.of());
   }
 
   private long getTimestamp(PartitionResponse response) {

@@ -3,6 +3,7 @@ package io.kindb.kvclient.read;
 import static io.kindb.runtime.MemoryReservation.UNRESERVED_BYTES;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableLockHistory;
@@ -11,6 +12,7 @@ import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.KeyBatch;
 import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
+import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
@@ -46,6 +48,8 @@ public final class KeyReader {
   private @Nullable List<Integer> scannedPartitionIds;
   private @Nullable ReadWindow window;
   private boolean uncertainScansAllowed;
+  private boolean recordsReads;
+  private Promise<Unit> validation = Promise.done();
 
   /** {@code cancellationCheck} runs before each request, and throws to prevent it. */
   public KeyReader(
@@ -104,6 +108,94 @@ public final class KeyReader {
   /** Discards the snapshot's timestamp, and returns the failure that ends the attempt. */
   public RetryException restartWithCertainty() {
     return sender.restart(requireNonNull(snapshot)::restartWithCertainty);
+  }
+
+  /** Starts to record reads for {@link #validateReads}, in place of an earlier attempt's. */
+  public void startRecording() {
+    ReadSet readSet = requireNonNull(snapshot).findReadSet();
+    recordsReads = true;
+    if (readSet != null) {
+      readSet.clearReads();
+    }
+  }
+
+  /** Ignores the responses that arrive after the attempt has ended. */
+  public void stopRecording() {
+    recordsReads = false;
+  }
+
+  /**
+   * Completes if the recorded reads hold no write without one that preceded it, and otherwise
+   * restarts the attempt. It must precede any effect of their results.
+   */
+  public Promise<Unit> validateReads() {
+    if (findReadSet() != null) {
+      validation = validation.then(_ -> repeatUnvalidatedReads());
+    }
+    return validation;
+  }
+
+  private Promise<Unit> repeatUnvalidatedReads() {
+    ReadSet readSet = findReadSet();
+    if (readSet == null || sender.isRestarted()) {
+      return Promise.failed(new RetryException(RetryException.Reason.READ_RESTART));
+    }
+    List<ReadSet.Read> reads = readSet.takeUnvalidatedReads();
+    if (reads != null && reads.isEmpty()) {
+      return Promise.done();
+    }
+    Snapshot target = requireNonNull(snapshot);
+    // The results are not decoded, so a schema change since the reads need not fail them.
+    var tag =
+        FenceTag.forTransaction(
+            Math.max(fence.getTag().version(), gateway.getLatestSchema().getVersion()));
+    var validator =
+        new ReadValidator(
+            new ReadSender(gateway, tag, partitionCount, sender::throwIfCancelled),
+            new ReadWindow(this, gateway.loop()),
+            target.getUnobservedReadTime());
+    return (reads == null ? Promise.of(false) : validator.validateReads(reads))
+        .then(
+            isValid ->
+                isValid
+                    ? Promise.done()
+                    : Promise.failed(
+                        sender.restart(
+                            recordsReads ? target::restartAfterFailedValidation : () -> {})));
+  }
+
+  private @Nullable ReadSet findReadSet() {
+    return recordsReads ? requireNonNull(snapshot).findReadSet() : null;
+  }
+
+  private void recordRequest(int partitionId) {
+    ReadSet readSet = findReadSet();
+    if (readSet != null) {
+      readSet.recordRequest(partitionId);
+    }
+  }
+
+  private void recordPage(KeyRange range, int limit, int maxBytes, PartitionResponse response) {
+    ReadSet readSet = findReadSet();
+    if (readSet != null
+        && !sender.isRestarted()
+        && response instanceof PartitionResponse.Page page) {
+      readSet.recordPage(range, limit, maxBytes, page);
+    }
+  }
+
+  private Unit recordRows(List<byte[]> keys, @Nullable StoredRow[] rows) {
+    ReadSet readSet = findReadSet();
+    if (readSet != null && !sender.isRestarted()) {
+      long timestamp = requireNonNull(snapshot).getTimestamp();
+      for (int index = 0; index < rows.length; index++) {
+        StoredRow row = rows[index];
+        if (row != null) {
+          readSet.recordRow(keys.get(index), row.value(), timestamp);
+        }
+      }
+    }
+    return Unit.VALUE;
   }
 
   /** Lets short scans of all partitions save a round, at the risk of a restart. */
@@ -173,6 +265,11 @@ public final class KeyReader {
 
   /** Reads {@code keys} into {@code rows}, and leaves null where they exceed {@code maxBytes}. */
   Promise<?> fillRows(List<byte[]> keys, @Nullable StoredRow[] rows, int maxBytes) {
+    keys.forEach(key -> recordRequest(Keys.getPartitionId(key)));
+    return fetchRows(keys, rows, maxBytes).map(_ -> recordRows(keys, rows));
+  }
+
+  private Promise<?> fetchRows(List<byte[]> keys, @Nullable StoredRow[] rows, int maxBytes) {
     if (snapshot == null || sender.isRestarted()) {
       return fillRowsByPartition(keys, rows, maxBytes);
     }
@@ -261,10 +358,16 @@ public final class KeyReader {
 
   /** Yields a {@code Page} or, if {@code range} has a projection, possibly {@code TooLarge}. */
   Promise<PartitionResponse> readPage(KeyRange range, int limit, int maxBytes) {
+    recordRequest(range.getPartitionId());
     return sendRead(
-        range.getPartitionId(),
-        true,
-        time -> range.createRequest(fence.getTag(), time, limit, maxBytes));
+            range.getPartitionId(),
+            true,
+            time -> range.createRequest(fence.getTag(), time, limit, maxBytes))
+        .map(
+            response -> {
+              recordPage(range, limit, maxBytes, response);
+              return response;
+            });
   }
 
   /**
@@ -277,8 +380,14 @@ public final class KeyReader {
       return Promise.of(Optional.empty());
     }
     if (beginUncertainScan()) {
+      recordRequest(KeyCodec.ANY_PARTITION);
       return snapshot.hasTimestamp()
-          ? sendMergedScan(range, limit, snapshot.getUnobservedReadTime())
+          ? sendMergedScan(range, limit, snapshot.getReadTime(KeyCodec.ANY_PARTITION))
+              .map(
+                  result -> {
+                    result.ifPresent(page -> recordPage(range, limit, UNRESERVED_BYTES, page));
+                    return result;
+                  })
           : Promise.of(Optional.empty());
     }
     if (range.projection() != null) {

@@ -8,6 +8,7 @@ import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.Promise;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +20,25 @@ import org.jspecify.annotations.Nullable;
  * observed at each partition is kept across restarts, so each partition causes at most one. A
  * snapshot is <i>certain</i> if its timestamp was taken after observing the clock of every
  * partition.
+ *
+ * <p>An uncertain snapshot may hold a write without one that preceded it, so its {@link ReadSet} is
+ * validated. After repeated failures, its timestamp is chosen under a barrier at those partitions.
  */
 public final class Snapshot {
+  private static final int BARRIER_FAILURE_COUNT = 2;
+
+  /** Each attempt may read a partition that the barrier of the previous ones does not cover. */
+  private static final int CERTAINTY_FAILURE_COUNT = 8;
+
   private final Gateway gateway;
+  private final ReadSet readSet;
   private final Int2LongMap observedClocks = new Int2LongOpenHashMap(1);
   private final boolean repeatable;
   private long timestamp;
   private boolean closed;
   private boolean retainsCatalog;
   private boolean certaintyRequired;
+  private int validationFailureCount;
   private @Nullable SnapshotPin pin;
   private @Nullable Promise<?> pendingTimestamp;
 
@@ -42,6 +53,7 @@ public final class Snapshot {
   public Snapshot(Gateway gateway, boolean repeatable) {
     this.gateway = gateway;
     this.repeatable = repeatable;
+    readSet = new ReadSet(gateway);
   }
 
   public boolean isCertain() {
@@ -81,6 +93,7 @@ public final class Snapshot {
   /** Releases the pins that a long read has taken. */
   public void close() {
     closed = true;
+    readSet.close();
     releasePin();
   }
 
@@ -90,7 +103,10 @@ public final class Snapshot {
 
   /** Returns whether the caller may choose the timestamp, with {@link #useLocalClock}. */
   boolean isTimestampOpen() {
-    return !hasTimestamp() && !certaintyRequired && getPendingTimestamp() == null;
+    return !hasTimestamp()
+        && !certaintyRequired
+        && !isBarrierRequired()
+        && getPendingTimestamp() == null;
   }
 
   boolean hasTimestamp() {
@@ -100,6 +116,29 @@ public final class Snapshot {
   /** Returns the pin of a certain snapshot, or null if the snapshot is uncertain. */
   @Nullable SnapshotPin getPin() {
     return pin;
+  }
+
+  /** Returns null if the snapshot's reads need no validation. */
+  @Nullable ReadSet findReadSet() {
+    return pin != null || certaintyRequired || repeatable ? null : readSet;
+  }
+
+  /**
+   * Returns whether the next read must first obtain a timestamp for {@link #useBarrierTimestamp}.
+   */
+  boolean isBarrierRequired() {
+    return timestamp == 0 && !certaintyRequired && validationFailureCount >= BARRIER_FAILURE_COUNT;
+  }
+
+  /**
+   * No version is uncertain at {@code partitionIds}, whose barrier chose {@code barrierTimestamp}.
+   */
+  void useBarrierTimestamp(long barrierTimestamp, List<Integer> partitionIds) {
+    timestamp = barrierTimestamp;
+    for (int partitionId : partitionIds) {
+      observedClocks.put(partitionId, ReadTime.Snapshot.CERTAIN);
+      readSet.recordBarrier(partitionId);
+    }
   }
 
   boolean isCertaintyRequired() {
@@ -152,8 +191,11 @@ public final class Snapshot {
   }
 
   void recordResponse(int partitionId, long readTimestamp, long observedClock) {
-    if (timestamp == 0 && !certaintyRequired) {
+    if (timestamp == 0 && !certaintyRequired && !isBarrierRequired()) {
       timestamp = readTimestamp;
+      if (observedClock < readTimestamp) {
+        readSet.recordOutdatedClock(partitionId);
+      }
     }
     observedClocks.putIfAbsent(partitionId, observedClock);
   }
@@ -163,6 +205,18 @@ public final class Snapshot {
         pin == null, "the certain snapshot at timestamp=%d was restarted", timestamp);
     gateway.clock().observeTimestamp(restartTimestamp);
     useLocalClock();
+    readSet.recordRestart();
+  }
+
+  void restartAfterFailedValidation() {
+    readSet.recordRestart();
+    if (++validationFailureCount >= CERTAINTY_FAILURE_COUNT) {
+      restartWithCertainty();
+    } else if (validationFailureCount >= BARRIER_FAILURE_COUNT) {
+      timestamp = 0;
+    } else {
+      useLocalClock();
+    }
   }
 
   /** Discards the timestamp. The next read obtains a certain one. */

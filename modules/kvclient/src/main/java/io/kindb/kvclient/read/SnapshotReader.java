@@ -2,6 +2,7 @@ package io.kindb.kvclient.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
@@ -13,7 +14,10 @@ import io.kindb.partition.read.PinRegistry;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +94,9 @@ final class SnapshotReader {
         return (pending != null ? pending : requireCertainty())
             .then(_ -> read(partitionId, alone, requestFactory));
       }
+      if (snapshot.isBarrierRequired()) {
+        return runBarrier(snapshot).then(_ -> read(partitionId, alone, requestFactory));
+      }
       if (alone) {
         var first = readAt(snapshot, partitionId, requestFactory.apply(ReadTime.LATEST));
         snapshot.setPendingTimestamp(first);
@@ -107,6 +114,26 @@ final class SnapshotReader {
         ? response
         : response.recover(
             failure -> outliveCatalogVersion(pin, partitionId, requestFactory, failure));
+  }
+
+  /** Chooses the timestamp under a barrier at the partitions that the statement has read. */
+  private Promise<Unit> runBarrier(Snapshot target) {
+    List<Integer> readIds = requireNonNull(target.findReadSet()).listPartitionIds();
+    List<Integer> partitionIds =
+        readIds.contains(KeyCodec.ANY_PARTITION)
+            ? IntStream.rangeClosed(1, sender.getPartitionCount()).boxed().toList()
+            : readIds;
+    Promise<Unit> barrier =
+        new CertainTimestamp(gateway, sender, target, /* recordsTombstones= */ false)
+            .choosePartialTimestamp(partitionIds)
+            .map(
+                timestamp -> {
+                  target.useBarrierTimestamp(
+                      timestamp, Stream.concat(readIds.stream(), partitionIds.stream()).toList());
+                  return Unit.VALUE;
+                });
+    target.setPendingTimestamp(barrier);
+    return barrier;
   }
 
   /** Continues a scan at its pin, so that frequent schema changes cannot restart it for ever. */

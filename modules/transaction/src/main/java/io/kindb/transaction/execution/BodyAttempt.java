@@ -91,6 +91,9 @@ final class BodyAttempt implements RowAccess {
   private boolean retryDisabled;
   private boolean wasSuspended;
 
+  /** Whether the body has read rows other than for ON CONFLICT, which the commit verifies. */
+  private boolean hasQueried;
+
   /** The tables of {@link #expandEarlierCascades}. */
   private Set<Integer> expandedTableIds;
 
@@ -129,6 +132,7 @@ final class BodyAttempt implements RowAccess {
     keys =
         new KeyReader(
             state.getGateway(), schema, snapshot, state.createCancellationCheck(cancellation));
+    keys.startRecording();
     earlierStatementCount =
         pinnedView != null ? pinnedView.statementCount : state.getBuffer().getStatementCount();
     reader = new RowReader(keys, state.getBuffer(), earlierStatementCount);
@@ -145,6 +149,7 @@ final class BodyAttempt implements RowAccess {
   @Override
   public Promise<List<@Nullable Row>> getRows(
       TableSchema table, List<@Nullable Object[]> keyValues) {
+    hasQueried = true;
     var rowKeys = new ArrayList<byte @Nullable []>(keyValues.size());
     for (@Nullable Object[] values : keyValues) {
       byte[] key = table.getPrimaryKeyCodec().encodePrefix(values);
@@ -165,6 +170,7 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public RowCursor scanRows(ScanRange range) {
+    hasQueried = true;
     TableSchema table = range.table();
     RowCursor cursor =
         RowCursor.defer(prepareRead(table, range.index()).map(_ -> reader.openCursor(range)));
@@ -173,6 +179,7 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public ValueCursor scanValues(ScanRange range, RowProjection projection) {
+    hasQueried = true;
     if (isCopySource(range.table())) {
       return scanRows(range).toValueCursor();
     }
@@ -242,7 +249,7 @@ final class BodyAttempt implements RowAccess {
       TableSchema table, IntPredicate isAssigned, boolean returnsRows) {
     updatedTableId = returnsRows ? 0 : table.getId();
     return state.getTransactionSchema().canFill(table, isAssigned)
-        ? new StoredColumnFill(state, this, table, isAssigned, cancellation)
+        ? new StoredColumnFill(state, this, table, isAssigned, returnsRows, cancellation)
         : null;
   }
 
@@ -328,6 +335,10 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy) {
+    return validateReads().then(_ -> lockValidatedRows(rows, policy));
+  }
+
+  private Promise<List<@Nullable Row>> lockValidatedRows(List<RowToLock> rows, WaitPolicy policy) {
     rows.forEach(row -> state.checkLockable(row.table()));
     List<RowToLock> targets =
         sharesPatchLock()
@@ -457,8 +468,8 @@ final class BodyAttempt implements RowAccess {
     List<RowToLock> rows = conflicts.stream().map(ConflictToLock::row).toList();
     Snapshot repeatable = state.getRepeatableSnapshot();
     long maxVersion = repeatable == null ? Long.MAX_VALUE : repeatable.getTimestamp();
-    return getLocks()
-        .lockConflicts(conflicts, requireNonNull(conflictFinder))
+    return validateReads()
+        .then(_ -> getLocks().lockConflicts(conflicts, requireNonNull(conflictFinder)))
         .map(versions -> requireNonNull(conflictFinder).replaceHolders(rows, versions, maxVersion));
   }
 
@@ -542,12 +553,18 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public Promise<Unit> disableRetry() {
-    return confirmCatalog()
+    return validateReads()
+        .then(_ -> confirmCatalog())
         .map(
             unit -> {
               retryDisabled = true;
               return unit;
             });
+  }
+
+  /** A body that reads further rows after {@link #disableRetry} has a certain snapshot. */
+  Promise<Unit> validateReads() {
+    return hasQueried && !retryDisabled ? keys.validateReads() : Promise.done();
   }
 
   @Nullable PinnedView findPinnedView() {

@@ -141,6 +141,9 @@ final class StatementRun<T> {
       snapshotOutdated = true;
     }
     result = null;
+    if (bodyAttempt != null) {
+      bodyAttempt.getKeyReader().stopRecording();
+    }
     TargetSnapshot targetSnapshot = bodyAttempt == null ? null : bodyAttempt.findTargetSnapshot();
     if (targetSnapshot != null) {
       targetSnapshot.beginAttempt(schema);
@@ -155,13 +158,25 @@ final class StatementRun<T> {
     bodyAttempt = attempt;
     // Pinned reads confirm no version, and an unconfirmed lock request fails on any newer one.
     if (lockingBodySuperseded && snapshot.isCertain()) {
-      return attempt.confirmCatalog().then(_ -> body.run(attempt));
+      return attempt.confirmCatalog().then(_ -> runValidatedBody(attempt));
     }
     return supersededCount >= MAX_SUPERSEDED_COUNT
             || (kind == StatementKind.IN_BLOCK
                 && (isRepeatableRead() || state.getTransactionSchema().hasUnexportedCopySource()))
-        ? attempt.getKeyReader().requireCertainty().then(_ -> body.run(attempt))
-        : body.run(attempt);
+        ? attempt.getKeyReader().requireCertainty().then(_ -> runValidatedBody(attempt))
+        : runValidatedBody(attempt);
+  }
+
+  /** An error may result from inconsistent reads too. */
+  private Promise<T> runValidatedBody(BodyAttempt attempt) {
+    return body.run(attempt)
+        .handle(
+            value -> attempt.validateReads().map(_ -> value),
+            failure ->
+                failure instanceof SqlException error
+                        && !isIndependentOfCatalog(error.getSqlState())
+                    ? attempt.validateReads().then(_ -> Promise.failed(failure))
+                    : Promise.failed(failure));
   }
 
   /** Writes that cannot be recomputed move to a new catalog version. */

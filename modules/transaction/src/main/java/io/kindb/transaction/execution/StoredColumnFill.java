@@ -63,6 +63,7 @@ final class StoredColumnFill implements ColumnFill {
   private final RowAccess statement;
   private final TableSchema table;
   private final int[] columnIds;
+  private final boolean returnsRows;
   private final StatementSettings settings;
 
   StoredColumnFill(
@@ -70,7 +71,9 @@ final class StoredColumnFill implements ColumnFill {
       RowAccess statement,
       TableSchema table,
       IntPredicate isAssigned,
+      boolean returnsRows,
       Cancellation cancellation) {
+    this.returnsRows = returnsRows;
     this.state = state;
     this.statement = statement;
     this.table = table;
@@ -105,7 +108,9 @@ final class StoredColumnFill implements ColumnFill {
     }
     stored.sort(Comparator.comparing(assignment -> assignment.row.key(), Bytes.ORDER));
     List<List<Assignment>> batches = splitIntoBatches(stored);
-    return (readsMore ? statement.beginStreaming(List.of()) : statement.disableRetry())
+    return (readsMore || returnsRows
+            ? statement.beginStreaming(List.of())
+            : statement.disableRetry())
         .then(
             _ -> Parallel.map(batches, CONCURRENT_BATCH_COUNT, batch -> commitBatch(batch, false)))
         .map(

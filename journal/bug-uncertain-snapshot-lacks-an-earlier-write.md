@@ -1,0 +1,24 @@
+# Under clock skew, a read by keys saw a write without its predecessor
+
+**Found by** a model, while it fixed [certain snapshots](bug-snapshot-contains-later-writes.md).
+
+**Symptom.** A READ COMMITTED join by key saw the second of two successive updates, and not the first.
+
+**Cause.** A statement that reads by key or makes a short scan has no barrier. After it had read one partition, a write committed there above its timestamp.
+A later write committed below it, on a partition with a slower clock that the statement had not reached.
+
+**Fix.** Before its reads have an effect, the statement repeats those that preceded its first response from another partition (`ReadSet`, `ReadValidator`).
+If one has changed, it restarts. From the second restart on, a barrier at the partitions that it has read chooses the timestamp, so hot rows cannot starve it.
+A row that is older than the event loop's last read of its partition causes no validation (`ClosedTimestamps`).
+
+A read that kept an observed clock below its timestamp had the same gap, also in one partition: after a restart, or after it had advanced past a pending commit. It is validated too, unless it is the statement's only key.
+
+**Failed attempt.** Running the whole statement twice at one timestamp passed the test. But a locking join then returned another row than PostgreSQL
+(`RowLockTest.statementWaitsForTheHolder`), since the second run followed the lock wait. A join by key fell from 13,837 and 15,771 to 7,618 and 9,428 a second, and statements that write were left out.
+
+**Cost.** One more round for a short scan of all partitions, and for a statement whose later partitions return a range, an absent row or a recent one.
+A statement over rows that change during each attempt runs three times or more, and delays the commits of its partitions for two rounds.
+After eight failures, each at a partition that it had not read before, it takes a certain snapshot, which needs every partition.
+
+**Test.** `ClockSkewTest.readByKeysHasNoWriteWithoutItsPredecessor`, `statementMissesNoInsertThatPrecedesAWriteThatItSees`
+and `slowReadOfRowsThatAlwaysChangeNeedsNoOtherPartition` fail without the fix. No test reproduced the bug in a merged scan.

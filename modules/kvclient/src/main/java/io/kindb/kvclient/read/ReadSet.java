@@ -1,0 +1,183 @@
+package io.kindb.kvclient.read;
+
+import static io.kindb.catalog.KeyCodec.ANY_PARTITION;
+
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.RowCodec;
+import io.kindb.kvclient.Gateway;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads of a statement at an uncertain {@link Snapshot}, and which of them the {@link
+ * ReadValidator} has to repeat.
+ *
+ * <p>A partition with a slow clock commits below the snapshot's timestamp until a read reaches it.
+ * Such a write may follow one that an earlier read of another partition has missed. A partition's
+ * <i>contact</i> is its first response that may hold a write which began after the statement. A
+ * read is valid if it covers every vote up to the last contact.
+ */
+final class ReadSet {
+  sealed interface Read {
+    int getPartitionId();
+  }
+
+  record RowRead(byte[] key) implements Read {
+    @Override
+    public int getPartitionId() {
+      return Keys.getPartitionId(key);
+    }
+  }
+
+  /** {@code entryKeys} is the result of an index scan, since entries have no versions. */
+  record PageRead(KeyRange range, int limit, int maxBytes, @Nullable List<byte[]> entryKeys)
+      implements Read {
+    @Override
+    public int getPartitionId() {
+      return range.getPartitionId();
+    }
+  }
+
+  private static final int KEY_OVERHEAD_BYTES = 48;
+  private static final int PAGE_OVERHEAD_BYTES = 256;
+
+  /** The observation of a partition whose observed clock is below the snapshot's timestamp. */
+  private static final int OUTDATED = -1;
+
+  private final ClosedTimestamps closedTimestamps;
+  private final long startSequenceNumber;
+  private final MemoryReservation reservation;
+
+  /** By partition id, the {@link #contactCount} at its first request. */
+  private final Int2IntMap observations = new Int2IntOpenHashMap(1);
+
+  /** By partition id, the {@link #contactCount} after its contact, or 0 if it had a barrier. */
+  private final Int2IntMap contactNumbers = new Int2IntOpenHashMap(1);
+
+  private List<Read> reads = new ArrayList<>();
+  private int contactCount;
+  private int validatedReadCount;
+  private int validatedContactCount;
+  private long sizeBytes;
+  private boolean overflowed;
+
+  ReadSet(Gateway gateway) {
+    closedTimestamps = gateway.closedTimestamps();
+    startSequenceNumber = closedTimestamps.getSequenceNumber();
+    reservation = gateway.loop().getMemoryBudget().createReservation(MemoryClass.SCANS);
+  }
+
+  /** Must precede each request to {@code partitionId}, which may be {@code ANY_PARTITION}. */
+  void recordRequest(int partitionId) {
+    observations.putIfAbsent(partitionId, contactCount);
+  }
+
+  void recordOutdatedClock(int partitionId) {
+    observations.put(partitionId, OUTDATED);
+  }
+
+  void recordRow(byte[] key, byte @Nullable [] value, long timestamp) {
+    int partitionId = Keys.getPartitionId(key);
+    if (value == null
+        || !closedTimestamps.recordVersion(
+            partitionId, RowCodec.getVersion(value), timestamp, startSequenceNumber)) {
+      recordContact(partitionId);
+    }
+    addRead(new RowRead(key), KEY_OVERHEAD_BYTES + key.length);
+  }
+
+  void recordPage(KeyRange range, int limit, int maxBytes, PartitionResponse.Page page) {
+    List<byte[]> entryKeys = range.rowTableId() == 0 ? null : List.copyOf(page.keys());
+    long byteCount = (long) PAGE_OVERHEAD_BYTES + range.startKey().length + range.endKey().length;
+    if (entryKeys != null) {
+      byteCount += entryKeys.stream().mapToLong(key -> KEY_OVERHEAD_BYTES + key.length).sum();
+    }
+    recordContact(range.getPartitionId());
+    addRead(new PageRead(range, limit, maxBytes, entryKeys), byteCount);
+  }
+
+  /** Records that the snapshot has a new timestamp, and keeps its observed clocks. */
+  void recordRestart() {
+    observations.replaceAll((_, _) -> OUTDATED);
+    contactNumbers.clear();
+    contactCount = 0;
+  }
+
+  /** Records that the snapshot's timestamp was chosen under a barrier at {@code partitionId}. */
+  void recordBarrier(int partitionId) {
+    observations.put(partitionId, 0);
+    contactNumbers.put(partitionId, 0);
+  }
+
+  /** Returns the partitions that any attempt has asked, which may include {@code ANY_PARTITION}. */
+  List<Integer> listPartitionIds() {
+    return observations.keySet().intStream().sorted().boxed().toList();
+  }
+
+  /**
+   * Returns the reads that need validation, and counts them as validated. Returns null if they did
+   * not fit the memory budget.
+   */
+  @Nullable List<Read> takeUnvalidatedReads() {
+    if (overflowed) {
+      return observations.keySet().intStream().anyMatch(this::needsValidation) ? null : List.of();
+    }
+    if (contactCount == 0 || (reads.size() == 1 && reads.getFirst() instanceof RowRead)) {
+      return List.of();
+    }
+    var unvalidatedReads = new ArrayList<Read>();
+    int startIndex = contactCount == validatedContactCount ? validatedReadCount : 0;
+    for (Read read : reads.subList(startIndex, reads.size())) {
+      if (needsValidation(read.getPartitionId())) {
+        unvalidatedReads.add(read);
+      }
+    }
+    validatedReadCount = reads.size();
+    validatedContactCount = contactCount;
+    return unvalidatedReads;
+  }
+
+  /** Discards the reads of an attempt. Its contacts remain, as long as the timestamp does. */
+  void clearReads() {
+    reads = new ArrayList<>();
+    validatedReadCount = 0;
+    sizeBytes = 0;
+    overflowed = false;
+    reservation.forceResize(0);
+  }
+
+  void close() {
+    clearReads();
+    reservation.close();
+  }
+
+  /** A partition's own contact precedes its observed clock, unless that is outdated. */
+  private boolean needsValidation(int partitionId) {
+    int observation = observations.get(partitionId);
+    boolean hasOwnContact =
+        partitionId != ANY_PARTITION && contactNumbers.get(partitionId) > observation;
+    return contactCount - observation > (hasOwnContact ? 1 : 0);
+  }
+
+  private void recordContact(int partitionId) {
+    if (!contactNumbers.containsKey(partitionId) && !contactNumbers.containsKey(ANY_PARTITION)) {
+      contactNumbers.put(partitionId, ++contactCount);
+    }
+  }
+
+  private void addRead(Read read, long byteCount) {
+    sizeBytes += byteCount;
+    if (!overflowed && reservation.tryResize(sizeBytes)) {
+      reads.add(read);
+    } else {
+      clearReads();
+      overflowed = true;
+    }
+  }
+}

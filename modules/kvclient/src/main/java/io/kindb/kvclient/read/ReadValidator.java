@@ -1,0 +1,66 @@
+package io.kindb.kvclient.read;
+
+import io.kindb.catalog.KeyCodec;
+import io.kindb.kvclient.Parallel;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.runtime.Promise;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Repeats the reads of a {@link ReadSet}. {@code time} has no observed clock, so a partition
+ * reports every write of the read keys that the snapshot lacks (I6).
+ */
+record ReadValidator(ReadSender sender, ReadWindow window, ReadTime time) {
+  /** Yields whether the results of all {@code reads} are still the newest. */
+  Promise<Boolean> validateReads(List<ReadSet.Read> reads) {
+    return Parallel.map(
+            reads,
+            read ->
+                switch (read) {
+                  case ReadSet.RowRead row -> validateRow(row);
+                  case ReadSet.PageRead page -> validatePage(page);
+                })
+        .map(results -> !results.contains(false));
+  }
+
+  /** With {@code maxBytes} 0, an unchanged row yields {@code TooLarge} instead of its value. */
+  private Promise<Boolean> validateRow(ReadSet.RowRead read) {
+    return sender
+        .send(
+            read.getPartitionId(),
+            new PartitionRequest.GetRows(sender.getTag(), time, List.of(read.key()), 0))
+        .map(sender::checkFence)
+        .map(
+            response ->
+                response instanceof PartitionResponse.Rows
+                    || response instanceof PartitionResponse.TooLarge);
+  }
+
+  private Promise<Boolean> validatePage(ReadSet.PageRead read) {
+    if (read.getPartitionId() == KeyCodec.ANY_PARTITION) {
+      return sender
+          .sendMergedScan(
+              read.range(),
+              time,
+              MergingCursor.computePageSize(read.limit(), sender.getPartitionCount()),
+              read.limit())
+          .map(page -> page.isPresent() && hasSameEntries(read, page.get()));
+    }
+    PartitionRequest.Read request =
+        read.range().createRequest(sender.getTag(), time, read.limit(), read.maxBytes());
+    return window
+        .runRound(read.maxBytes(), () -> sender.send(read.getPartitionId(), request))
+        .map(sender::checkFence)
+        .map(
+            response ->
+                response instanceof PartitionResponse.Page page && hasSameEntries(read, page));
+  }
+
+  private static boolean hasSameEntries(ReadSet.PageRead read, PartitionResponse.Page page) {
+    List<byte[]> entryKeys = read.entryKeys();
+    return entryKeys == null || Arrays.deepEquals(entryKeys.toArray(), page.keys().toArray());
+  }
+}
