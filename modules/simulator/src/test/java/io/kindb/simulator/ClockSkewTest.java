@@ -132,9 +132,7 @@ class ClockSkewTest {
     skewDelayedReads();
     for (int tag = 1; tag <= 1_000; tag++) {
       cluster.getMachine(1).jumpClock(10_000);
-      var result =
-          reader.execute(
-              query.formatted(tag, tag % ROW_COUNT));
+      var result = reader.execute(query.formatted(tag, tag % ROW_COUNT));
       simulation.runFor(simulation.getRandom().nextInt(20));
       writers
           .get(tag % writers.size())

@@ -3,7 +3,6 @@ package io.kindb.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,8 +45,41 @@ class RegclassDefaultTest extends TwoClientTestBase {
     client.query("ALTER TABLE issues RENAME TO tickets");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "tasks, DROP TABLE tasks",
+    "tasks_pkey, DROP TABLE tasks",
+    "tasks_pkey, ALTER TABLE tasks DROP CONSTRAINT tasks_pkey",
+    "tasks_rank_idx, ALTER TABLE tasks DROP rank",
+    "tasks_rank_idx, DROP INDEX tasks_rank_idx",
+    "tasks_id_seq, DROP SEQUENCE tasks_id_seq"
+  })
+  void dropCascadesToDefaultsAndChecks(String name, String drop) {
+    client.query(
+        "CREATE TABLE tasks (id serial PRIMARY KEY, rank int); CREATE INDEX ON tasks (rank)");
+    client.query(
+        "CREATE TABLE events (source text DEFAULT '%1$s'::regclass::text, target text CHECK (target = '%1$s'::regclass::text))"
+            .formatted(name));
+
+    assertThat(client.awaitResult(drop).getSqlState())
+        .isEqualTo(SqlState.DEPENDENT_OBJECTS_STILL_EXIST);
+    client.query(drop + " CASCADE");
+
+    assertThat(
+            otherClient.query(
+                "INSERT INTO events (target) VALUES ('other') RETURNING source IS NULL"))
+        .containsExactly(List.of(true));
+  }
+
   @Test
-  @ExpectedFailure("the table is dropped, and each INSERT that uses the default gives 42P01")
+  void dependencyAmongDroppedTablesDoesNotCount() {
+    client.query("CREATE TABLE tasks (source text DEFAULT 'tasks'::regclass::text)");
+    client.query("CREATE TABLE events (source text DEFAULT 'tasks'::regclass::text)");
+
+    assertThat(client.awaitResult("DROP TABLE tasks, events").error()).isNull();
+  }
+
+  @Test
   void preventsTheDropOfItsRelation() {
     client.query("CREATE TABLE tasks (id int)");
     client.query("CREATE TABLE events (source text DEFAULT 'tasks'::regclass::text)");

@@ -2,6 +2,8 @@ package io.kindb.sql.ddl;
 
 import static io.kindb.sql.parser.Identifiers.quoteIdentifier;
 
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Sequence;
@@ -15,8 +17,10 @@ import io.kindb.sql.ast.DdlCommand.Drop;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.QualifiedName;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -32,12 +36,14 @@ final class DropCommands {
   private record Dependent(String object, String dependency) {}
 
   private final CatalogDraft draft;
+  private final Catalog initialCatalog;
   private final boolean cascade;
   private final List<Dependent> dependents = new ArrayList<>();
 
   DropCommands(CatalogDraft draft, boolean cascade) {
     this.draft = draft;
     this.cascade = cascade;
+    initialCatalog = draft.getCatalog();
   }
 
   void dropRelations(Drop command) {
@@ -130,10 +136,10 @@ final class DropCommands {
           draft.editTable(tableId, table -> table.checks.remove(constraint.check()));
       case CatalogConstraint.OfKey(CatalogRelation.OfIndex key) -> {
         dropIndex(key);
-        reportDependents(describeConstraint(key.getName(), key.table()));
         if (key.isPrimaryKey()) {
           draft.editTable(tableId, TableBuilder::removePrimaryKey);
         }
+        reportDependents(describeConstraint(key.getName(), key.table()));
       }
     }
   }
@@ -221,7 +227,56 @@ final class DropCommands {
     draft.removeForeignKeys(condition);
   }
 
+  /** Drops the defaults and checks with a regclass constant of a relation that has been dropped. */
+  private void dropRegclassDependents() {
+    var droppedByName = new HashMap<String, CatalogRelation>();
+    CatalogRelation.streamRelations(initialCatalog)
+        .forEach(relation -> droppedByName.put(RegclassConstants.formatName(relation), relation));
+    Catalog catalog = draft.getCatalog();
+    CatalogRelation.streamRelations(catalog)
+        .map(RegclassConstants::formatName)
+        .forEach(droppedByName::remove);
+    if (droppedByName.isEmpty()) {
+      return;
+    }
+    for (TableColumn candidate : TableColumn.streamColumns(catalog).toList()) {
+      String text = candidate.column().defaultExpression();
+      if (text != null
+          && recordDependent(
+              "default value for " + describeColumn(candidate), text, droppedByName)) {
+        draft.editColumn(
+            candidate.table().id(),
+            candidate.column().id(),
+            column -> column.defaultExpression = null);
+      }
+    }
+    for (Table table : CatalogRelation.streamTables(catalog).toList()) {
+      for (CheckConstraint check : table.checks()) {
+        if (recordDependent(
+            describeConstraint(check.name(), table), check.expression(), droppedByName)) {
+          draft.editTable(table.id(), builder -> builder.checks.remove(check));
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code expression} names a dropped relation, and then records {@code object}.
+   */
+  private boolean recordDependent(
+      String object, String expression, Map<String, CatalogRelation> droppedByName) {
+    for (String name : RegclassConstants.listNames(expression)) {
+      CatalogRelation relation = droppedByName.get(name);
+      if (relation != null) {
+        dependents.add(new Dependent(object, describeRelation(relation)));
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void reportDependents(String droppedObject) {
+    dropRegclassDependents();
     if (dependents.isEmpty()) {
       return;
     }

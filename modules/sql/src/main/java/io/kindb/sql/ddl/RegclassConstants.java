@@ -11,7 +11,9 @@ import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +77,23 @@ public final class RegclassConstants {
             name.replaceAll("\"[^\"]*\"", "").contains(".")
                 ? null
                 : new Cast(new Literal(Literal.Kind.STRING, name), TypeName.of("text")));
+  }
+
+  /** Returns the text of a constant that names {@code relation} with its schema. */
+  static String formatName(CatalogRelation relation) {
+    return createLiteral(relation, relation.getName()).text();
+  }
+
+  /** Returns the texts of the constants in the default or check {@code text}. */
+  static Set<String> listNames(String text) {
+    var names = new LinkedHashSet<String>();
+    replaceNames(
+        text,
+        name -> {
+          names.add(name);
+          return null;
+        });
+    return names;
   }
 
   private static Literal createLiteral(CatalogRelation relation, String name) {
