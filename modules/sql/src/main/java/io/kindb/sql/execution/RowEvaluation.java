@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class RowEvaluation {
   private record StartedCall(Object callSite, Promise<Optional<Object>> result) {}
 
+  /** The work, in characters, of starting a correlated subquery, which may read no row. */
+  private static final int WORK_PER_SUBQUERY = 512;
+
   private final Frame frame;
   private final @Nullable Object[] row;
   private final VolatileResults volatileResults;
@@ -108,6 +111,7 @@ final class RowEvaluation {
   private Promise<Optional<Object>> runCorrelatedSubquery(
       Slot.Deferred slot, @Nullable Object[] operandValues) {
     StatementExecution execution = frame.getExecution();
+    execution.recordWork(WORK_PER_SUBQUERY);
     return Promise.start(() -> computeValue(slot, operandValues))
         .map(
             result -> {
@@ -150,6 +154,8 @@ final class RowEvaluation {
           Optional.ofNullable(frame.applyRestartable(function, row, volatileResults)));
     } catch (Suspension _) {
       holdCallResults();
+      // The repetition reads each earlier slot again.
+      execution.recordWork(valuesBySlotIndex == null ? 0 : valuesBySlotIndex.size());
       return requireNonNull(awaitedValue).then(_ -> applyUntilComplete(function));
     } finally {
       frame.replaceEvaluation(enclosing);
