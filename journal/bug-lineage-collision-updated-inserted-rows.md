@@ -6,10 +6,11 @@
 
 **Cause.** It accepted a lineage of 24 bits for few targets, but the probability of a collision also grows with the number of new rows.
 
-**Fix.** A lineage identifies a target only while targets × (1 + skipped rows) is at most 64. Otherwise such a row gives 40001.
-A statement that has lost its snapshot can still meet a collision, with a probability of at most 2^-18.
-`LostWaiterSnapshotTest.waiterSkipsAnInsertedRowWithACollidingLineage` forces one, and is expected to fail.
+**Fix.** A lineage only excludes rows. A row with a target's lineage and another creation stamp gives 40001.
 
-**Cost.** A moved row that no lock can follow gives 40001 more often.
+**Failed attempts.** A limit of 64 on targets × (1 + skipped rows) left a probability of 2^-18. A lineage of 64 bits does not fit into the
+stamp of a primary-key column: a row that returns to its key would repeat the reference ids of its stale index entries.
 
-**Test.** `LostWaiterSnapshotTest.lineageIdentifiesNoTargetAmongManyInsertedRows` failed before the fix.
+**Cost.** A moved row that no lock can follow gives 40001: after a leader change, and during a rolling upgrade.
+
+**Test.** `LostWaiterSnapshotTest.waiterSkipsAnInsertedRowWithACollidingLineage` forces a collision, and failed before the fix.

@@ -11,12 +11,21 @@ maintain them. A table that has also lost an index is exempt, since the plan cou
 
 **Cost.** The statement is planned once more, and does not profit from the index; not measured.
 
-**Still open.** A waiter that loses its snapshot for another reason, such as the stop of a node, can still skip a target. Its result is
-that of a statement that began after the wait. `LostWaiterSnapshotTest.subqueryKeepsItsResultAfterANodeHasStopped` is expected to fail.
-
-**Failed attempt.** Giving 40001 to every such statement that reads unlocked rows passes that test. It also fails waiters that
-have correct results beside a migration, as in two cases of `WaiterSnapshotTest.waiterUsesNoValueThatAMigrationHasFilled`.
-Refusing only if an original target is missing was not tried; it must tell a deleted target from a skipped one.
-
 **Test.** `WaiterSnapshotTest.subqueryKeepsItsSnapshotAcrossANewIndex` failed before the fix. The tests that lost a snapshot through
 `CREATE INDEX` now also drop an index, and assert the same results.
+
+## Other losses of the snapshot
+
+**Symptom.** After the stop of a node, a waiter still skipped a target, or assigned a value of the new snapshot.
+
+**Cause.** It checked only the rows that it wrote, and not those that selected them or supplied their values.
+
+**Fix.** At a new snapshot, the statement gets 40001 if it reads a relation without locking it, if a locking clause selects a changed row that it had not
+selected before, or if a changed target would be joined to a row again. Plain statements and queue consumers continue.
+
+**Rejected.** Refusing only if an original target is missing. A statement can wait before it has found all targets or evaluated its assignments.
+
+**Cost.** Such a waiter gets 40001 even if its inputs are unchanged, as in two cases of `WaiterSnapshotTest.waiterUsesNoValueThatAMigrationHasFilled`.
+During a rolling upgrade, the delete of an awaited row is enough to lose the snapshot.
+
+**Test.** `LostWaiterSnapshotTest.subqueryKeepsItsResultAfterANodeHasStopped` and `waiterUsesNoInputOfTheNewSnapshot` failed before the fix.

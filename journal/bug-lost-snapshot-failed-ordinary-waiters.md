@@ -12,7 +12,7 @@ So did an `UPDATE` of 18,000 rows after `CREATE INDEX`, and under format version
 1. A row version that precedes the first snapshot, if the statement locks every row that it uses and its locking clauses have
    selected only such versions. An unlocked read could hide the write that made the row match.
 2. For a plain `UPDATE` with at most 64 targets, the lineage of one. An inserted row has a given lineage with a probability
-   of 2^-24, so a `DELETE` never relies on it.
+   of 2^-24, so [a later fix](bug-lineage-collision-updated-inserted-rows.md) removed this.
 3. Below version 4, a column that was write-only when the statement began and is now public. PostgreSQL would have started the
    statement after that migration.
 
@@ -22,5 +22,5 @@ a block that moves the row, deletes it and inserts a copy. Accepting the first w
 
 **Cost.** At the new snapshot, a `LIMIT` can take the next unchanged row in place of one whose sort key has changed.
 
-**Test.** `LostWaiterSnapshotTest`, and `RowLockRecheckTest.waiterBehindAMigrationUpdatesItsNewRow` and
-`waiterInFormatVersion3UpdatesAMovedRowButNoCopy`, failed before the fix.
+**Test.** `LostWaiterSnapshotTest` and `RowLockRecheckTest.waiterBehindAMigrationUpdatesItsNewRow`
+failed before the fix.

@@ -9,11 +9,11 @@ had changed to another value of the subquery. PostgreSQL skips it. `EXISTS` had 
 searched the whole subquery again.
 
 **Fix.** The planner records the values that such a conjunct equates with the subquery's. `RowLocker` skips a row in which one has changed.
+A value may contain subqueries, so the old and the new version of the row are evaluated separately.
 
 **Limit.** For other comparisons, PostgreSQL's result depends on which row its plan met first. KinDB accepts any row. It also does
-so for a compared value that is volatile or contains a subquery. The planner does not know whether a subquery is
-volatile, and one row's evaluation has one result for it. `RowLockRecheckTest.semiJoinOnASubqueryValueIsRecheckedWithTheRowThatMatched` is expected to fail.
+so for a compared value that is volatile or locks rows, since its first result cannot be computed again.
 
 **Cost.** Two more evaluations of each such value in a changed row; not measured.
 
-**Test.** `RowLockRecheckTest.semiJoinIsRecheckedWithTheRowThatMatched` failed before the fix.
+**Test.** `RowLockRecheckTest.semiJoinIsRecheckedWithTheRowThatMatched` and `semiJoinOnASubqueryValueIsRecheckedWithTheRowThatMatched` failed before the fix.

@@ -92,8 +92,29 @@ class LostWaiterSnapshotTest extends RowLockTestBase {
         .isEqualTo("40001");
   }
 
+  /** At the new snapshot, each statement would miss job 1 or write it unlike PostgreSQL. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    DELETE FROM tasks | state = 1 WHERE id + 10 IN (SELECT id FROM tasks)
+    UPDATE tasks SET state = 8 | state = (SELECT max(state) FROM tasks) WHERE true
+    INSERT INTO tasks VALUES (99) | state = 1 WHERE id + 12 = (SELECT id FROM tasks ORDER BY id DESC LIMIT 1 FOR SHARE)
+    INSERT INTO tasks VALUES (99) | state = (SELECT id FROM tasks ORDER BY id DESC LIMIT 1 FOR SHARE) WHERE true
+    UPDATE jobs SET kind = 2 WHERE id = 1 | state = k FROM generate_series(1, 2) k WHERE kind = k
+    UPDATE jobs SET kind = 2 WHERE id = 1 | state = 1 WHERE kind IN (SELECT id FROM projects FOR SHARE)
+    """)
+  void waiterUsesNoInputOfTheNewSnapshot(String holderStatement, String clauses) {
+    client.query("ALTER TABLE jobs ADD kind int DEFAULT 1");
+
+    assertThat(
+            runAcrossNewIndex(
+                holderStatement, "SELECT 1", "UPDATE jobs SET " + clauses + " AND state = 0"))
+        .isEqualTo("40001");
+  }
+
   @Test
-  @ExpectedFailure("A waiter that has lost its snapshot evaluates its subqueries at a new one")
   void subqueryKeepsItsResultAfterANodeHasStopped() {
     client.query("BEGIN; SELECT FROM jobs FOR UPDATE; DELETE FROM tasks WHERE id = 11");
     var update =
@@ -143,7 +164,6 @@ class LostWaiterSnapshotTest extends RowLockTestBase {
   }
 
   @Test
-  @ExpectedFailure("After a lost snapshot, an inserted row with a target's lineage is updated")
   void waiterSkipsAnInsertedRowWithACollidingLineage() {
     simulation.addCallObserver((_, _, request, _) -> clearLineages(request));
     client.query("INSERT INTO jobs VALUES (50, 7)");

@@ -287,16 +287,14 @@ class RowLockRecheckTest extends RowLockTestBase {
     assertThat(format(fixture.simulation.await(update))).isEqualTo("UPDATE 4");
   }
 
-  /** The second holder commits what release 0.2.0 commits for the first. */
+  /** Only a lineage, which can collide, distinguishes the moved row from the inserted copy. */
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-    SELECT 1 | UPDATE 1
-    DELETE FROM projects WHERE id = 4; INSERT INTO projects VALUES (4, 30, 0) | 40001
-    """)
-  void waiterInFormatVersion3UpdatesAMovedRowButNoCopy(String laterWrites, String expectedResult) {
+  @ValueSource(
+      strings = {
+        "SELECT 1",
+        "DELETE FROM projects WHERE id = 4; INSERT INTO projects VALUES (4, 30, 0)"
+      })
+  void waiterInFormatVersion3RefusesARowWithANewKey(String laterWrites) {
     RowLockTestBase fixture = createFixture(3);
     fixture.client.query("BEGIN; UPDATE projects SET id = 4 WHERE id = 3; " + laterWrites);
     var update =
@@ -304,7 +302,7 @@ class RowLockRecheckTest extends RowLockTestBase {
             fixture.otherClient, "UPDATE projects SET counter = 1 WHERE code = 30");
     fixture.client.query("COMMIT");
 
-    assertThat(format(fixture.awaitUnblocked(update))).isEqualTo(expectedResult);
+    assertThat(format(fixture.awaitUnblocked(update))).isEqualTo("40001");
   }
 
   @ParameterizedTest
@@ -318,6 +316,14 @@ class RowLockRecheckTest extends RowLockTestBase {
     project_id IN (VALUES (1), (2)) | 2
     EXISTS (SELECT FROM projects p WHERE p.id = project_id) | 2
     EXISTS (SELECT 1 FROM projects p WHERE project_id * 10 = code AND counter = 0) | 2
+    (SELECT project_id) IN (SELECT id FROM projects) | 2
+    project_id + (SELECT min(counter) FROM projects) IN (SELECT id FROM projects) | 2
+    (SELECT counter FROM projects p WHERE p.id = project_id) IN (SELECT counter FROM projects) | 3
+    EXISTS (SELECT FROM projects p WHERE p.id = project_id + (SELECT 0)) | 2
+    EXISTS (SELECT FROM projects p WHERE p.code = (SELECT code FROM projects q WHERE q.id = project_id)) | 2
+    EXISTS (SELECT FROM projects p WHERE p.counter = (SELECT counter FROM projects q WHERE q.id = project_id)) | 3
+    EXISTS (SELECT FROM projects p WHERE (p.id = 1) = (project_id IN (SELECT 1))) | 2
+    EXISTS (SELECT FROM projects WHERE (SELECT project_id) IN (SELECT id FROM projects)) | 2
     id IN (SELECT id FROM tasks) | 3
     project_id / 5 IN (SELECT counter FROM projects) | 3
     project_id IN (SELECT id FROM projects) OR state = 7 | 3
@@ -412,7 +418,6 @@ class RowLockRecheckTest extends RowLockTestBase {
   }
 
   @Test
-  @ExpectedFailure("A recheck ignores the change of a compared value that contains a subquery")
   void semiJoinOnASubqueryValueIsRecheckedWithTheRowThatMatched() {
     client.query("BEGIN; UPDATE tasks SET project_id = 2 WHERE id = 11");
     var delete =

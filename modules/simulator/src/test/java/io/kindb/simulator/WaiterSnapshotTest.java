@@ -335,8 +335,8 @@ class WaiterSnapshotTest extends RowLockTestBase {
     ADD kind int; UPDATE tasks SET kind = 5; ALTER TABLE tasks ALTER kind SET NOT NULL | UPDATE tasks SET state = 1 WHERE id > %s | UPDATE 3
     ADD kind int DEFAULT 0; UPDATE tasks SET kind = 5; ALTER TABLE tasks ADD CHECK (5 / kind = 1) | UPDATE tasks SET state = 1 WHERE id > %s | UPDATE 3
     ADD kind int; UPDATE tasks SET state = 5; ALTER TABLE tasks ADD CHECK (state > 4) | UPDATE tasks SET state = state + 1 WHERE id = 8 + %s RETURNING state | [[6]]
-    ADD kind int; UPDATE tasks SET kind = 5 | UPDATE projects p SET counter = %s FROM tasks t WHERE p.id = 2 AND t.id = 11 RETURNING t.* | [[11, 1, 0, 5]]
-    ADD kind int; UPDATE tasks SET kind = state; ALTER TABLE tasks DROP state; ALTER TABLE tasks RENAME kind TO state | UPDATE projects p SET counter = %s FROM tasks WHERE p.id = 2 AND state = 0 | UPDATE 1
+    ADD kind int; UPDATE tasks SET kind = 5 | UPDATE projects p SET counter = %s FROM tasks t WHERE p.id = 2 AND t.id = 11 RETURNING t.* | 40001
+    ADD kind int; UPDATE tasks SET kind = state; ALTER TABLE tasks DROP state; ALTER TABLE tasks RENAME kind TO state | UPDATE projects p SET counter = %s FROM tasks WHERE p.id = 2 AND state = 0 | 40001
     """)
   void waiterUsesNoValueThatAMigrationHasFilled(
       String migration, String statementFormat, String expectedResult) {

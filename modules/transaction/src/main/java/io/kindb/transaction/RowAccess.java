@@ -122,8 +122,11 @@ public interface RowAccess {
   /** Ends the attempt, which then waits, if another session's block has locked {@code table}. */
   void checkWritable(TableSchema table);
 
-  /** Returns the filter for one scan of the rows to update or delete, if {@link #locksWrites}. */
-  TargetFilter createTargetFilter(TableSchema table);
+  /**
+   * Returns the filter for one scan of the rows to update or delete, if {@link #locksWrites}.
+   * {@code isJoined} is true if each is rechecked with the row of a join or semi-join.
+   */
+  TargetFilter createTargetFilter(TableSchema table, boolean isJoined);
 
   /**
    * Locks rows that this attempt read, in their order, until the transaction ends. Yields for each

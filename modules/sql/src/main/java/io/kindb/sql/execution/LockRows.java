@@ -126,7 +126,7 @@ public record LockRows(
 
   private RowSource openInput(Frame frame, long rowLimit) {
     if (rowLimit == NO_LIMIT && !ordered) {
-      return locker.openInKeyOrder(frame, input, mode);
+      return locker.openInKeyOrder(frame, input, mode, /* hasJoin= */ false);
     }
     if (rowLimit >= NO_LIMIT - SPARE_SORTED_ROW_COUNT) {
       return locker.openInput(frame, input, mode, rowLimit);

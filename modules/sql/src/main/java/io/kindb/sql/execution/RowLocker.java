@@ -64,16 +64,16 @@ public record RowLocker(
   /**
    * Opens {@code input}, all of whose rows are about to be locked in {@code mode}, in the order of
    * their primary keys. So two statements on the same rows cannot deadlock, however their scans
-   * return them.
+   * return them. {@code hasJoin} is true for an UPDATE with FROM or a DELETE with USING.
    */
-  RowSource openInKeyOrder(Frame frame, Operator input, RowLockMode mode) {
+  RowSource openInKeyOrder(Frame frame, Operator input, RowLockMode mode, boolean hasJoin) {
     RowSource source = openInput(frame, input, mode, Operator.NO_LIMIT);
     Comparator<@Nullable Object[]> order =
         Comparator.comparing(row -> tables.getFirst().getHandle(row).key(), Keys.LOGICAL_ORDER);
     RowSource runs =
         mode.isReadLock() || findSingleLookup(frame, input) != null
             ? source.mergeBatches(frame, MAX_ORDERED_ROW_COUNT)
-            : mergeTargets(frame, input, source);
+            : mergeTargets(frame, input, source, hasJoin);
     return runs.mapBatches(
         rows -> {
           rows.sort(order);
@@ -82,9 +82,10 @@ public record RowLocker(
   }
 
   /** Merges the batches of {@code source}, and applies a {@link TargetFilter}. */
-  private RowSource mergeTargets(Frame frame, Operator input, RowSource source) {
+  private RowSource mergeTargets(Frame frame, Operator input, RowSource source, boolean hasJoin) {
     LockedTable target = tables.getFirst();
-    TargetFilter filter = frame.getRowAccess().createTargetFilter(target.table);
+    boolean isJoined = hasJoin || !semiJoinKeys.isEmpty();
+    TargetFilter filter = frame.getRowAccess().createTargetFilter(target.table, isJoined);
     Operator scan = removeFilter(input);
     boolean readsOnlyTargets =
         (scan instanceof IndexScan || scan instanceof KeyLookup)
@@ -250,6 +251,7 @@ public record RowLocker(
       List<@Nullable Row> versions,
       BinaryOperator<@Nullable Object[]> selector) {
     var newestRows = new ArrayList<@Nullable Object[]>(rows.size());
+    var changedOriginals = new ArrayList<@Nullable Object[]>();
     var originalsByChangedRow = new IdentityHashMap<@Nullable Object[], @Nullable Object[]>();
     for (int index = 0; index < rows.size(); index++) {
       List<@Nullable Row> rowVersions =
@@ -260,35 +262,46 @@ public record RowLocker(
       }
       if (row != null && row != rows.get(index)) {
         originalsByChangedRow.put(row, rows.get(index));
+        changedOriginals.add(rows.get(index));
       }
     }
-    return originalsByChangedRow.isEmpty()
-        ? Promise.of(newestRows)
-        : frame.evaluateRows(
-            newestRows,
-            row -> {
-              @Nullable Object[] original = originalsByChangedRow.get(row);
-              if (original == null) {
-                return row;
-              }
-              @Nullable Object[] newest = recheckRow(frame, row);
-              return newest != null && hasSameSemiJoinKeys(frame, original, newest)
-                  ? selector.apply(original, newest)
-                  : null;
-            });
+    if (originalsByChangedRow.isEmpty()) {
+      return Promise.of(newestRows);
+    }
+    // A subquery reads the row that is being evaluated, so each version needs its own evaluation.
+    var keysByOriginal = new IdentityHashMap<@Nullable Object[], @Nullable Object[]>();
+    return frame
+        .evaluateRows(
+            changedOriginals, row -> keysByOriginal.put(row, frame.evaluateAll(semiJoinKeys, row)))
+        .then(
+            _ ->
+                frame.evaluateRows(
+                    newestRows,
+                    row -> {
+                      @Nullable Object[] original = originalsByChangedRow.get(row);
+                      if (original == null) {
+                        return row;
+                      }
+                      @Nullable Object[] newest = recheckRow(frame, row);
+                      return newest != null
+                              && hasSemiJoinKeys(
+                                  frame, newest, requireNonNull(keysByOriginal.get(original)))
+                          ? selector.apply(original, newest)
+                          : null;
+                    }));
   }
 
-  private boolean hasSameSemiJoinKeys(
-      Frame frame, @Nullable Object[] original, @Nullable Object[] newest) {
-    return semiJoinKeys.stream()
-        .allMatch(
-            key ->
-                Boolean.TRUE.equals(
-                    ComparisonOperator.EQUAL.apply(
-                        key.type(),
-                        key.evaluate(original, frame),
-                        key.evaluate(newest, frame),
-                        frame)));
+  private boolean hasSemiJoinKeys(
+      Frame frame, @Nullable Object[] row, @Nullable Object[] expectedValues) {
+    for (int index = 0; index < expectedValues.length; index++) {
+      BoundExpression key = semiJoinKeys.get(index);
+      Object value = key.evaluate(row, frame);
+      if (!Boolean.TRUE.equals(
+          ComparisonOperator.EQUAL.apply(key.type(), expectedValues[index], value, frame))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns {@code row} itself if no version is newer, and null if one is missing. */

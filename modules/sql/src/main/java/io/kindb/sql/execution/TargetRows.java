@@ -42,9 +42,11 @@ final class TargetRows {
       Frame frame, Operator input, RowLocker locker, RowLockMode mode, Writer writer) {
     return input instanceof Distinct join
         ? locker
-            .openInKeyOrder(frame, join.input(), mode)
+            .openInKeyOrder(frame, join.input(), mode, /* hasJoin= */ true)
             .flatMapBatches(new TargetRows(frame, locker, mode, writer)::writeJoinRows)
-        : locker.openInKeyOrder(frame, input, mode).flatMapBatches(writer::writeRows);
+        : locker
+            .openInKeyOrder(frame, input, mode, /* hasJoin= */ false)
+            .flatMapBatches(writer::writeRows);
   }
 
   private RowSource writeJoinRows(List<@Nullable Object[]> rows) {

@@ -3,7 +3,9 @@ package io.kindb.sql.plan;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Query;
+import io.kindb.sql.execution.SetMembership;
 import io.kindb.sql.execution.Slot;
+import io.kindb.sql.execution.Subquery;
 import io.kindb.sql.expression.BoundComparison;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSlot;
@@ -84,8 +86,6 @@ final class Correlation {
    * with expressions over its own columns, or with those of a nested semi-join.
    */
   List<BoundExpression> listEquatedValues(Query.Body select) {
-    List<BoundExpression> arguments = getArguments();
-    List<BoundSlot> slots = List.copyOf(slotsByArgument.values());
     PlanContext context = outerScope.environment().context();
     var values = new ArrayList<BoundExpression>();
     for (BoundExpression conjunct : conjunctsBySelect.getOrDefault(select, List.of())) {
@@ -97,15 +97,43 @@ final class Correlation {
           values.add(correlated.getFirst());
         }
       } else if (context.collectColumns(List.of(conjunct)).isEmpty()) {
-        values.addAll(context.listSemiJoinKeys(conjunct));
+        values.addAll(context.getSemiJoinKeys().listKeys(conjunct));
       }
     }
     return values.stream()
-        .map(
-            value ->
-                value.rewrite(
-                    node -> slots.contains(node) ? arguments.get(slots.indexOf(node)) : null))
+        .filter(context.getSemiJoinKeys()::isStable)
+        .map(this::bindToEnclosingRow)
         .toList();
+  }
+
+  /** Replaces the argument slots of a stable {@code value}, also in its subqueries' operands. */
+  private BoundExpression bindToEnclosingRow(BoundExpression value) {
+    return value.rewrite(
+        node ->
+            node instanceof BoundSlot slot && readsArgument(slot)
+                ? bindSlotToEnclosingRow(slot)
+                : null);
+  }
+
+  private BoundExpression bindSlotToEnclosingRow(BoundSlot reference) {
+    PlanContext context = outerScope.environment().context();
+    Slot slot = context.getSlot(reference);
+    if (slot instanceof Slot.Argument argument) {
+      return getArguments().get(argument.index());
+    }
+    List<BoundExpression> operands =
+        slot.operands().stream().map(this::bindToEnclosingRow).toList();
+    Slot copy =
+        switch (slot) {
+          case SetMembership set ->
+              new SetMembership(operands.getFirst(), set.query(), set.elements());
+          case Subquery query ->
+              new Subquery(query.kind(), query.query(), query.type(), operands, query.effects());
+          default -> throw new IllegalArgumentException("slot=" + slot + " is not stable");
+        };
+    BoundSlot bound = context.addSlot(copy, reference.type(), reference.typeModifier());
+    context.getSemiJoinKeys().recordStableSubquery(bound);
+    return bound;
   }
 
   /** Returns whether {@code expression} or one of its subqueries reads the enclosing row. */

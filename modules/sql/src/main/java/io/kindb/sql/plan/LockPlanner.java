@@ -45,7 +45,10 @@ final class LockPlanner {
                 .toList(),
             outerJoins,
             BoundAnd.combine(conditions),
-            conditions.stream().map(context::listSemiJoinKeys).flatMap(List::stream).toList());
+            conditions.stream()
+                .map(context.getSemiJoinKeys()::listKeys)
+                .flatMap(List::stream)
+                .toList());
   }
 
   RowLocker getLocker() {

@@ -70,7 +70,7 @@ final class PlanContext {
   private final RecursionState recursion = new RecursionState();
   private final IdentityHashMap<Operator, Function<List<BoundExpression>, Operator>>
       replannersBySource = new IdentityHashMap<>();
-  private final Map<BoundSlot, List<BoundExpression>> semiJoinKeysBySlot = new HashMap<>();
+  private final SemiJoinKeys semiJoinKeys = new SemiJoinKeys(slots);
   private final IdentityHashMap<BoundExpression, UnlockedReads.TableColumnId>
       unlockedColumnsByValue = new IdentityHashMap<>();
   private final Set<UnlockedReads.TableColumnId> usedUnlockedColumns = new HashSet<>();
@@ -210,18 +210,8 @@ final class PlanContext {
     return new BoundSlot(slots.size() - 1, type, typeModifier);
   }
 
-  /**
-   * Records that PostgreSQL plans {@code slot} as a semi-join if it is a conjunct, and that {@code
-   * keys} of the enclosing row must equal values of the joined row.
-   */
-  void recordSemiJoinKeys(BoundSlot slot, List<BoundExpression> keys) {
-    semiJoinKeysBySlot.put(slot, keys.stream().filter(this::isRepeatable).toList());
-  }
-
-  List<BoundExpression> listSemiJoinKeys(BoundExpression conjunct) {
-    return conjunct instanceof BoundSlot slot
-        ? semiJoinKeysBySlot.getOrDefault(slot, List.of())
-        : List.of();
+  SemiJoinKeys getSemiJoinKeys() {
+    return semiJoinKeys;
   }
 
   /** Records a relation that is neither the statement's target nor under a locking clause. */

@@ -27,7 +27,10 @@ import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one statement, by its kind. */
@@ -179,8 +182,10 @@ final class StatementPlanner {
         context.getWithItems().stream().flatMap(WithItem::describe).toList()) {
       description = description.addChild(item);
     }
+    // A semi-join key shares the operators of its condition's subqueries.
+    Set<Operator> describedQueries = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Slot slot : explained.slots()) {
-      if (slot instanceof Subquery subquery) {
+      if (slot instanceof Subquery subquery && describedQueries.add(subquery.query())) {
         String title = subquery.operands().isEmpty() ? "InitPlan" : "SubPlan";
         description =
             description.addChild(

@@ -32,15 +32,20 @@ final class SubqueryBinder {
   private final Effects effects;
   private final Correlation correlation;
 
+  /** Whether the subquery runs only once, or has no volatile call and no lock. */
+  private final boolean isStable;
+
   SubqueryBinder(ClauseBinder clause, Query query) {
     this.query = query;
     context = clause.getContext();
     Environment nested = Environment.createNested(clause);
     Supplier<Effects> recordedEffects = context.recordEffects();
+    int earlierEffectCount = context.getEffectCount();
     plan = context.planSubquery(nested, query).resolveUnknownTypes(context);
     correlation = requireNonNull(nested.correlation());
     arguments = nested.getArguments();
     effects = recordedEffects.get();
+    isStable = arguments.isEmpty() || context.getEffectCount() == earlierEffectCount;
   }
 
   BoundExpression bindExists() {
@@ -48,13 +53,9 @@ final class SubqueryBinder {
         plan.operator() instanceof Project selectList && isUnneeded(selectList)
             ? selectList.input()
             : plan.operator();
-    BoundSlot exists =
-        context.addSlot(
-            new Subquery(Subquery.Kind.EXISTS, rows, SqlType.BOOLEAN, arguments, effects),
-            SqlType.BOOLEAN,
-            -1);
+    BoundSlot exists = addSubquerySlot(Subquery.Kind.EXISTS, rows, SqlType.BOOLEAN, -1);
     if (query.with().isEmpty() && query.offset() == null && query.lock() == null) {
-      context.recordSemiJoinKeys(exists, correlation.listEquatedValues(query.body()));
+      context.getSemiJoinKeys().recordKeys(exists, correlation.listEquatedValues(query.body()));
     }
     return exists;
   }
@@ -81,10 +82,8 @@ final class SubqueryBinder {
 
   BoundExpression bindScalar() {
     BoundExpression column = getOnlyColumn();
-    return context.addSlot(
-        new Subquery(Subquery.Kind.SCALAR, plan.operator(), column.type(), arguments, effects),
-        column.type(),
-        column.typeModifier());
+    return addSubquerySlot(
+        Subquery.Kind.SCALAR, plan.operator(), column.type(), column.typeModifier());
   }
 
   BoundExpression bindArray() {
@@ -112,15 +111,24 @@ final class SubqueryBinder {
     BoundExpression array = context.addSlot(set, listType, -1);
     BoundSlot contained =
         context.addSlot(new SetMembership(operands.getFirst(), set, array), SqlType.BOOLEAN, -1);
-    context.recordSemiJoinKeys(contained, List.of(operands.getFirst()));
+    context.getSemiJoinKeys().recordKeys(contained, List.of(operands.getFirst()));
     return all
         ? new BoundComparison(ComparisonOperator.EQUAL, contained, BoundConstant.FALSE)
         : contained;
   }
 
   private BoundExpression addArraySlot(Operator elements, SqlType arrayType) {
-    return context.addSlot(
-        new Subquery(Subquery.Kind.ARRAY, elements, arrayType, arguments, effects), arrayType, -1);
+    return addSubquerySlot(Subquery.Kind.ARRAY, elements, arrayType, -1);
+  }
+
+  private BoundSlot addSubquerySlot(
+      Subquery.Kind kind, Operator rows, SqlType type, int typeModifier) {
+    BoundSlot slot =
+        context.addSlot(new Subquery(kind, rows, type, arguments, effects), type, typeModifier);
+    if (isStable) {
+      context.getSemiJoinKeys().recordStableSubquery(slot);
+    }
+    return slot;
   }
 
   private BoundExpression getOnlyColumn() {

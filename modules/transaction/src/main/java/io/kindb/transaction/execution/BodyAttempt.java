@@ -322,15 +322,18 @@ final class BodyAttempt implements RowAccess {
     if (targetSnapshot == null && state.getRepeatableSnapshot() == null) {
       targetSnapshot = new TargetSnapshot(state, unlockedReads.hasRelations());
     }
+    if (targetSnapshot != null) {
+      targetSnapshot.checkUnlockedReads(snapshot.getTimestamp());
+    }
   }
 
   @Override
-  public TargetFilter createTargetFilter(TableSchema table) {
+  public TargetFilter createTargetFilter(TableSchema table, boolean isJoined) {
     return (rows, isComplete) ->
         targetSnapshot == null
             ? List.of()
             : targetSnapshot.listSkippedIndexes(
-                table, rows, isComplete, schema, snapshot.getTimestamp());
+                table, rows, isJoined, isComplete, schema, snapshot.getTimestamp());
   }
 
   @Override

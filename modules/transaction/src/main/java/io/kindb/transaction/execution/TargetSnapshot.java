@@ -6,10 +6,11 @@ import io.kindb.catalog.ElementState;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableLockHistory;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.lock.WaitCounts;
-import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.UnlockedReads;
 import java.util.ArrayList;
@@ -22,16 +23,19 @@ import org.jspecify.annotations.Nullable;
  * The snapshot at which an UPDATE or DELETE selects its targets. It is <i>fixed</i> once the
  * statement has waited for a row lock, and later attempts then read it again.
  *
- * <p>Invariant: the statement writes only rows that it has selected at a fixed snapshot. An attempt
- * that cannot read that snapshot reads a new one, and is restricted to the {@link OriginalTargets}.
- * If the statement locks every row that it uses, that attempt may also write rows that have not
- * changed since the fixed snapshot, for as long as its locking clauses select only such rows.
+ * <p>Invariant: the statement uses only rows of the fixed snapshot, and their newest versions if it
+ * locks them. So only a statement that locks every row that it uses can continue at a new snapshot.
+ * It is then restricted to the {@link OriginalTargets}, and to rows that have not changed since the
+ * fixed snapshot, for as long as its locking clauses select only such rows.
  */
 final class TargetSnapshot {
   private final TransactionState state;
   private final boolean readsUnlockedRows;
   private final List<TableSchema> lockedTables = new ArrayList<>(1);
   private OriginalTargets targets = new OriginalTargets();
+
+  /** The rows that the locking clauses have selected at the snapshot. */
+  private OriginalTargets lockedInputs = new OriginalTargets();
 
   /** The catalog of the snapshot, or null before the first lock request. */
   private @Nullable Schema schema;
@@ -54,7 +58,7 @@ final class TargetSnapshot {
 
   /** Must precede each further attempt, which runs under {@code attemptSchema}. */
   void beginAttempt(Schema attemptSchema) {
-    dependsOnLaterWrites = readsUnlockedRows;
+    dependsOnLaterWrites = false;
     fixed =
         schema != null
             && state.getLockWaitCounts().total() > earlierWaits.total()
@@ -63,7 +67,23 @@ final class TargetSnapshot {
       schema = null;
       lockedTables.clear();
       targets = new OriginalTargets();
+      lockedInputs = new OriginalTargets();
     }
+  }
+
+  /** Throws SQLSTATE 40001 if the attempt would read unlocked rows at another snapshot. */
+  void checkUnlockedReads(long attemptTimestamp) {
+    if (readsUnlockedRows && !selectsTargets(attemptTimestamp)) {
+      throw createLostSnapshotError();
+    }
+  }
+
+  private static SqlException createLostSnapshotError() {
+    return new RetryException(RetryException.Reason.WRITE_CONFLICT)
+        .toSqlException()
+        .withField(
+            SqlException.Field.DETAIL,
+            "The statement lost its snapshot during a lock wait, and its rows may have changed.");
   }
 
   /**
@@ -150,6 +170,7 @@ final class TargetSnapshot {
   List<Integer> listSkippedIndexes(
       TableSchema table,
       List<Row> rows,
+      boolean isJoined,
       boolean isComplete,
       Schema attemptSchema,
       long attemptTimestamp) {
@@ -160,16 +181,17 @@ final class TargetSnapshot {
       }
       return List.of();
     }
+    // A changed target must be rechecked with the row that it joined at the fixed snapshot.
+    if (isJoined && !rows.stream().allMatch(row -> isUnchanged(table, row, attemptSchema))) {
+      throw createLostSnapshotError();
+    }
     // A node of cluster version 3 keeps no lineage.
-    List<Integer> skippedIndexes =
-        hasReplacedRows(table, attemptSchema) || !isVersion4Active()
-            ? List.of()
-            : IntStream.range(0, rows.size())
-                .filter(index -> targets.excludesRow(rows.get(index)))
-                .boxed()
-                .toList();
-    targets.recordSkippedRows(skippedIndexes.size());
-    return skippedIndexes;
+    return hasReplacedRows(table, attemptSchema) || !isVersion4Active()
+        ? List.of()
+        : IntStream.range(0, rows.size())
+            .filter(index -> targets.excludesRow(rows.get(index)))
+            .boxed()
+            .toList();
   }
 
   /** Precedes the locks of {@code rows}. Throws SQLSTATE 40001 if one must not be written. */
@@ -183,28 +205,26 @@ final class TargetSnapshot {
       if (!fixed && !lockedTables.contains(row.table())) {
         lockedTables.add(row.table());
       }
-      if (row.mode().isReadLock()) {
-        dependsOnLaterWrites |=
-            !selectsTargets(attemptTimestamp) && !isUnchanged(row, attemptSchema);
-      } else if (selectsTargets(attemptTimestamp)) {
-        targets.addRow(row.table(), row.row());
-      } else if ((dependsOnLaterWrites || !isUnchanged(row, attemptSchema))
-          && !isMovedTarget(row)) {
-        targets.checkRow(row.table(), row.row());
+      boolean isInput = row.mode().isReadLock();
+      OriginalTargets originalRows = isInput ? lockedInputs : targets;
+      if (selectsTargets(attemptTimestamp)) {
+        originalRows.addRow(row.table(), row.row());
+        continue;
       }
+      boolean isChanged = !isUnchanged(row.table(), row.row(), attemptSchema);
+      if ((isChanged || (dependsOnLaterWrites && !isInput))
+          && !originalRows.containsRow(row.table(), row.row())) {
+        throw createLostSnapshotError();
+      }
+      dependsOnLaterWrites |= isInput && isChanged;
     }
   }
 
   /** Returns whether the fixed snapshot has this version of {@code row}, with the same columns. */
-  private boolean isUnchanged(RowToLock row, Schema attemptSchema) {
-    return row.row().version() <= timestamp
-        && canRead(row.table(), null)
-        && !hasReplacedRows(row.table(), attemptSchema);
-  }
-
-  /** An UPDATE recognizes by its lineage a row that its lock could not follow. */
-  private boolean isMovedTarget(RowToLock row) {
-    return row.mode() != RowLockMode.DELETE && targets.hasLineageOf(row.row());
+  private boolean isUnchanged(TableSchema table, Row row, Schema attemptSchema) {
+    return row.version() <= timestamp
+        && canRead(table, null)
+        && !hasReplacedRows(table, attemptSchema);
   }
 
   /** Records the {@code versions} that the locks of {@code rows} have found under new keys. */
