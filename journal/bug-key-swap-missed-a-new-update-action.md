@@ -12,7 +12,7 @@ The commit still refused a swap whose children the transaction had not written, 
 
 **Cost.** That also fails a key change whose row has no child. PostgreSQL makes the DDL wait instead.
 
-**Still open.** An independent model tester found that an update of the primary key also fails if the new key references an unchanged UNIQUE column, because a moved row is two buffered changes.
-`updateOfAnUnreferencedPrimaryKeyCommits` is expected to fail. No fix was tried.
+**Regression.** An independent model tester found that an update of the primary key also failed if the new key references an unchanged UNIQUE column, because a moved row is two buffered changes.
+It is now compared with the committed row at its original key. `updateOfAnUnreferencedPrimaryKeyCommits` failed before.
 
 **Test.** The two swaps of `KeyChangeBesideMigrationTest` committed before the fix. With only this fix, the seed's COMMIT gets 40001, and the seed passes.

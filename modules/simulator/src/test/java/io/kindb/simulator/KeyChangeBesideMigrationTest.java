@@ -3,7 +3,6 @@ package io.kindb.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
-import io.kindb.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,12 +37,38 @@ class KeyChangeBesideMigrationTest extends TwoClientTestBase {
   }
 
   @Test
-  @ExpectedFailure("a primary key update counts as a change of every referenced key")
   void updateOfAnUnreferencedPrimaryKeyCommits() {
     client.query("BEGIN; UPDATE teams SET id = 6 WHERE id = 2");
     addForeignKey("code");
 
     assertThat(client.awaitResult("COMMIT").error()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id + 5", "3 - id"})
+  void movedParentKeepsTheChildOfItsUnchangedKey(String newId) {
+    client.query("BEGIN; UPDATE teams SET id = " + newId);
+    addForeignKey("code");
+    client.query("COMMIT");
+    client.query("UPDATE teams SET code = 9 WHERE code = 1");
+
+    assertThat(client.query("SELECT FROM tasks WHERE team = 9")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id = 3 - id, code = 3 - code",
+        "id = id + 5; UPDATE teams SET code = 3 - code",
+        "id = id + 5; UPDATE teams SET id = id + 5, code = 3 - code",
+        "code = 3 - code; UPDATE teams SET id = id + 5"
+      })
+  void keyChangeOfAMovedRowMustBeRetried(String assignments) {
+    client.query("BEGIN; UPDATE tasks SET title = 'a'; UPDATE teams SET " + assignments);
+    addForeignKey("code");
+
+    assertThat(client.awaitResult("COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
   private void addForeignKey(String parentColumn) {

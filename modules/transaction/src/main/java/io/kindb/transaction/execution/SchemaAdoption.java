@@ -93,18 +93,20 @@ final class SchemaAdoption {
       if (edge.getForeignKey().onUpdate() != ReferentialAction.NO_ACTION
           && !earlierActions.containsAll(listActions(List.of(edge)))
           && scope.buffer().listChanges().stream()
-              .anyMatch(change -> changesReferencedKey(change, edge))) {
+              .anyMatch(change -> changesReferencedKey(scope.buffer(), change, edge))) {
         throw createAlteredError(table);
       }
     }
   }
 
-  private static boolean changesReferencedKey(RowChange change, Edge edge) {
-    return change.tableId() == edge.getParent().getId()
-        && change.base() != null
-        && (change.rekeyed()
-            || (change.row() != null
-                && Edges.changesReferencedValues(edge, change.base(), change.row())));
+  private static boolean changesReferencedKey(WriteBuffer buffer, RowChange change, Edge edge) {
+    if (change.tableId() != edge.getParent().getId() || change.row() == null) {
+      return false;
+    }
+    byte[] originKey = change.originKey();
+    Row committedRow =
+        originKey == null ? change.base() : requireNonNull(buffer.findChange(originKey)).base();
+    return committedRow != null && Edges.changesReferencedValues(edge, committedRow, change.row());
   }
 
   /**
