@@ -7,10 +7,8 @@
 **Cause.** Its lock requests passed that version, since no delete was buffered yet. The statement then finished under the old foreign keys.
 
 **Fix.** The fence counts the table of a delete lock as written, so the statement runs again.
-
-**Limit.** If the key changes while the statement waits in a locking subquery, before any delete lock, `COMMIT` can still get 40001.
-`WaiterSnapshotTest.deleteThatWaitsInASubqueryFollowsANewForeignKey`, whose subquery locks the target table, is expected to fail.
+A locking subquery can pass the version before any delete lock, so the first such lock compares the catalogs again.
 
 **Cost.** A schema change of an ancestor or descendant table also repeats a `DELETE` that waits for a lock.
 
-**Test.** `WaiterSnapshotTest.slowDeleteInABlockFollowsANewForeignKey` failed before the fix.
+**Test.** `WaiterSnapshotTest.slowDeleteInABlockFollowsANewForeignKey` and `deleteThatWaitsInASubqueryFollowsANewForeignKey` failed before the fix.

@@ -93,6 +93,11 @@ public final class AttemptFence {
             });
   }
 
+  /** Returns whether the newest version is equivalent to the one that planned the attempt. */
+  public boolean acceptsLatestVersion() {
+    return isEquivalent.test(gateway.getLatestSchema());
+  }
+
   private boolean tryAdvanceTag() {
     Schema latest = gateway.getLatestSchema();
     fixed = fixed || (latest.getVersion() != tag.version() && !isEquivalent.test(latest));

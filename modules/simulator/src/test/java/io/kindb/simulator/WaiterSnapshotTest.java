@@ -215,7 +215,6 @@ class WaiterSnapshotTest extends RowLockTestBase {
   }
 
   @Test
-  @ExpectedFailure("A DELETE that waits in a subquery misses a new foreign key until COMMIT")
   void deleteThatWaitsInASubqueryFollowsANewForeignKey() {
     client.query("INSERT INTO holds VALUES (13, NULL)");
     client.query("BEGIN; SELECT FROM holds FOR UPDATE");

@@ -257,7 +257,7 @@ final class BodyLocks {
       RowToLock row = rows.get(index);
       addTable(row.table().getId());
       if (row.mode() == RowLockMode.DELETE) {
-        deletedTableIds.add(row.table().getId());
+        addDeletedTable(row.table().getId());
       }
       // New storage gets no lock while a version with the old storage is live.
       if (row.table().getTable().state() != ElementState.PUBLIC) {
@@ -311,6 +311,17 @@ final class BodyLocks {
   /** The fence may have passed a change of a table that it did not know. */
   private void addTable(int tableId) {
     if (tableIds.add(tableId) && fence.getTag().version() != catalogVersion) {
+      throw new RetryException(RetryException.Reason.STALE_CATALOG);
+    }
+  }
+
+  /**
+   * The fence may have passed a change of the foreign keys that a delete from the table follows.
+   */
+  private void addDeletedTable(int tableId) {
+    if (deletedTableIds.add(tableId)
+        && fence.getTag().version() != catalogVersion
+        && !fence.acceptsLatestVersion()) {
       throw new RetryException(RetryException.Reason.STALE_CATALOG);
     }
   }
