@@ -22,3 +22,5 @@ In seeds 722887 and 725202, a READ COMMITTED insert of a child waits for a trans
 not present, although every committed state has it, and accepts the insert if it arrives just after that commit. KinDB locks the key and accepts it. On real nodes, the old
 parent's cascade left the new child alone. Giving PostgreSQL's error would need a read of each parent before its lock, so it was not attempted. `REPLACED_PARENT` requires
 the experiment; `waitingReferenceMayPassOnlyIfItsParentIsInsertedAgain` shows that it excuses no dangling row.
+The rule first applied after any delete of a parent, and so excused a statement that skipped its row (`waitingReferenceMayNotSkipItsRowAfterAPlainDelete`).
+It now also requires a later insert of a parent, READ COMMITTED, and a written row.

@@ -92,14 +92,37 @@ record RestartSearch(ReferenceSystem reference, Trace trace) {
               .toList(),
           WaitExplanation.DELETED_CHILD);
     }
-    if (commitsDelete(index, trace.tables().getParents())) {
-      Observation expected = trace.entries().get(index).reference();
+    if (commitsParentReplacement(index)) {
       orders.putIfAbsent(
-          waiters.stream().filter(session -> expected.getStatus(session).equals("23503")).toList(),
+          waiters.stream().filter(session -> isAcceptedReference(session, index)).toList(),
           WaitExplanation.REPLACED_PARENT);
     }
     orders.remove(List.of());
     return orders;
+  }
+
+  private boolean commitsParentReplacement(int index) {
+    Step commit = trace.entries().get(index).step();
+    String parents = trace.tables().getParents();
+    return commit.sql().equals("COMMIT")
+        && trace.listTransaction(commit.session(), index).stream()
+            .map(entry -> entry.step().sql())
+            .dropWhile(sql -> !sql.startsWith("DELETE FROM " + parents))
+            .anyMatch(sql -> sql.startsWith("INSERT INTO " + parents));
+  }
+
+  /** Returns whether only the subject has accepted the READ COMMITTED write of {@code session}. */
+  private boolean isAcceptedReference(int session, int index) {
+    Trace.Entry entry = trace.entries().get(index);
+    Step step = getWaitingEntry(session, index).step();
+    Outcome outcome = entry.subject().responses().get(session);
+    boolean hasWritten =
+        (outcome instanceof Outcome.Rows rows && !rows.rows().isEmpty())
+            || (outcome instanceof Outcome.RowCount(long count)
+                && (count > 0 || step.kind() == Step.Kind.CHECKED_COMMIT));
+    return hasWritten
+        && !trace.isRepeatableRead(session)
+        && entry.reference().getStatus(session).equals("23503");
   }
 
   private static boolean isGrantedSharedLock(Trace.Entry entry) {

@@ -276,6 +276,19 @@ class WaitClassifierTest {
   }
 
   @Test
+  void waitingReferenceMayNotSkipItsRowAfterAPlainDelete() throws Exception {
+    Step delete = createWrite(0, "DELETE FROM %s WHERE id = 2");
+    Step reference = createWrite(1, "INSERT INTO %2$s SELECT 9, id, 0 FROM %1$s WHERE id = 2");
+    Step otherInsert = createWrite(0, "INSERT INTO %s VALUES (7, 7, 0)");
+    Map<Integer, Outcome> responses = Map.of(0, DONE, 1, new Outcome.RowCount(0));
+
+    assertThat(classifyLastStep(List.of(delete, reference, createCommit(0)), responses)).isEmpty();
+    assertThat(
+            classifyLastStep(List.of(delete, reference, otherInsert, createCommit(0)), responses))
+        .isEmpty();
+  }
+
+  @Test
   void referenceMayNotPassUnderAReplacedParent() throws Exception {
     var steps =
         List.of(
