@@ -110,7 +110,8 @@ class CopyMigrationTest {
         "CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks; SAVEPOINT s",
         "CREATE TABLE copies (id int); SELECT id FROM tasks; INSERT INTO copies VALUES (1)",
         "UPDATE tasks SET is_copied = false; CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks",
-        "INSERT INTO projects SELECT id + 10 FROM tasks"
+        "INSERT INTO projects SELECT id + 10 FROM tasks",
+        "CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks WHERE points IS NULL"
       })
   void rowThatTheCopyMissedIsNotMarkedAsCopied(String copy) {
     String copyBlock = "BEGIN; ALTER TABLE tasks ADD is_copied bool; " + copy;
@@ -143,18 +144,45 @@ class CopyMigrationTest {
     assertThat(other.query("SELECT count(*) FROM copies")).containsExactly(List.of(TASK_COUNT));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "INSERT INTO tasks VALUES (0), SERIALIZATION_FAILURE",
+    "DELETE FROM tasks WHERE id = 1, SERIALIZATION_FAILURE",
+    "UPDATE tasks SET points = 2 WHERE id = 1, SERIALIZATION_FAILURE",
+    "UPDATE tasks SET project_id = 2 WHERE id = 1, SUCCESSFUL_COMPLETION"
+  })
+  void copiesOfOneBlockReadTheSameRows(String write, SqlState expected) {
+    migration.query(
+        """
+        BEGIN; CREATE TABLE first (id int, points int, parent_id int REFERENCES tasks); CREATE TABLE second (id int, points int);
+        INSERT INTO first SELECT id, points FROM tasks""");
+    other.query(write);
+    migration.query("INSERT INTO second SELECT id, points FROM tasks");
+
+    assertThat(migration.awaitResult("COMMIT").getSqlState()).isEqualTo(expected);
+  }
+
   @Test
-  @ExpectedFailure("the second copy of an additive block sees a write that the first has missed")
-  void copiesOfOneBlockReadTheSameRows() {
+  void copyThatWasRolledBackIsNotCompared() {
     migration.query(
         """
         BEGIN; CREATE TABLE first (id int REFERENCES tasks); CREATE TABLE second (id int);
-        INSERT INTO first SELECT id FROM tasks""");
+        INSERT INTO first SELECT id FROM tasks; SAVEPOINT s""");
     other.query("INSERT INTO tasks VALUES (0)");
-    migration.query("INSERT INTO second SELECT id FROM tasks; COMMIT");
+    migration.query("INSERT INTO second SELECT id FROM tasks; ROLLBACK TO s");
 
-    assertThat(other.query("SELECT count(*) FROM second"))
-        .isEqualTo(other.query("SELECT count(*) FROM first"));
+    assertThat(migration.awaitResult("COMMIT").error()).isNull();
+  }
+
+  @Test
+  @ExpectedFailure("a row that is inserted between two fills gets only the second")
+  void fillsOfOneBlockReachTheSameRows() {
+    migration.query(
+        "BEGIN; ALTER TABLE tasks ADD first int, ADD second int; UPDATE tasks SET first = points");
+    other.query("INSERT INTO tasks VALUES (0, 0, 1)");
+    migration.query("UPDATE tasks SET second = points; COMMIT");
+
+    assertThat(other.query("SELECT id FROM tasks WHERE first IS DISTINCT FROM second")).isEmpty();
   }
 
   @Test
@@ -262,15 +290,26 @@ class CopyMigrationTest {
     assertThat(other.query("SELECT id FROM tasks WHERE rank IS NULL")).isEmpty();
   }
 
-  @Test
-  @ExpectedFailure("the second fill of an additive block sees a write that the first has missed")
-  void fillsOfOneBlockReadTheSameValues() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          points = 2     | true                                                                 | SERIALIZATION_FAILURE
+          points = 2     | true; CREATE INDEX ON tasks (second)                                 | SERIALIZATION_FAILURE
+          project_id = 2 | true                                                                 | SUCCESSFUL_COMPLETION
+          points = 2     | id > 1                                                               | SUCCESSFUL_COMPLETION
+          points = 2     | true; UPDATE tasks SET first = points                                | SUCCESSFUL_COMPLETION
+          points = 2     | true; LOCK TABLE tasks; UPDATE tasks SET first = points WHERE id = 1 | SUCCESSFUL_COMPLETION
+          """)
+  void fillsOfOneBlockReadTheSameValues(String assignment, String ending, SqlState expected) {
     migration.query(
-        "BEGIN; ALTER TABLE tasks ADD first int, ADD second int; UPDATE tasks SET first = points");
-    other.query("UPDATE tasks SET points = 2 WHERE id = 1");
-    migration.query("UPDATE tasks SET second = points; COMMIT");
+        "BEGIN; ALTER TABLE tasks ADD first int; UPDATE tasks SET first = points");
+    other.query("UPDATE tasks SET %s WHERE id = 1".formatted(assignment));
+    migration.query("ALTER TABLE tasks ADD second int; UPDATE tasks SET second = points WHERE " + ending);
 
-    assertThat(other.query("SELECT id FROM tasks WHERE first <> second")).isEmpty();
+    assertThat(migration.awaitResult("COMMIT").getSqlState()).isEqualTo(expected);
+    assertThat(other.awaitResult("SELECT id FROM tasks WHERE first <> second").rows()).isEmpty();
   }
 
   @Test

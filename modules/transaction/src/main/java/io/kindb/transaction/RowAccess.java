@@ -1,5 +1,6 @@
 package io.kindb.transaction;
 
+import java.util.Set;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowPatch;
@@ -188,6 +189,12 @@ public interface RowAccess {
    * start without the round that rules out a restart.
    */
   void allowUncertainScans();
+
+  /** Reports the target of an INSERT, whether or not it gets a row. */
+  default void beginInsert(TableSchema table) {}
+
+  /** Reports the stored columns that the statement names or expands. */
+  default void setUsedColumns(Set<UnlockedReads.TableColumnId> columns) {}
 
   /** Revokes {@link #allowUncertainScans}, for a scan that will meet concurrent commits. */
   void forbidUncertainScans();

@@ -94,6 +94,9 @@ public interface SchemaStaging {
    */
   SortedMap<Integer, SourceChange> describeCopySources();
 
+  /** Fails with SQLSTATE 40001 if two fills or two copies have used different values of one table. */
+  Promise<Unit> checkDerivations(Cancellation cancellation);
+
   /**
    * Fails with SQLSTATE 40001 if another session has written one of {@link #describeCopySources}
    * since the transaction read it. Called after {@link #setCommitCatalog}, while the table is

@@ -240,6 +240,7 @@ final class BlockChanges implements StagedChanges {
   private Promise<Unit> prepareCommit(BlockJob running, StatementSettings settings) {
     return staging
         .expandDeletes(history.getLast().changedTableIds(), settings.cancellation())
+        .then(_ -> staging.checkDerivations(settings.cancellation()))
         .then(_ -> CommitDecision.prepareCommit(jobs.gateway(), running.getId()))
         .then(decision -> runCommitStage(running, decision, settings));
   }

@@ -73,6 +73,7 @@ final class PlanContext {
   private final SemiJoinKeys semiJoinKeys = new SemiJoinKeys(slots);
   private final IdentityHashMap<BoundExpression, UnlockedReads.TableColumnId>
       unlockedColumnsByValue = new IdentityHashMap<>();
+  private final Set<UnlockedReads.TableColumnId> usedColumns = new HashSet<>();
   private final Set<UnlockedReads.TableColumnId> usedUnlockedColumns = new HashSet<>();
   private boolean readsUnlockedRows;
   private int effectCount;
@@ -225,6 +226,9 @@ final class PlanContext {
   }
 
   void recordColumnUse(OutputColumn column) {
+    if (column.columnNumber() > 0) {
+      usedColumns.add(new UnlockedReads.TableColumnId(column.tableId(), column.columnNumber() - 1));
+    }
     UnlockedReads.TableColumnId id = unlockedColumnsByValue.get(column.value());
     if (id != null) {
       usedUnlockedColumns.add(id);
@@ -232,7 +236,7 @@ final class PlanContext {
   }
 
   UnlockedReads getUnlockedReads() {
-    return new UnlockedReads(readsUnlockedRows, Set.copyOf(usedUnlockedColumns));
+    return new UnlockedReads(readsUnlockedRows, Set.copyOf(usedUnlockedColumns), Set.copyOf(usedColumns));
   }
 
   Slot getSlot(BoundSlot reference) {

@@ -162,6 +162,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     state.checkReadable();
     if (plan.command().isWrite()) {
       state.checkWritable(plan.command().getOperationName());
+      rows.setUsedColumns(plan.unlockedReads().allColumns());
     } else if (!plan.hasSideEffects()) {
       rows.allowUncertainScans();
     }

@@ -1,5 +1,7 @@
 package io.kindb.transaction.execution;
 
+import java.util.stream.IntStream;
+import java.util.BitSet;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -107,6 +109,11 @@ final class BodyAttempt implements RowAccess {
 
   /** The table that the statement updates without RETURNING, until its first read. Otherwise 0. */
   private int updatedTableId;
+
+  private Set<UnlockedReads.TableColumnId> usedColumns = Set.of();
+
+  /** Null unless the statement is a fill, or an INSERT after DDL. */
+  private Derivations.@Nullable Destination destination;
 
   BodyAttempt(
       TransactionState state,
@@ -221,12 +228,14 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
-  public void insertRow(TableSchema table, @Nullable Object[] values, boolean limitsRowSize) {
-    for (TableSchema source : readTables) {
-      if (source.getId() != table.getId() && isCopySource(source)) {
-        state.getTransactionSchema().getCopySources().recordInsertSource(source.getId());
-      }
+  public void beginInsert(TableSchema table) {
+    if (state.getTransactionSchema().isStaging()) {
+      destination = new Derivations.Destination(table.getId(), new BitSet(0));
     }
+  }
+
+  @Override
+  public void insertRow(TableSchema table, @Nullable Object[] values, boolean limitsRowSize) {
     RandomGenerator random = state.getGateway().loop().getRandom();
     writes.addWrite(
         limitsRowSize
@@ -248,9 +257,21 @@ final class BodyAttempt implements RowAccess {
   public @Nullable ColumnFill beginFill(
       TableSchema table, IntPredicate isAssigned, boolean returnsRows) {
     updatedTableId = returnsRows ? 0 : table.getId();
-    return state.getTransactionSchema().canFill(table, isAssigned)
-        ? new StoredColumnFill(state, this, table, isAssigned, returnsRows, cancellation)
-        : null;
+    if (!state.getTransactionSchema().canFill(table, isAssigned)) {
+      if (isCopySource(table)) {
+        state.getTransactionSchema().getCopySources().getDerivations().discardFills(table.getId(), isAssigned);
+      }
+      return null;
+    }
+    var columnIds = new BitSet();
+    IntStream.range(0, table.getTable().columns().size()).filter(isAssigned).forEach(columnIds::set);
+    destination = new Derivations.Destination(table.getId(), columnIds);
+    return new StoredColumnFill(state, this, table, isAssigned, returnsRows, cancellation);
+  }
+
+  @Override
+  public void setUsedColumns(Set<UnlockedReads.TableColumnId> columns) {
+    usedColumns = columns;
   }
 
   @Override
@@ -616,6 +637,15 @@ final class BodyAttempt implements RowAccess {
         : locks
             .finishBody(key -> writes.isWritten(key) || writes.findNewRow(key) != null)
             .map(_ -> this);
+  }
+
+  /** Must follow the success of the statement, and precede the close of its snapshot. */
+  void recordDerivations() {
+    if (destination != null) {
+      for (TableSchema source : readTables) {
+        state.getTransactionSchema().recordDerivation(destination, source.getId(), usedColumns, snapshot);
+      }
+    }
   }
 
   boolean hasLockRequest() {

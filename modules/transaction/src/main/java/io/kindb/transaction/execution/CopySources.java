@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopySources {
   private final long fillStamp;
+  private final Derivations derivations = new Derivations();
   private final SortedMap<Integer, Snapshot> firstSnapshotsByTableId = new TreeMap<>();
   private final Set<Integer> writtenTableIds = new TreeSet<>();
 
@@ -179,7 +180,17 @@ final class CopySources {
                     : Promise.done());
   }
 
+  Derivations getDerivations() {
+    return derivations;
+  }
+
+  /** Returns whether other sessions have been unable to write the table since its first read. */
+  boolean isLocked(int viewedId) {
+    return lockedTableIds.contains(getBaseId(viewedId));
+  }
+
   void close() {
+    derivations.discardStatements();
     firstSnapshotsByTableId.values().forEach(Snapshot::close);
   }
 

@@ -273,6 +273,7 @@ final class StatementRun<T> {
     if (kind == StatementKind.AUTOCOMMIT) {
       return state.releaseStatementLocks(0).map(_ -> false);
     }
+    requireNonNull(bodyAttempt).recordDerivations();
     state.retainLocks();
     return Promise.of(false);
   }

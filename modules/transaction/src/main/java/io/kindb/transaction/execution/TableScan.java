@@ -1,5 +1,6 @@
 package io.kindb.transaction.execution;
 
+import java.util.ArrayList;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
@@ -27,6 +28,11 @@ final class TableScan {
 
   /** Passes each row to {@code visitor}, and yields the row count. */
   static Promise<Long> visitRows(KeyReader keys, TableSchema table, Consumer<Row> visitor) {
+    return visitBatches(keys, table, rows -> { rows.forEach(visitor); return Promise.done(); });
+  }
+
+  /** As {@link #visitRows}, for a {@code visitor} that reads too. */
+  static Promise<Long> visitBatches(KeyReader keys, TableSchema table, Function<List<Row>, Promise<Unit>> visitor) {
     return visitPages(keys, table.getId(), page -> visitItems(keys, table, page, visitor));
   }
 
@@ -50,21 +56,22 @@ final class TableScan {
 
   /** Large rows do not come with their page, and are read a few at a time. */
   private static Promise<Unit> visitItems(
-      KeyReader keys, TableSchema table, List<KeyValue> items, Consumer<Row> visitor) {
+      KeyReader keys, TableSchema table, List<KeyValue> items, Function<List<Row>, Promise<Unit>> visitor) {
     int[] visitedCount = {0};
     return Promise.repeatWhile(
         () ->
             RowReader.fetchFirstRows(
                     keys, items.subList(visitedCount[0], items.size()), UnaryOperator.identity())
-                .map(
+                .then(
                     rows -> {
+var batch = new ArrayList<Row>(rows.size());
                       for (StoredRow row : rows) {
                         byte[] key = items.get(visitedCount[0]++).key();
                         if (row.value() != null) {
-                          visitor.accept(table.getRowCodec().decodeRow(key, row.value()));
+                          batch.add(table.getRowCodec().decodeRow(key, row.value()));
                         }
                       }
-                      return visitedCount[0] < items.size();
+                      return visitor.apply(batch).map(_ -> visitedCount[0] < items.size());
                     }));
   }
 }

@@ -49,6 +49,7 @@ final class TransactionBlock implements Transaction {
     savepoints.subList(savepoint + 1, savepoints.size()).clear();
     state.getExpander().truncateBuffer(savepoints.getLast().bufferSize);
     state.setTiming(savepoints.getLast().timing);
+    state.getTransactionSchema().recordRollback(savepoints.getLast().bufferSize);
     return state.releaseLocks(savepoints.getLast().lockMark);
   }
 

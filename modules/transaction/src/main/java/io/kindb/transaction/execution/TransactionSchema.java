@@ -1,5 +1,7 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.transaction.UnlockedReads;
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -219,6 +221,41 @@ final class TransactionSchema implements SchemaStaging {
     if (copySources != null) {
       copySources.close();
     }
+  }
+
+  /** Records the inputs that another session can update: the published columns outside the key. */
+  void recordDerivation(
+      Derivations.Destination destination, int sourceId, Set<UnlockedReads.TableColumnId> usedColumns, Snapshot snapshot) {
+    if (destination.isCopy() && sourceId != destination.tableId() && isCopySource(sourceId)) {
+      getCopySources().recordInsertSource(sourceId);
+    }
+    TableSchema source = requireNonNull(base).findTable(sourceId);
+    if (source == null
+        || !isCopySource(sourceId)
+        || getCopySources().isLocked(sourceId)
+        || destination.isCopy() == (sourceId == destination.tableId())) {
+      return;
+    }
+    var inputIds = new BitSet();
+    IntStream.range(0, source.getTable().columns().size())
+        .filter(id -> usedColumns.contains(new UnlockedReads.TableColumnId(sourceId, id)))
+        .forEach(inputIds::set);
+    source.getTable().primaryKeyColumnIds().forEach(inputIds::clear);
+    getCopySources().getDerivations().recordStatement(destination, sourceId, inputIds, snapshot, state.getBuffer().getSize());
+  }
+
+  /** The statements that a ROLLBACK TO has undone must not fail the commit. */
+  void recordRollback(int bufferSize) {
+    if (copySources != null) {
+      copySources.getDerivations().discardCopiesAfter(bufferSize);
+    }
+  }
+
+  @Override
+  public Promise<Unit> checkDerivations(Cancellation cancellation) {
+    Derivations derivations = getCopySources().getDerivations();
+    return retryReads(
+        () -> derivations.checkInputs(getCurrent(), createReaderFactory(cancellation)), cancellation);
   }
 
   void recordSavepoint() {
