@@ -10,10 +10,6 @@
 
 **Cost.** A default from 0.2.0 follows no rename until `SET DEFAULT` stores it anew, since its schema cannot be inferred.
 
-**Open.** `DROP` does not count the default as a dependency, where PostgreSQL gives 2BP01. `RegclassDefaultTest.preventsTheDropOfItsRelation` is expected to fail. No fix was attempted.
-
 **Checks.** An independent model tester (fixes of dumps and snapshots) found the same mistake in CHECK constraints. Their constants now get a schema and follow renames too.
-
-**Open, with no fix attempted.** A relation that a constant names can be dropped (`RegclassDefaultTest.preventsTheDropOfItsRelation`).
 
 **Test.** `RegclassDefaultTest`, `DdlExecutorTest.defersOnlyRegclassNamesWithoutASchema`.

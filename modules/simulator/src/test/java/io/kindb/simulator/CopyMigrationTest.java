@@ -303,10 +303,10 @@ class CopyMigrationTest {
           points = 2     | true; LOCK TABLE tasks; UPDATE tasks SET first = points WHERE id = 1 | SUCCESSFUL_COMPLETION
           """)
   void fillsOfOneBlockReadTheSameValues(String assignment, String ending, SqlState expected) {
-    migration.query(
-        "BEGIN; ALTER TABLE tasks ADD first int; UPDATE tasks SET first = points");
+    migration.query("BEGIN; ALTER TABLE tasks ADD first int; UPDATE tasks SET first = points");
     other.query("UPDATE tasks SET %s WHERE id = 1".formatted(assignment));
-    migration.query("ALTER TABLE tasks ADD second int; UPDATE tasks SET second = points WHERE " + ending);
+    migration.query(
+        "ALTER TABLE tasks ADD second int; UPDATE tasks SET second = points WHERE " + ending);
 
     assertThat(migration.awaitResult("COMMIT").getSqlState()).isEqualTo(expected);
     assertThat(other.awaitResult("SELECT id FROM tasks WHERE first <> second").rows()).isEmpty();

@@ -94,7 +94,9 @@ public interface SchemaStaging {
    */
   SortedMap<Integer, SourceChange> describeCopySources();
 
-  /** Fails with SQLSTATE 40001 if two fills or two copies have used different values of one table. */
+  /**
+   * Fails with SQLSTATE 40001 if two fills or two copies have used different values of one table.
+   */
   Promise<Unit> checkDerivations(Cancellation cancellation);
 
   /**

@@ -9,7 +9,8 @@ import java.util.Set;
  * @param columns the columns of such stored tables that it names or expands
  * @param allColumns likewise, of all its stored tables
  */
-public record UnlockedReads(boolean hasRelations, Set<TableColumnId> columns, Set<TableColumnId> allColumns) {
+public record UnlockedReads(
+    boolean hasRelations, Set<TableColumnId> columns, Set<TableColumnId> allColumns) {
   /** Identifies a column of a stored table. */
   public record TableColumnId(int tableId, int columnId) {}
 }

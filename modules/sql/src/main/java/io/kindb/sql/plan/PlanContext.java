@@ -236,7 +236,8 @@ final class PlanContext {
   }
 
   UnlockedReads getUnlockedReads() {
-    return new UnlockedReads(readsUnlockedRows, Set.copyOf(usedUnlockedColumns), Set.copyOf(usedColumns));
+    return new UnlockedReads(
+        readsUnlockedRows, Set.copyOf(usedUnlockedColumns), Set.copyOf(usedColumns));
   }
 
   Slot getSlot(BoundSlot reference) {

@@ -1,7 +1,5 @@
 package io.kindb.transaction.execution;
 
-import java.util.stream.IntStream;
-import java.util.BitSet;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -45,6 +43,7 @@ import io.kindb.transaction.constraint.InsertPlan;
 import io.kindb.transaction.constraint.WriteScope;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -54,6 +53,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a statement's body: its reads at one snapshot, and the writes that it asks for. */
@@ -259,12 +259,18 @@ final class BodyAttempt implements RowAccess {
     updatedTableId = returnsRows ? 0 : table.getId();
     if (!state.getTransactionSchema().canFill(table, isAssigned)) {
       if (isCopySource(table)) {
-        state.getTransactionSchema().getCopySources().getDerivations().discardFills(table.getId(), isAssigned);
+        state
+            .getTransactionSchema()
+            .getCopySources()
+            .getDerivations()
+            .discardFills(table.getId(), isAssigned);
       }
       return null;
     }
     var columnIds = new BitSet();
-    IntStream.range(0, table.getTable().columns().size()).filter(isAssigned).forEach(columnIds::set);
+    IntStream.range(0, table.getTable().columns().size())
+        .filter(isAssigned)
+        .forEach(columnIds::set);
     destination = new Derivations.Destination(table.getId(), columnIds);
     return new StoredColumnFill(state, this, table, isAssigned, returnsRows, cancellation);
   }
@@ -643,7 +649,9 @@ final class BodyAttempt implements RowAccess {
   void recordDerivations() {
     if (destination != null) {
       for (TableSchema source : readTables) {
-        state.getTransactionSchema().recordDerivation(destination, source.getId(), usedColumns, snapshot);
+        state
+            .getTransactionSchema()
+            .recordDerivation(destination, source.getId(), usedColumns, snapshot);
       }
     }
   }

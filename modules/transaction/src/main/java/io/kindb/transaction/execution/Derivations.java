@@ -1,7 +1,5 @@
 package io.kindb.transaction.execution;
 
-import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -20,11 +18,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fills and copies of a block, each with its pinned snapshot. If two of them have read different
- * values of one source, the write in between neither precedes nor follows the block.
+ * The fills and copies of a block, each with its pinned snapshot. If two of them have read
+ * different values of one source, the write in between neither precedes nor follows the block.
  *
  * <p>Only the last statement for each destination counts, since it may correct the earlier ones.
  */
@@ -52,16 +52,23 @@ final class Derivations {
   private final List<Derivation> derivations = new ArrayList<>();
 
   /** A statement by keys may have an uncertain {@code snapshot}, which cannot be read again. */
-  void recordStatement(Destination destination, int sourceId, BitSet inputIds, Snapshot snapshot, int bufferSize) {
-    discardIf(earlier -> earlier.sourceId == sourceId && earlier.destination.overlapsDestination(destination));
+  void recordStatement(
+      Destination destination, int sourceId, BitSet inputIds, Snapshot snapshot, int bufferSize) {
+    discardIf(
+        earlier ->
+            earlier.sourceId == sourceId && earlier.destination.overlapsDestination(destination));
     if (snapshot.isCertain() && (destination.isCopy() || !inputIds.isEmpty())) {
-      derivations.add(new Derivation(destination, sourceId, inputIds, snapshot.createCopy(), bufferSize));
+      derivations.add(
+          new Derivation(destination, sourceId, inputIds, snapshot.createCopy(), bufferSize));
     }
   }
 
   /** Follows an ordinary UPDATE of filled columns, which may correct their values. */
   void discardFills(int tableId, IntPredicate isAssigned) {
-    discardIf(fill -> fill.destination.tableId == tableId && fill.destination.columnIds.stream().anyMatch(isAssigned));
+    discardIf(
+        fill ->
+            fill.destination.tableId == tableId
+                && fill.destination.columnIds.stream().anyMatch(isAssigned));
   }
 
   void discardStatements() {
@@ -159,7 +166,9 @@ final class Derivations {
               .anyMatch(id -> !Objects.deepEquals(row.values()[id], version.values()[id]));
     }
 
-    /** Yields the {@code rows} that satisfy {@code condition} with their version in {@code keys}. */
+    /**
+     * Yields the {@code rows} that satisfy {@code condition} with their version in {@code keys}.
+     */
     private Promise<List<Row>> filterRows(
         KeyReader keys, List<Row> rows, BiPredicate<Row, @Nullable Row> condition) {
       var matches = new ArrayList<Row>();
@@ -173,7 +182,11 @@ final class Derivations {
                             for (StoredRow version : versions) {
                               Row row = rows.get(readCount[0]++);
                               byte[] value = version.value();
-                              if (condition.test(row, value == null ? null : source.getRowCodec().decodeRow(row.key(), value))) {
+                              if (condition.test(
+                                  row,
+                                  value == null
+                                      ? null
+                                      : source.getRowCodec().decodeRow(row.key(), value))) {
                                 matches.add(row);
                               }
                             }

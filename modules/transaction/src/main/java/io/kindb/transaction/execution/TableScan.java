@@ -1,6 +1,5 @@
 package io.kindb.transaction.execution;
 
-import java.util.ArrayList;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
@@ -13,6 +12,7 @@ import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.buffer.RowReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,11 +28,18 @@ final class TableScan {
 
   /** Passes each row to {@code visitor}, and yields the row count. */
   static Promise<Long> visitRows(KeyReader keys, TableSchema table, Consumer<Row> visitor) {
-    return visitBatches(keys, table, rows -> { rows.forEach(visitor); return Promise.done(); });
+    return visitBatches(
+        keys,
+        table,
+        rows -> {
+          rows.forEach(visitor);
+          return Promise.done();
+        });
   }
 
   /** As {@link #visitRows}, for a {@code visitor} that reads too. */
-  static Promise<Long> visitBatches(KeyReader keys, TableSchema table, Function<List<Row>, Promise<Unit>> visitor) {
+  static Promise<Long> visitBatches(
+      KeyReader keys, TableSchema table, Function<List<Row>, Promise<Unit>> visitor) {
     return visitPages(keys, table.getId(), page -> visitItems(keys, table, page, visitor));
   }
 
@@ -56,7 +63,10 @@ final class TableScan {
 
   /** Large rows do not come with their page, and are read a few at a time. */
   private static Promise<Unit> visitItems(
-      KeyReader keys, TableSchema table, List<KeyValue> items, Function<List<Row>, Promise<Unit>> visitor) {
+      KeyReader keys,
+      TableSchema table,
+      List<KeyValue> items,
+      Function<List<Row>, Promise<Unit>> visitor) {
     int[] visitedCount = {0};
     return Promise.repeatWhile(
         () ->
@@ -64,7 +74,7 @@ final class TableScan {
                     keys, items.subList(visitedCount[0], items.size()), UnaryOperator.identity())
                 .then(
                     rows -> {
-var batch = new ArrayList<Row>(rows.size());
+                      var batch = new ArrayList<Row>(rows.size());
                       for (StoredRow row : rows) {
                         byte[] key = items.get(visitedCount[0]++).key();
                         if (row.value() != null) {

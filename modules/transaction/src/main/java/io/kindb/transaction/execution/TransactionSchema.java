@@ -1,7 +1,5 @@
 package io.kindb.transaction.execution;
 
-import io.kindb.transaction.UnlockedReads;
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -25,6 +23,7 @@ import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.SchemaStaging;
 import io.kindb.transaction.SourceChange;
 import io.kindb.transaction.StatementSettings;
+import io.kindb.transaction.UnlockedReads;
 import io.kindb.transaction.buffer.BufferConverter;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowDelta;
@@ -36,6 +35,7 @@ import io.kindb.transaction.constraint.OrphanSearch;
 import io.kindb.transaction.constraint.PendingConstraints;
 import io.kindb.transaction.constraint.WriteScope;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -225,7 +225,10 @@ final class TransactionSchema implements SchemaStaging {
 
   /** Records the inputs that another session can update: the published columns outside the key. */
   void recordDerivation(
-      Derivations.Destination destination, int sourceId, Set<UnlockedReads.TableColumnId> usedColumns, Snapshot snapshot) {
+      Derivations.Destination destination,
+      int sourceId,
+      Set<UnlockedReads.TableColumnId> usedColumns,
+      Snapshot snapshot) {
     if (destination.isCopy() && sourceId != destination.tableId() && isCopySource(sourceId)) {
       getCopySources().recordInsertSource(sourceId);
     }
@@ -241,7 +244,9 @@ final class TransactionSchema implements SchemaStaging {
         .filter(id -> usedColumns.contains(new UnlockedReads.TableColumnId(sourceId, id)))
         .forEach(inputIds::set);
     source.getTable().primaryKeyColumnIds().forEach(inputIds::clear);
-    getCopySources().getDerivations().recordStatement(destination, sourceId, inputIds, snapshot, state.getBuffer().getSize());
+    getCopySources()
+        .getDerivations()
+        .recordStatement(destination, sourceId, inputIds, snapshot, state.getBuffer().getSize());
   }
 
   /** The statements that a ROLLBACK TO has undone must not fail the commit. */
@@ -255,7 +260,8 @@ final class TransactionSchema implements SchemaStaging {
   public Promise<Unit> checkDerivations(Cancellation cancellation) {
     Derivations derivations = getCopySources().getDerivations();
     return retryReads(
-        () -> derivations.checkInputs(getCurrent(), createReaderFactory(cancellation)), cancellation);
+        () -> derivations.checkInputs(getCurrent(), createReaderFactory(cancellation)),
+        cancellation);
   }
 
   void recordSavepoint() {
