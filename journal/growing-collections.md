@@ -13,6 +13,7 @@ A class in backticks is one of the [memory budget](../docs/internals/memory.md).
 | Settings, savepoints | 256 and 100,000; `sessions` | `SessionMemoryTest` |
 | Stale entries; the keys of steps, backfills, fills and read locks | [Bytes](bug-batches-did-not-count-long-keys.md); `cascades`, `write_buffers` | `LongKeyTest` |
 | Portals, cursors, results of grouped inserts | 1,000, 1,000 and 256; `scans`, `sorts` | `SessionMemoryTest`, `PortalTest` |
+| The constants of a paused cursor's plan | `scans` | `SessionMemoryTest` |
 | Syntax trees and plans | 4 to 32 MiB on each loop, and two catalogs; evicts | `SessionMemoryTest` |
 | Rows of `VALUES` | The limit on tokens | `ValueMemoryTest`, `LimitsTest` |
 | The parser's predictions | 600,000 configurations; is replaced | None |
@@ -58,7 +59,6 @@ We did not try to end a node with these.
 | Parents that a validation or an audit reads by a UNIQUE key | One batch, without a reservation |
 | The shared copy of a transaction's rows | One for each statement and index, of 32 bytes a row and the index keys |
 | The rows of system relations | One copy for each statement and relation, in proportion to the catalog |
-| The constants of a paused cursor's plan | The limit on literals, for each cursor |
 | The catalog version of a paused cursor | One for each cursor |
 
 ## The limits on real nodes
@@ -78,3 +78,4 @@ No node exited, each always answered within 2.7 s, and all reservations returned
 Earlier runs found [a blocked event loop](bug-ddl-of-a-block-blocked-the-event-loop.md) and [a wrong SQLSTATE](bug-statement-competes-with-itself-for-memory.md).
 
 An idle cursor `WITH HOLD` outside a block keeps its reserved memory without a timeout. Others can then get 40001, but a timeout would disconnect clients that 0.2.0 keeps.
+The rows would have to spill to disk, which was not attempted. `SessionMemoryTest.idleHeldCursorsLeaveMemoryForOtherSessions` is expected to fail.

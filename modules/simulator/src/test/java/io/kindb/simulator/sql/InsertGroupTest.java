@@ -63,6 +63,18 @@ class InsertGroupTest {
   }
 
   @Test
+  void lockTimeoutEndsTheGroup() {
+    var holder = new RecordingClient(simulation, cluster.getSessionFactory(1));
+    holder.executeQuery("BEGIN; INSERT INTO children VALUES (1, 1)");
+    client.executeQuery("SET lock_timeout = '1s'");
+
+    assertThatThrownBy(() -> announce("INSERT INTO children VALUES ($1, $1)", 1, 2))
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.LOCK_NOT_AVAILABLE));
+  }
+
+  @Test
   void rowCannotReferenceLaterExecution() {
     announce("INSERT INTO parents VALUES ($1, 5)", 4, 5);
     assertExecutionFails(SqlState.FOREIGN_KEY_VIOLATION, 4);

@@ -591,6 +591,43 @@ class PortalTest extends TwoSessionTestBase {
   }
 
   /** Begins a block, and fetches one row of {@code sql} from the portal "cursor". */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowLimitTakesOnlyTheAdvisoryLocksOfReturnedRows(boolean syncFollows) {
+    client.prepare(
+        "",
+        """
+        WITH jobs AS MATERIALIZED (SELECT id FROM t ORDER BY id)
+        SELECT id, set_config('app.job', id::text, false) FROM jobs WHERE pg_try_advisory_lock(id)""");
+    bindPortal("", "");
+    simulation.await(session.execute("", 1, syncFollows));
+    simulation.await(session.sync());
+
+    assertThat(other.executeQuery("SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(2)"))
+        .containsExactly(List.of("f", "t"));
+    assertThat(client.queryValue("SHOW app.job")).isEqualTo("1");
+  }
+
+  @Test
+  void resumedPortalTakesItsRemainingAdvisoryLocks() {
+    suspendPortal(
+        "WITH jobs AS MATERIALIZED (SELECT id FROM t ORDER BY id) SELECT id FROM jobs WHERE pg_try_advisory_lock(id)");
+    assertThat(other.queryValue("SELECT pg_try_advisory_lock(2)")).isEqualTo("t");
+    client.executeQuery("DELETE FROM t; CREATE TABLE unrelated (id int)");
+
+    assertThat(fetchIds("cursor", 0)).containsExactly("3");
+    client.executeQuery("COMMIT");
+  }
+
+  @Test
+  @ExpectedFailure("portals and cursors have separate namespaces")
+  void fetchReadsAPortal() {
+    suspendPortal("SELECT id FROM t ORDER BY id");
+
+    assertThatCode(() -> client.executeQuery("FETCH 1 FROM \"cursor\"")).doesNotThrowAnyException();
+    assertThat(client.rows).containsExactly(List.of("2"));
+  }
+
   private void suspendPortal(String sql) {
     client.prepare("lock", sql);
     client.executeQuery("BEGIN");

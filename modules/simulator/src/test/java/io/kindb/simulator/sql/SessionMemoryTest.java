@@ -2,8 +2,10 @@ package io.kindb.simulator.sql;
 
 import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kindb.catalog.SqlState;
+import io.kindb.testing.ExpectedFailure;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -156,6 +158,34 @@ class SessionMemoryTest extends MemoryTestBase {
     assertThat(parameter.refersTo(null)).isTrue();
     assertThat(client.rows).containsExactly(List.of("200000"));
     assertThat(getReservedBytes()).isZero();
+  }
+
+  @Test
+  void pausedCursorReservesTheConstantsOfItsPlan() {
+    String sql =
+        "BEGIN; DECLARE c CURSOR FOR SELECT g FROM generate_series(1, 100000) g WHERE g > 0 OR g IN (%s)";
+    client.executeQuery(sql.formatted(formatList("%de1", 20)));
+    long baselineBytes = getReservedBytes();
+    client.executeQuery("ROLLBACK");
+
+    client.executeQuery(sql.formatted(formatList("%de130000", 20)));
+
+    assertThat(getReservedBytes()).isGreaterThan(baselineBytes + 1_000_000);
+  }
+
+  @Test
+  @ExpectedFailure("held rows stay in the memory for sorts, without a timeout or a spill to disk")
+  void idleHeldCursorsLeaveMemoryForOtherSessions() {
+    String query = "SELECT repeat('x', 10000) || g FROM generate_series(1, 300) g ORDER BY 1";
+    for (String name : List.of("a", "b")) {
+      client.executeQuery(
+          "BEGIN; DECLARE %s CURSOR WITH HOLD FOR SELECT repeat('x', 10000) || g FROM generate_series(1, 700) g; COMMIT"
+              .formatted(name));
+    }
+    simulation.runFor(120_000);
+    var neighbor = new RecordingClient(simulation, cluster.getSessionFactory(0));
+
+    assertThatCode(() -> neighbor.executeQuery(query)).doesNotThrowAnyException();
   }
 
   @Test

@@ -3,9 +3,12 @@ package io.kindb.sql.plan;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.sql.copy.CopyFormat;
+import io.kindb.sql.execution.AdvisoryLockCall;
 import io.kindb.sql.execution.Effects;
 import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.Slot;
+import io.kindb.sql.execution.Values;
 import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.UnlockedReads;
 import java.util.List;
@@ -43,6 +46,18 @@ public record Plan(
   public boolean canLockSubqueriesOnDemand() {
     return lockingClauseCount > 0
         && Effects.countClausesOnDemand(slots, root) == lockingClauseCount;
+  }
+
+  /**
+   * Returns whether this is a query without row locks that can take advisory locks for each of
+   * several rows.
+   */
+  public boolean takesAdvisoryLocksByRow() {
+    Operator input = root instanceof Project project ? project.input() : root;
+    return command == Command.SELECT
+        && copyFormat == null
+        && !(input instanceof Values values && values.rows().size() == 1)
+        && slots.stream().anyMatch(AdvisoryLockCall.class::isInstance);
   }
 
   /** Returns whether a run calls a sequence, advisory lock or signal function. */

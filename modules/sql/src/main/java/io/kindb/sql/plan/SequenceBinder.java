@@ -33,7 +33,11 @@ final class SequenceBinder {
     for (Expression argument : call.arguments()) {
       BoundExpression bound =
           binder.bind(operands.isEmpty() ? stripRegclassCast(argument) : argument);
-      if (operands.isEmpty() && bound.type() == SqlType.REGCLASS) {
+      if (operands.isEmpty()
+          && (bound.type() == SqlType.REGCLASS
+              || bound.type() == SqlType.OID
+              || bound.type().isInteger())) {
+        bound = context.getCoercer().coerce(bound, SqlType.REGCLASS, CastContext.EXPLICIT);
         bound = context.getCoercer().coerce(bound, SqlType.TEXT, CastContext.EXPLICIT);
       }
       operands.add(

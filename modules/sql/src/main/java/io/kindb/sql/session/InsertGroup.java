@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * executions run separately, which gives each error to the right one.
  */
 final class InsertGroup {
+  /** Separate executions would wait again, so these errors go to the first execution. */
+  private static final List<SqlState> ENDED_WAIT_STATES =
+      List.of(SqlState.QUERY_CANCELED, SqlState.LOCK_NOT_AVAILABLE, SqlState.DEADLOCK_DETECTED);
+
   private final ExecutionServices services;
   private final SessionState state;
 
@@ -82,7 +86,7 @@ final class InsertGroup {
               checkpoint.undoAttempt();
               resultBytes = 0;
               return failure instanceof SqlException error
-                      && error.getSqlState() != SqlState.QUERY_CANCELED
+                      && !ENDED_WAIT_STATES.contains(error.getSqlState())
                   ? Promise.done()
                   : Promise.failed(failure);
             });

@@ -200,7 +200,11 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
             && plan.copyFormat() == null;
     LockRows locking = hasRowLimit ? LockRows.findOutermost(plan.root()) : null;
     execution.setLocksSubqueriesOnDemand(hasRowLimit && plan.canLockSubqueriesOnDemand());
-    if (locking != null || execution.locksSubqueriesOnDemand()) {
+    boolean readsOnDemand =
+        execution.locksSubqueriesOnDemand()
+            || (getResolver().getRequestedRowCount() != Operator.NO_LIMIT
+                && plan.takesAdvisoryLocksByRow());
+    if (locking != null || readsOnDemand) {
       getResolver().recordLockingOnDemand();
     } else if (plan.command() == Command.SELECT_FOR_UPDATE) {
       execution.setLockListener(
@@ -219,7 +223,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
                         batch -> {
                           Promise<Unit> accepted =
                               acceptBatch(plan, execution, invocation.rows(), batch);
-                          return execution.locksSubqueriesOnDemand()
+                          return readsOnDemand
                               ? accepted
                                   .then(
                                       _ ->
@@ -291,6 +295,9 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     if (!result.isDone() && state.getBlock().isAutocommit()) {
       execution.setInputs(state.copyInputs(state));
     }
+    execution.getRootFrame().throwIfCancelled();
+    CachedPlan paused = requireNonNull(cachedPlan);
+    execution.getRootFrame().holdBatch(paused, null, paused.constantBytes());
     Promise<Unit> drained = interruption.createWait();
     state.countPausedStatement(execution.getReservedBytes(), drained);
     bufferDrained = drained;
