@@ -9,6 +9,9 @@ public interface Replica {
   /** A group is bootstrapped in the term before this one, which has no leader. */
   long FIRST_ELECTED_TERM = 2;
 
+  /** The number of random low bits in a later term. Its high bits count the later elections. */
+  int RANDOM_TERM_BITS = 28;
+
   /** The metadata group. Partition ids, from 1, are the ids of the other groups. */
   int METADATA_GROUP_ID = 0;
 

@@ -120,7 +120,10 @@ final class FailoverTest {
     cluster.awaitConvergence();
     assertThat(cluster.getGroupIds())
         .as("one transfer to the voter that reaches both others, and no other election")
-        .allMatch(groupId -> second.isLeading(groupId) && second.getStatus(groupId).term() == 3);
+        .allMatch(
+            groupId ->
+                second.isLeading(groupId)
+                    && second.getStatus(groupId).term() >>> Replica.RANDOM_TERM_BITS == 1);
   }
 
   @Test
@@ -188,7 +191,7 @@ final class FailoverTest {
         timeoutMillis);
     assertThat(cluster.getGroupIds())
         .as("one election per group, and leaders on both survivors")
-        .allMatch(groupId -> second.getStatus(groupId).term() == 3)
+        .allMatch(groupId -> second.getStatus(groupId).term() >>> Replica.RANDOM_TERM_BITS == 1)
         .anyMatch(second::isLeading)
         .anyMatch(third::isLeading);
   }

@@ -3,6 +3,7 @@ package io.kindb.replication.raft;
 import io.kindb.replication.raft.RaftMessage.Append;
 import io.kindb.replication.raft.RaftMessage.AppendAccepted;
 import io.kindb.replication.raft.RaftMessage.Diverged;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,8 +70,16 @@ final class DivergenceGuard {
       if (log.contradictsCommittedEntry(term, index)) {
         return "leads with " + new EntryId(term, index);
       }
+      if (i > 0 && contradictsCachedPayload(index, append.entries().get(i - 1))) {
+        return "leads with another payload of " + new EntryId(term, index);
+      }
     }
     return null;
+  }
+
+  private boolean contradictsCachedPayload(long index, LogEntry entry) {
+    return index >= log.getFirstCachedIndex()
+        && !Arrays.equals(log.getCachedEntry(index).payload(), entry.payload());
   }
 
   private void sendNotice(int nodeId) {

@@ -1,5 +1,6 @@
 package io.kindb.replication.raft;
 
+import io.kindb.replication.Replica;
 import io.kindb.replication.raft.RaftMessage.LeaderQuery;
 import io.kindb.replication.raft.RaftMessage.VoteGranted;
 import io.kindb.replication.raft.RaftMessage.VoteRequest;
@@ -29,7 +30,6 @@ final class Election {
 
   private static final int MIN_TIMEOUT_TICKS = 4;
   private static final int MAX_BACKOFF_FACTOR = 6;
-  private static final int SKIPPED_TERM_BOUND = 1 << 10;
 
   private final RaftState state;
   private final RestoreGuard restoreGuard;
@@ -46,17 +46,9 @@ final class Election {
   /** The term of this replica's last vote, or zero once that vote is durable. */
   private long unsyncedVoteTerm;
 
-  /**
-   * Whether a reopened replica has neither known a leader nor requested votes. Its campaign skips a
-   * random number of terms, so that {@link DivergenceGuard} can distinguish two histories that
-   * start from copies of one store.
-   */
-  private boolean skipsTerms;
-
   Election(RaftState state, RestoreGuard restoreGuard) {
     this.state = state;
     this.restoreGuard = restoreGuard;
-    skipsTerms = state.getTerm() > 1;
   }
 
   boolean isCampaigning() {
@@ -72,7 +64,6 @@ final class Election {
     phase = Phase.WAITING;
     attemptCount = 0;
     candidateTerm = 0;
-    skipsTerms = false;
   }
 
   /** Abandons the campaign, and starts the next one after a timeout plus {@code extraTicks}. */
@@ -112,9 +103,7 @@ final class Election {
     postpone(MIN_TIMEOUT_TICKS);
     phase = Phase.VOTE;
     voteNodeIds.clear();
-    int skippedCount = skipsTerms ? state.context.getRandom().nextInt(SKIPPED_TERM_BOUND) : 0;
-    skipsTerms = false;
-    castVote(state.getTerm() + 1 + skippedCount, state.localNodeId);
+    castVote(selectNextTerm(), state.localNodeId);
     candidateTerm = state.getTerm();
     RaftMessage request = createRequest();
     for (int nodeId : getVoters()) {
@@ -179,6 +168,19 @@ final class Election {
       unsyncedVoteTerm = 0;
     }
     return candidateTerm == state.getTerm() && recordGrant(voteNodeIds, voterNodeId);
+  }
+
+  /**
+   * The random bits keep a store that has lost a vote from voting in that term again, so {@link
+   * DivergenceGuard} can distinguish the two histories.
+   */
+  private long selectNextTerm() {
+    if (state.getTerm() < Replica.FIRST_ELECTED_TERM) {
+      return state.getTerm() + 1;
+    }
+    long electionNumber = (state.getTerm() >>> Replica.RANDOM_TERM_BITS) + 1;
+    return electionNumber << Replica.RANDOM_TERM_BITS
+        | state.context.getRandom().nextInt(1 << Replica.RANDOM_TERM_BITS);
   }
 
   private void castVote(long term, int candidateNodeId) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.replication.raft.RaftMessage.Append;
 import io.kindb.replication.raft.RaftMessage.AppendAccepted;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,7 +84,20 @@ final class DivergenceTest {
   }
 
   @Test
-  @ExpectedFailure("entries are compared only by term and index")
+  void twoFailoversFromOneTermLeadDifferentTerms() {
+    var first = new ScriptedReplica(/* isRestored= */ false, List.of(1, 2, 3), 2, 1);
+    var second = new ScriptedReplica(/* isRestored= */ false, List.of(1, 2, 3), 2, 2);
+
+    for (ScriptedReplica candidate : List.of(first, second)) {
+      candidate.receiveEntries(2, 2, 2, createCommand(2));
+      candidate.group.handlePeerDown(2);
+      assertThat(candidate.campaign(3)).isNotNull();
+    }
+
+    assertThat(first.log.getLastEntryId()).isNotEqualTo(second.log.getLastEntryId());
+  }
+
+  @Test
   void followerRefusesAnotherHistoryOfTheSameTerm() {
     commitEntriesOfTerm2();
 

@@ -4,6 +4,7 @@ import static io.kindb.replication.raft.ScriptedReplica.createCommand;
 import static io.kindb.replication.raft.ScriptedReplica.createConfiguration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.replication.Replica;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,7 +45,7 @@ final class RaftGroupTest {
   @Test
   void preCandidateWithTheLongestLogAdoptsAHigherTermAndWins() {
     var voter = new ScriptedReplica(1, 2, 3);
-    voter.group.handleMessage(3, new RaftMessage.StaleTerm(9));
+    voter.group.handleMessage(3, new RaftMessage.StaleTerm(9L << Replica.RANDOM_TERM_BITS));
     voter.group.handleMessage(2, new RaftMessage.VoteRequest(1, true, new EntryId(1, 5)));
     RaftMessage refusal = voter.takeMessages(2).getFirst();
 
@@ -52,7 +53,7 @@ final class RaftGroupTest {
     candidate.group.startAsCandidate();
     candidate.group.handleMessage(2, refusal);
     assertThat(candidate.campaign(2)).isNotNull();
-    assertThat(candidate.group.getTerm()).isEqualTo(10);
+    assertThat(candidate.group.getTerm() >>> Replica.RANDOM_TERM_BITS).isEqualTo(10);
   }
 
   @Test
