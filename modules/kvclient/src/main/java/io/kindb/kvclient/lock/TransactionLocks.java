@@ -24,6 +24,8 @@ import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -65,6 +67,12 @@ public final class TransactionLocks {
   private final Gateway gateway;
   private final TransactionId owner;
   private final HeldLockSet held = new HeldLockSet();
+
+  /**
+   * The last lock number of each partition that was answered without a lock. A delayed copy of its
+   * request can still be granted, so a release covers it too.
+   */
+  private final Int2LongMap ungrantedNumbersByPartitionId = new Int2LongLinkedOpenHashMap(0);
 
   private Promise<?> lastOperation = Promise.done();
   private Promise<Unit> releasesDelivered = Promise.done();
@@ -180,7 +188,24 @@ public final class TransactionLocks {
 
   /** Releases the locks that were requested after {@code mark}. Never fails. */
   public Promise<Unit> releaseLocks(long mark) {
-    return runInTurn(() -> sendReleases(held.removeLocks(mark), mark, nextNumber));
+    return runInTurn(
+        () -> {
+          IntSet heldPartitionIds = held.removeLocks(mark);
+          IntSet otherPartitionIds = removeUngrantedNumbers(mark);
+          otherPartitionIds.removeAll(heldPartitionIds);
+          // Only awaitReleases waits for these, since they almost never hold a lock.
+          var _ = sendReleases(otherPartitionIds, mark, nextNumber);
+          return sendReleases(heldPartitionIds, mark, nextNumber);
+        });
+  }
+
+  /** Removes the ungranted numbers from {@code mark} on, and returns their partitions. */
+  private IntSet removeUngrantedNumbers(long mark) {
+    var partitionIds = new IntLinkedOpenHashSet(ungrantedNumbersByPartitionId.keySet());
+    partitionIds.removeIf(
+        (int partitionId) -> ungrantedNumbersByPartitionId.get(partitionId) < mark);
+    ungrantedNumbersByPartitionId.keySet().removeAll(partitionIds);
+    return partitionIds;
   }
 
   /** Completes when every leader has answered the releases so far, or counts as unavailable. */
@@ -198,6 +223,7 @@ public final class TransactionLocks {
   /** Records that a request with {@link #addTokens} has committed, which releases its locks. */
   public void recordCommit() {
     held.removeLocks(0);
+    ungrantedNumbersByPartitionId.clear();
   }
 
   /**
@@ -467,6 +493,10 @@ public final class TransactionLocks {
                     .trimResult(requireNonNull(findCoveringLock(window.get(index))).result)
                 : answer.result;
         window.get(index).checkResult(result);
+        if (answer != null && !result.isLocked()) {
+          ungrantedNumbersByPartitionId.put(
+              Keys.getPartitionId(answer.request.key()), answer.request.number());
+        }
         if (result.status() == Status.BUSY && onConflict != OnConflict.SKIP) {
           if (onConflict == OnConflict.STOP) {
             results.add(result);

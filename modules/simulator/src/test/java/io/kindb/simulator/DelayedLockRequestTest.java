@@ -1,0 +1,35 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.partition.protocol.PartitionRequest;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first copy of a repeated lock request reaches the leader after the second was refused. */
+class DelayedLockRequestTest extends RowLockTestBase {
+  private static final long DELAY_MILLIS = 8_000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void lateCopyKeepsNoLockAfterARollback(int id) {
+    String query = "SELECT id FROM projects WHERE id = %d FOR UPDATE NOWAIT".formatted(id);
+    client.query("BEGIN; " + query);
+    var requestCount = new AtomicInteger();
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.AcquireLocks
+                    && requestCount.incrementAndGet() == 1
+                ? DELAY_MILLIS
+                : 0);
+    otherClient.query("BEGIN; SAVEPOINT attempt");
+    assertThat(format(simulation.await(otherClient.execute(query)))).isEqualTo("55P03");
+    otherClient.query("ROLLBACK TO attempt");
+    client.query("COMMIT");
+    simulation.runFor(DELAY_MILLIS);
+
+    assertThat(format(runUnblocked(thirdClient, query))).isEqualTo("[[%d]]", id);
+  }
+}
