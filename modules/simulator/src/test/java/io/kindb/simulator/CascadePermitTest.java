@@ -109,6 +109,37 @@ class CascadePermitTest {
     assertThat(deletes).filteredOn(Promise::isDone).hasSize(2);
   }
 
+  @Test
+  @ExpectedFailure("a permit whose release is lost counts until its lease of 60 s ends")
+  void lostReleasesDoNotDelayADeleteOnAnIdleCluster() {
+    IntStream.range(0, 3).forEach(id -> createWorkspace(id, 100, 34_000));
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.UpdateCascadePermit update
+                    && update.action() == PartitionRequest.UpdateCascadePermit.Action.RELEASE
+                ? 600_000
+                : 0);
+    IntStream.range(0, 2)
+        .forEach(id -> connection.query("DELETE FROM workspaces WHERE id = " + id));
+
+    assertThat(simulation.tryRunUntil(startDelete(2, 0)::isDone, 20_000)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("a partition assumes that all others have as many descendants as its roots")
+  void smallDeleteWithAnUnevenTreeNeedsNoPermit() {
+    IntStream.range(0, 2).forEach(id -> createWorkspace(id, 100, 34_000));
+    createWorkspace(2, 100, 2_000);
+    connection.query("INSERT INTO tasks SELECT -n, 200 FROM generate_series(1, 5000) n");
+    blockSteps();
+    IntStream.range(0, 2).forEach(id -> simulation.await(startDelete(id, 0)).requireSuccess());
+    connection.query("SET cascade_wait = 0; SET statement_timeout = 5000");
+
+    assertThat(connection.awaitResult("DELETE FROM projects WHERE workspace_id = 2").getSqlState())
+        .isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void permitsLastAsLongAsTheirCascadesAcrossRestarts(boolean isOrderly) {
