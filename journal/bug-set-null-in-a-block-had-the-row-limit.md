@@ -6,8 +6,9 @@
 
 **Cause.** The transaction then applies the action itself, and encoded the child with the limit. A cascade step has none.
 
-**Fix.** `RowWrite.createSetNull` encodes as a cascade step does.
+**Fix.** `RowWrite.createSetNull` encodes as a cascade step does. A later `ALTER TABLE` encoded the buffered row again with the limit. `BufferConverter` now applies none,
+since each write was checked when it was made.
 
-**Cost.** None. The row counts toward the transaction's size limit. An `ALTER TABLE` of the child's table later in the block still encodes it with the row limit.
+**Cost.** None. The row counts toward the transaction's size limit. An added default can take a buffered row past 8 MiB, as it can a stored one.
 
-**Test.** `WideRowTest.blockReadsANulledChildThatAnAddedDefaultTakesPastTheRowLimit`. `migrationNullsAChildThatAnAddedDefaultTakesPastTheRowLimit` shows the open case, and is expected to fail.
+**Test.** `WideRowTest.blockReadsANulledChildThatAnAddedDefaultTakesPastTheRowLimit` and `migrationNullsAChildThatAnAddedDefaultTakesPastTheRowLimit`.

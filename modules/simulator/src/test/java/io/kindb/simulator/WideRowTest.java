@@ -10,7 +10,6 @@ import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
-import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -73,8 +72,6 @@ class WideRowTest extends TwoClientTestBase {
   }
 
   @Test
-  @ExpectedFailure(
-      "ALTER TABLE encodes the buffered child again with the row limit, and gets 54000")
   void migrationNullsAChildThatAnAddedDefaultTakesPastTheRowLimit() {
     SimulatedConnection session = createOversizedChild();
 
@@ -84,6 +81,10 @@ class WideRowTest extends TwoClientTestBase {
                     "DELETE FROM users; SELECT id FROM files; ALTER TABLE files ADD rank int")
                 .error())
         .isNull();
+    assertThat(
+            session.query(
+                "SELECT rank FROM files WHERE owner_id IS NULL AND length(template) = 100000"))
+        .hasSize(1);
   }
 
   @Test

@@ -73,8 +73,9 @@ public record BufferConverter(WriteBuffer buffer, TableSchema table) {
     } else {
       table.checkIndexValues(row.values());
     }
+    // The row limit applied to the write. As for a stored row, an added default may exceed it.
     return change.withContents(
-        Kind.PUT, base, row, table.getRowCodec().encodePayload(row), previous);
+        Kind.PUT, base, row, table.getRowCodec().encodePayloadWithoutLimit(row), previous);
   }
 
   /**
