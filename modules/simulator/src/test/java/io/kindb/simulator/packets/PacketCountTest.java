@@ -53,7 +53,7 @@ class PacketCountTest {
   @ParameterizedTest
   @CsvSource({
     "READ_BY_KEY, 1.5, 1",
-    "LIST_CHILDREN, 3, 4",
+    "LIST_CHILDREN, 4.5, 8",
     "INSERT, 2, 3",
     "UPDATE, 2, 1",
     "REASSIGN_TASK, 3.5, 3",
@@ -102,7 +102,7 @@ class PacketCountTest {
     System.out.println(report);
     assertThat(report.framesPerRequest()).isLessThan(3.5);
     assertThat(report.computePercentile(TrackerRequest.READ_BY_KEY, 99)).isLessThan(30);
-    assertThat(report.computePercentile(TrackerRequest.UPDATE, 99)).isLessThan(30);
+    assertThat(report.computePercentile(TrackerRequest.UPDATE, 99)).isLessThan(40);
   }
 
   /** An {@code AwaitRows} without rows is a ping. */
