@@ -38,6 +38,7 @@ public final class ScanWorker {
   private final ImageFetcher fetcher;
   private final RowEvaluator evaluator;
   private final long maxBufferBytes;
+  private final RecentBackfills backfills = new RecentBackfills();
 
   public ScanWorker(
       Gateway gateway, ImageFetcher fetcher, RowEvaluator evaluator, long maxBufferBytes) {
@@ -50,7 +51,15 @@ public final class ScanWorker {
 
   /** Starts answering tasks. Called on the gateway's loop. */
   public void start() {
-    gateway.loop().getMessenger().serve(ScanTask.SERVICE, (_, task) -> executeTask(task));
+    gateway
+        .loop()
+        .getMessenger()
+        .serve(
+            ScanTask.SERVICE,
+            (_, task) ->
+                task.work() instanceof Work.Backfill
+                    ? backfills.runOnce(task, () -> executeTask(task))
+                    : executeTask(task));
   }
 
   private Promise<ScanTask.Result> executeTask(ScanTask task) {
