@@ -98,6 +98,39 @@ final class DamagedStoreTest {
     assertThat(cluster.getHistory(0).getCommandCount()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 500, Integer.MAX_VALUE})
+  void acceptedTruncationBeforeTheCheckpointKeepsItsWrites(int lostByteCount) {
+    IntStream.range(0, WRITE_COUNT).forEach(_ -> cluster.write(0, 100));
+    cluster.simulation.runFor(65_000);
+    cluster.nodes.forEach(node -> node.machine.kill());
+    List<TestNode> voters = List.of(intactNode, damagedNode, laggingNode);
+    for (TestNode node : voters) {
+      Disk disk = node.machine.getDisk();
+      disk.replaceFile(SEGMENT_NAME, readPrefix(disk, lostByteCount));
+      node.start();
+      assertThat(node.invalidStore).hasMessageContaining("before the checkpoint");
+      node.invalidStore = null;
+      acceptTruncation(disk);
+    }
+
+    for (int bootCount = 1; bootCount <= 2; bootCount++) {
+      voters.forEach(TestNode::start);
+      assertThat(voters).allSatisfy(node -> assertThat(node.invalidStore).isNull());
+      cluster.write(0, 100);
+      assertThat(cluster.awaitLeader(0).getStateMachine(0).getCommandCount())
+          .isEqualTo(1 + WRITE_COUNT + bootCount);
+      voters.forEach(node -> node.machine.crash());
+    }
+  }
+
+  private static void acceptTruncation(Disk disk) {
+    disk.deleteFile("replication/peers");
+    disk.listStamps("replication/wal-end").forEach(disk::deleteStamp);
+    disk.listStamps("replication/stamps").forEach(disk::deleteStamp);
+    disk.replaceFile("assume-complete", new byte[0]);
+  }
+
   /** Returns the segment without its padding, and without {@code lostByteCount} bytes before it. */
   private static byte[] readPrefix(Disk disk, int lostByteCount) {
     byte[] content = disk.readFile(SEGMENT_NAME);

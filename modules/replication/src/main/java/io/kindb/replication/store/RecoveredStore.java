@@ -39,6 +39,7 @@ public record RecoveredStore(
             options,
             salt,
             replayPosition,
+            StoreIdentity.isTruncationAccepted(disk),
             (position, content) -> replayRecord(replicas, position, content));
     try {
       StoreIdentity identity =

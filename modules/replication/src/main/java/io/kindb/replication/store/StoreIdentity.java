@@ -107,7 +107,7 @@ public final class StoreIdentity {
     }
     var boots = new ArrayList<Boot>(previous == null ? List.of() : previous.boots);
     var endMarker = new WalEndMarker(disk);
-    if (previous != null && isTruncationAccepted(disk, previous, endMarker)) {
+    if (isTruncationAccepted(disk)) {
       boots.replaceAll(boot -> new Boot(boot.bootId, Math.min(boot.startPosition, walPosition)));
     }
     if (!boots.isEmpty() && walPosition < boots.getLast().startPosition) {
@@ -144,10 +144,12 @@ public final class StoreIdentity {
    * The operator accepts a truncated WAL by deleting the stamp and the end marker, which makes the
    * store count as restored.
    */
-  private static boolean isTruncationAccepted(Disk disk, History history, WalEndMarker endMarker) {
-    return history.stampNumber > 0
+  static boolean isTruncationAccepted(Disk disk) {
+    History history = HISTORY_FORMAT.readFile(disk, HISTORY_FILE);
+    return history != null
+        && history.stampNumber > 0
         && disk.listStamps(STAMP_DIRECTORY).isEmpty()
-        && endMarker.isAbsent();
+        && new WalEndMarker(disk).isAbsent();
   }
 
   /** A hard link shares the fingerprint, so a store without an end marker must have no link. */

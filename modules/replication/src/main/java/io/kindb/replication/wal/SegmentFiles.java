@@ -85,6 +85,14 @@ final class SegmentFiles implements AutoCloseable {
     return liveSegments.isEmpty() ? 0 : liveSegments.firstKey();
   }
 
+  /** Makes all live segments spare, and starts one in a new file at {@code basePosition}. */
+  synchronized void replaceLiveSegments(long basePosition) {
+    spareSegments.addAll(liveSegments.values());
+    liveSegments.clear();
+    knownFileSizeBytes = 0;
+    liveSegments.put(basePosition, createFile());
+  }
+
   /** Writes and syncs a frame. One that is larger than a segment gets a file of its own. */
   void writeFrame(PendingFrame frame) {
     Map.Entry<Long, Segment> current = selectSegment(frame.position, frame.getSizeBytes());

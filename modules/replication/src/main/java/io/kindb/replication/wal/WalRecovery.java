@@ -2,6 +2,7 @@ package io.kindb.replication.wal;
 
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Disk;
 import java.util.NavigableMap;
@@ -38,24 +39,41 @@ final class WalRecovery {
   }
 
   /** Visits the records from the frame at {@code replayPosition} on. Returns the end position. */
-  long replayFrom(long replayPosition) {
+  long replayFrom(long replayPosition, boolean isTruncationAccepted) {
     segments.openFiles(format, replayPosition);
     NavigableMap<Long, SegmentFiles.Segment> liveSegments = segments.getLiveSegments();
     position = liveSegments.isEmpty() ? 0 : Math.min(liveSegments.firstKey(), replayPosition);
     liveSegments.forEach((base, segment) -> replaySegment(base, segment, replayPosition));
-    if (position < replayPosition) {
-      throw createCorruption("it ends before the checkpoint at position=" + replayPosition);
-    }
     for (SegmentFiles.Segment spare : segments.getSpareSegments()) {
       if (spare.readBasePosition(format) < 0
           && format.hasLaterFrame(spare.readAll(), 0, position)) {
         throw createCorruption("the first frame of " + spare.name() + " is invalid");
       }
     }
+    if (position < replayPosition) {
+      if (!isTruncationAccepted) {
+        throw new InvalidStoreException(
+            "WAL ends at position=%d, before the checkpoint at position=%d"
+                .formatted(position, replayPosition));
+      }
+      return resumeAtCheckpoint(replayPosition);
+    }
     if (lastFrame != null) {
       lastFrame.rewrite();
     }
     return position;
+  }
+
+  /**
+   * Writes an empty frame at {@code replayPosition}, so that the next recovery reaches the
+   * checkpoint. Storage has the effects of all earlier records. Returns the end position.
+   */
+  private long resumeAtCheckpoint(long replayPosition) {
+    var frame = new PendingFrame(replayPosition, new ByteWriter(FrameFormat.HEADER_BYTES));
+    format.writeHeader(frame);
+    segments.replaceLiveSegments(replayPosition);
+    segments.writeFrame(frame);
+    return replayPosition + frame.getSizeBytes();
   }
 
   private void replaySegment(long basePosition, SegmentFiles.Segment segment, long replayPosition) {

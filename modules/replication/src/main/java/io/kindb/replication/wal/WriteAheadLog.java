@@ -58,14 +58,22 @@ public final class WriteAheadLog implements AutoCloseable {
    * Replays the records from {@code replayPosition}, which is zero or an earlier durable position.
    *
    * @param salt a random number that is constant for the life of the store
+   * @param isTruncationAccepted whether a log that ends before {@code replayPosition} resumes there
    * @throws InvalidStoreException if the log is corrupt anywhere but in its last frame
    */
   public static WriteAheadLog open(
-      Disk disk, ReplicationOptions options, int salt, long replayPosition, RecordVisitor visitor) {
+      Disk disk,
+      ReplicationOptions options,
+      int salt,
+      long replayPosition,
+      boolean isTruncationAccepted,
+      RecordVisitor visitor) {
     var segments = new SegmentFiles(disk, options);
     var format = new FrameFormat(salt);
     try {
-      long endPosition = new WalRecovery(segments, format, visitor).replayFrom(replayPosition);
+      long endPosition =
+          new WalRecovery(segments, format, visitor)
+              .replayFrom(replayPosition, isTruncationAccepted);
       return new WriteAheadLog(segments, format, endPosition);
     } catch (RuntimeException exception) {
       segments.close();

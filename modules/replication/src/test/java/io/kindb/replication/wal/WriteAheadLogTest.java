@@ -196,6 +196,7 @@ final class WriteAheadLogTest {
             OPTIONS,
             SALT,
             replayPosition,
+            /* isTruncationAccepted= */ false,
             (_, content) -> recoveredTexts.add(content.readString()));
     writer = new WalWriter(wal, node.getProcess().getStorage(), loop);
   }
