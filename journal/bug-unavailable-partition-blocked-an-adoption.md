@@ -14,3 +14,4 @@ If it returns with the undone change, it sees that from the version's generation
 **Cost.** Writes and DDL still wait for the partition or the decommission.
 
 **Tests.** `LostBackfillTest.unavailablePartitionDoesNotBlockTheOthers`, whose delete now follows the decommission, and the two cases of an abandoned partition.
+`unavailablePartitionDoesNotBlockWritesToTheOthers` deletes before the decommission, and is expected to fail.

@@ -15,6 +15,7 @@ import io.kindb.replication.Replica;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.runtime.SimulatedNode.DiskImage;
+import io.kindb.testing.ExpectedFailure;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.ScanRange;
 import io.kindb.transaction.audit.Auditor;
@@ -105,6 +106,25 @@ class LostBackfillTest {
   }
 
   @Test
+  @ExpectedFailure("a cascade step reads the incomplete reverse index, and misses its children")
+  void cascadeThroughAnIncompleteForeignKeyLeavesNoOrphan() {
+    TestCluster cluster = createUnreplicatedCluster();
+    cluster.changeSchema(
+        editor -> editor.addForeignKey("t_p", "t.a", "p.id", ReferentialAction.CASCADE));
+    applyPartialChange(
+        cluster, editor -> editor.addForeignKey("h_t", "h.b", "t.id", ReferentialAction.CASCADE));
+
+    for (long key = 0; key < 10; key++) {
+      // A refusal is also correct.
+      tryDeleteParent(cluster, key, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+    }
+    cluster.simulation.runFor(15_000);
+
+    // Each row of t has exactly one child in h.
+    assertThat(cluster.readRows("h").size()).isEqualTo(cluster.readRows("t").size());
+  }
+
+  @Test
   void partiallyRewrittenTableIsReadableOnlyUnderAnotherName() {
     TestCluster cluster = createClusterWithPartialChange(editor -> editor.addPrimaryKey("h", "b"));
     assertIncomplete(cluster, cluster.selectServingNode().readRows("h"));
@@ -117,6 +137,17 @@ class LostBackfillTest {
     cluster.changeSchema(editor -> editor.renameTable("h", "incomplete_h"));
 
     assertThat(cluster.readRows("incomplete_h")).hasSizeBetween(1, 99);
+  }
+
+  @Test
+  @ExpectedFailure("the source rows are stored under a table id that the catalog no longer has")
+  void sourceRowsOfAPartiallyLostRewriteAreReadable() {
+    TestCluster cluster = createClusterWithPartialChange(editor -> editor.addPrimaryKey("h", "b"));
+
+    cluster.changeSchema(editor -> editor.renameTable("h", "incomplete_h"));
+
+    // Each row has b = rowid, so the rewrite moves none to another partition.
+    assertThat(cluster.readRows("incomplete_h").size()).isEqualTo(100);
   }
 
   @Test
@@ -139,14 +170,21 @@ class LostBackfillTest {
   void unavailablePartitionDoesNotBlockTheOthers() {
     TestCluster cluster = createClusterWithPendingAdoption();
     TestNode node = cluster.nodes.getFirst();
-    long key =
-        cluster.findKey(
-            id -> cluster.listServingNodes().stream().anyMatch(other -> other.isLeader(id)));
+    long key = findAvailableKey(cluster);
 
     assertThat(cluster.await(readParent(node, key))).isTrue();
 
     abandonStoppedNode(cluster);
     assertThat(cluster.await(node.deleteRow("p", key))).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("writes get 40001 until every partition has reported its catalog version")
+  void unavailablePartitionDoesNotBlockWritesToTheOthers() {
+    TestCluster cluster = createClusterWithPendingAdoption();
+
+    assertThat(tryDeleteParent(cluster, findAvailableKey(cluster), SqlState.SERIALIZATION_FAILURE))
+        .isTrue();
   }
 
   @Test
@@ -265,6 +303,23 @@ class LostBackfillTest {
         });
   }
 
+  /** Returns whether the row was deleted. Throws any error other than {@code refusalState}. */
+  private static boolean tryDeleteParent(TestCluster cluster, long key, SqlState refusalState) {
+    try {
+      return cluster.await(cluster.nodes.getFirst().deleteRow("p", key));
+    } catch (SqlException error) {
+      if (error.getSqlState() != refusalState) {
+        throw error;
+      }
+      return false;
+    }
+  }
+
+  private static long findAvailableKey(TestCluster cluster) {
+    return cluster.findKey(
+        id -> cluster.listServingNodes().stream().anyMatch(node -> node.isLeader(id)));
+  }
+
   private static void assertIncomplete(TestCluster cluster, Promise<?> statement) {
     SqlException error = cluster.awaitError(statement);
     assertThat(error).hasMessageContaining("may be incomplete");
@@ -329,6 +384,11 @@ class LostBackfillTest {
   /** The only replica of one partition loses {@code edit}. The metadata log is complete. */
   private static TestCluster createClusterWithPartialChange(UnaryOperator<CatalogEditor> edit) {
     TestCluster cluster = createUnreplicatedCluster();
+    applyPartialChange(cluster, edit);
+    return cluster;
+  }
+
+  private static void applyPartialChange(TestCluster cluster, UnaryOperator<CatalogEditor> edit) {
     List<TestNode> damagedNodes =
         cluster.nodes.stream()
             .filter(node -> node.getReplicaStatus(Replica.METADATA_GROUP_ID) == null)
@@ -337,7 +397,6 @@ class LostBackfillTest {
     List<DiskImage> copies = copyDisks(damagedNodes);
     cluster.changeSchema(edit);
     truncateLogs(cluster, damagedNodes, copies);
-    return cluster;
   }
 
   private static Promise<Unit> startIndexBuild(TestCluster cluster) {
