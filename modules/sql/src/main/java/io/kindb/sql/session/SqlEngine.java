@@ -27,6 +27,7 @@ import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementSettings;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +114,7 @@ public final class SqlEngine implements SessionFactory {
   public Session openSession(
       @Nullable Role role, Map<String, String> startupParameters, SessionClient client) {
     int roleId = role == null ? Privileges.ADMINISTRATOR_ID : role.id();
-    if (role != null && !(role.canLogin() && role.equals(findRole(role.name())))) {
+    if (role != null && !isLoginPermitted(role)) {
       throw new SqlException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
           "role \"%s\" is not permitted to log in".formatted(role.name()));
@@ -137,6 +138,15 @@ public final class SqlEngine implements SessionFactory {
             new ClientSession(
                 this,
                 new SessionState(this, processId, roleId, database, startupParameters, client)));
+  }
+
+  /** Returns whether {@code authenticated} still exists, with the same secret and with LOGIN. */
+  private boolean isLoginPermitted(Role authenticated) {
+    Role current = findRole(authenticated.name());
+    return current != null
+        && current.id() == authenticated.id()
+        && current.canLogin()
+        && Objects.equals(current.scramSecret(), authenticated.scramSecret());
   }
 
   Promise<ActivityCollector.SessionList> listSessions() {
