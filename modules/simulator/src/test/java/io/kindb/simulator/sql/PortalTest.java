@@ -609,6 +609,23 @@ class PortalTest extends TwoSessionTestBase {
   }
 
   @Test
+  @ExpectedFailure("a projection evaluates a whole batch, whatever the row limit")
+  void rowLimitDrawsOnlyTheSequenceValuesOfReturnedRows() {
+    client.executeQuery("CREATE SEQUENCE s");
+    suspendPortal("SELECT nextval('s') FROM generate_series(1, 3)");
+
+    assertThat(client.queryValue("SELECT currval('s')")).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedFailure("a projection evaluates a whole batch, whatever the row limit")
+  void rowLimitAppliesOnlyTheSettingsOfReturnedRows() {
+    suspendPortal("SELECT set_config('app.job', g::text, false) FROM generate_series(1, 3) g");
+
+    assertThat(client.queryValue("SHOW app.job")).isEqualTo("1");
+  }
+
+  @Test
   void resumedPortalTakesItsRemainingAdvisoryLocks() {
     suspendPortal(
         "WITH jobs AS MATERIALIZED (SELECT id FROM t ORDER BY id) SELECT id FROM jobs WHERE pg_try_advisory_lock(id)");

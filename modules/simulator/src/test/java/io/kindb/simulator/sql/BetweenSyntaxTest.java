@@ -1,0 +1,26 @@
+package io.kindb.simulator.sql;
+
+import static io.kindb.simulator.sql.SqlAssertions.assertFails;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
+/** Forms of BETWEEN that PostgreSQL 15 refuses. */
+class BetweenSyntaxTest extends TwoSessionTestBase {
+  @Test
+  @ExpectedFailure("the grammar accepts IN directly after BETWEEN")
+  void refusesInAfterTheUpperBound() {
+    assertFails(
+        SqlState.SYNTAX_ERROR,
+        () -> client.executeQuery("SELECT true BETWEEN false AND true IN (true)"));
+  }
+
+  @Test
+  @ExpectedFailure("the grammar accepts IS UNKNOWN in a lower bound")
+  void refusesIsUnknownInTheLowerBound() {
+    assertFails(
+        SqlState.SYNTAX_ERROR,
+        () -> client.executeQuery("SELECT true BETWEEN true IS UNKNOWN AND true"));
+  }
+}
