@@ -36,8 +36,7 @@ class SqlScriptTest {
   @ParameterizedTest
   @MethodSource("listAllScripts")
   void passesOnThreeNodesWithSimpleProtocol(Path script) throws IOException {
-    var target =
-        new SimulatedTarget(SimulatedCluster.start(1, 3, 8), SimulatedTarget.Protocol.SIMPLE);
+    var target = new SimulatedTarget(startCluster(1, 3, 8), SimulatedTarget.Protocol.SIMPLE);
     checkScript(script, target, REWRITE && !script.startsWith(COMPATIBLE));
   }
 
@@ -46,7 +45,7 @@ class SqlScriptTest {
   void passesOnOnePartitionWithExtendedProtocol(Path script) throws IOException {
     checkScript(
         script,
-        new SimulatedTarget(SimulatedCluster.start(2, 1, 1), SimulatedTarget.Protocol.EXTENDED),
+        new SimulatedTarget(startCluster(2, 1, 1), SimulatedTarget.Protocol.EXTENDED),
         false);
   }
 
@@ -56,6 +55,12 @@ class SqlScriptTest {
     try (var target = new PostgresTarget(POSTGRES.getJdbcUrl())) {
       checkScript(script, target, REWRITE);
     }
+  }
+
+  private static SimulatedCluster startCluster(long seed, int nodeCount, int partitionCount) {
+    SimulatedCluster cluster = SimulatedCluster.start(seed, nodeCount, partitionCount);
+    cluster.waitUntilLatestVersionIsActive();
+    return cluster;
   }
 
   private static void checkScript(Path script, ScriptTarget target, boolean rewrite)
