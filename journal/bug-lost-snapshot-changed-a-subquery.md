@@ -29,3 +29,6 @@ selected before, or if a changed target would be joined to a row again. Plain st
 During a rolling upgrade, the delete of an awaited row is enough to lose the snapshot.
 
 **Test.** `LostWaiterSnapshotTest.subqueryKeepsItsResultAfterANodeHasStopped` and `waiterUsesNoInputOfTheNewSnapshot` failed before the fix.
+
+**Open.** An independent model tester (fixes of waiters) noted that this refusal also follows an added and filled column, which 0.2.0 promised that a transaction survives.
+`WaiterSnapshotTest.waiterWithAJoinSurvivesAFilledColumn` is expected to fail.

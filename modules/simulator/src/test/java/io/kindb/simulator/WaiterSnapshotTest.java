@@ -351,6 +351,16 @@ class WaiterSnapshotTest extends RowLockTestBase {
     assertThat(format(simulation.await(waiter))).isEqualTo(expectedResult);
   }
 
+  @Test
+  @ExpectedFailure(
+      "the waiter loses its snapshot, and cannot prove that its joined row is unchanged")
+  void waiterWithAJoinSurvivesAFilledColumn() {
+    waiterUsesNoValueThatAMigrationHasFilled(
+        "ADD kind int; UPDATE tasks SET kind = 5",
+        "UPDATE projects p SET counter = %s FROM tasks t WHERE p.id = 2 AND t.id = 11 RETURNING t.*",
+        "[[11, 1, 0, 5]]");
+  }
+
   /**
    * Returns the codes that {@code statement} writes. The holder applies {@code assignment} to its
    * target, inserts a matching row and makes another row match.
