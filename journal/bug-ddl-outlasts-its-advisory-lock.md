@@ -23,6 +23,8 @@ Running such DDL as a block would verify the locks in its commit. It would also 
 
 The metadata group does not verify the locks. If the request that starts the job is delayed until the lock has passed on, for example by a pause of 300 s just after the confirmation, the job runs.
 
+In a failed attempt, `StartJob` carried a leader's timestamp from before the confirmation, and a takeover made the leader reject that node's earlier timestamps. The request arrived with timestamp 0, for an unconfirmed reason.
+
 ## Cost
 
 A failed node's locks last until its schema change ends, whichever of its sessions began it, and while the metadata group is down. Before cluster version 4 the leader does not tell a job's node, so any running job counts, and a block between its decision and its publication does not.

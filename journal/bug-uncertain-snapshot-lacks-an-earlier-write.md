@@ -20,6 +20,7 @@ A read that kept an observed clock below its timestamp had the same gap, also in
 A statement over rows that change during each attempt runs three times or more, and delays the commits of its partitions for two rounds.
 After eight failures, each at a partition that it had not read before, it takes a certain snapshot, which needs every partition.
 In `PacketCountTest`, a list of three new children takes 4.5 round trips and 8 calls instead of 3 and 4. The simulated mix's p99 of an update is 33 ms, so that budget rose from 30 to 40 ms.
+An independent model tester read four hot rows, in one run for each build on shared CPUs. The median rose from 0.04 to 0.12 s without link delay, from 0.09 to 0.97 s at 20 ms, and from about 0.25 s to between 1.9 and 3.6 s at 50 ms.
 
 **Test.** `ClockSkewTest.readByKeysHasNoWriteWithoutItsPredecessor`, `statementMissesNoInsertThatPrecedesAWriteThatItSees`
 and `slowReadOfRowsThatAlwaysChangeNeedsNoOtherPartition` fail without the fix. No test reproduced the bug in a merged scan.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.MemoryBudget;
+import io.kindb.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -18,5 +20,15 @@ class DeleteBudgetTest {
 
     assertThat(budget.resizeShare(1, id, heapBytes / 4)).isNull();
     assertThat(budget.resizeShare(1, id, heapBytes / 2)).isEqualTo(AbortReason.DELETE_TOO_LARGE);
+  }
+
+  @Test
+  @ExpectedFailure(
+      "the limit ends at 13,000 such rows, and 0.2.0 exhausts its heap only above 15,000")
+  void admitsTheLongEntriesThatRelease3CouldDelete() {
+    var budget = new DeleteBudget(new MemoryBudget(77 << 20));
+    long rowBytes = 8 * DeleteBudget.estimateBytes(new byte[240]);
+
+    assertThat(budget.resizeShare(1, TransactionId.create(1, 1, 0), 15_000 * rowBytes)).isNull();
   }
 }
