@@ -11,6 +11,7 @@ import io.kindb.simulator.runtime.Simulation;
 import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -160,6 +161,15 @@ class CopyMigrationTest {
     migration.query("INSERT INTO second SELECT id, points FROM tasks");
 
     assertThat(migration.awaitResult("COMMIT").getSqlState()).isEqualTo(expected);
+    if (expected == SqlState.SUCCESSFUL_COMPLETION) {
+      assertThat(other.query("SELECT id, points FROM first ORDER BY id"))
+          .hasSize((int) TASK_COUNT)
+          .isEqualTo(other.query("SELECT id, points FROM second ORDER BY id"))
+          .isEqualTo(other.query("SELECT id, points FROM tasks ORDER BY id"));
+    } else {
+      assertThat(other.query("SELECT relname FROM pg_class WHERE relname IN ('first', 'second')"))
+          .isEmpty();
+    }
   }
 
   @Test
@@ -295,21 +305,31 @@ class CopyMigrationTest {
       delimiter = '|',
       textBlock =
           """
-          points = 2     | true                                                                 | SERIALIZATION_FAILURE
-          points = 2     | true; CREATE INDEX ON tasks (second)                                 | SERIALIZATION_FAILURE
-          project_id = 2 | true                                                                 | SUCCESSFUL_COMPLETION
-          points = 2     | id > 1                                                               | SUCCESSFUL_COMPLETION
-          points = 2     | true; UPDATE tasks SET first = points                                | SUCCESSFUL_COMPLETION
-          points = 2     | true; LOCK TABLE tasks; UPDATE tasks SET first = points WHERE id = 1 | SUCCESSFUL_COMPLETION
+          points = 2     | true                                                                 |
+          points = 2     | true; CREATE INDEX ON tasks (second)                                 |
+          project_id = 2 | true                                                                 | [[1, 1]]
+          points = 2     | id > 1                                                               | [[1, null]]
+          points = 2     | true; UPDATE tasks SET first = points                                | [[2, 2]]
+          points = 2     | true; LOCK TABLE tasks; UPDATE tasks SET first = points WHERE id = 1 | [[2, 2]]
           """)
-  void fillsOfOneBlockReadTheSameValues(String assignment, String ending, SqlState expected) {
+  void fillsOfOneBlockReadTheSameValues(
+      String assignment, String ending, @Nullable String expectedValues) {
     migration.query("BEGIN; ALTER TABLE tasks ADD first int; UPDATE tasks SET first = points");
     other.query("UPDATE tasks SET %s WHERE id = 1".formatted(assignment));
     migration.query(
         "ALTER TABLE tasks ADD second int; UPDATE tasks SET second = points WHERE " + ending);
 
-    assertThat(migration.awaitResult("COMMIT").getSqlState()).isEqualTo(expected);
-    assertThat(other.awaitResult("SELECT id FROM tasks WHERE first <> second").rows()).isEmpty();
+    if (expectedValues == null) {
+      assertCommitIsRefused();
+      assertThat(other.awaitResult("SELECT first FROM tasks").getSqlState())
+          .isEqualTo(SqlState.UNDEFINED_COLUMN);
+    } else {
+      migration.query("COMMIT");
+      assertThat(other.query("SELECT first, second FROM tasks WHERE id = 1"))
+          .hasToString(expectedValues);
+      assertThat(other.query("SELECT FROM tasks WHERE id > 1 AND first = 1 AND second = 1"))
+          .hasSize((int) TASK_COUNT - 1);
+    }
   }
 
   @Test
