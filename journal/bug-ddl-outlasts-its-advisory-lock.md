@@ -19,16 +19,21 @@ A statement confirms its locks again after its wait for the turn.
 
 Running such DDL as a block would verify the locks in its commit. It would also give every migration tool's non-transactional DDL the limits of a block, and a committed block would still be published up to 8 s after its node had failed. It was not built.
 
-## Still open
+## A delayed request
 
-The metadata group does not verify the locks. If the request that starts the job is delayed until the lock has passed on, for example by a pause of 300 s just after the confirmation, the job runs.
+That left a gap. If the request that starts the job was delayed until the lock had passed on, for example by a pause of 300 s just after the confirmation, the job still ran.
 
-In a failed attempt, `StartJob` carried a leader's timestamp from before the confirmation, and a takeover made the leader reject that node's earlier timestamps. The request arrived with timestamp 0, for an unconfirmed reason.
+Now a session with advisory locks obtains a random token from the metadata leader, confirms its locks, and sends the token with its job. Asking the leader about a failed holder revokes the token, and a new leader knows none. A rejected statement queues and confirms its locks again.
+A node that is declared dead may still run, and can do all three steps between that question and the replacement of its holder. So the next holder asks again afterwards, and returns the lock if a job has started.
+
+A first attempt used the leader's timestamps and a fence for each node. It was abandoned because its request arrived with timestamp 0. The cause was the test, which sent the DDL before the new cluster had activated version 4; it now waits for that. The token replaced the timestamps because it depends on no clock.
+
+The token needs cluster version 4. The second question is not repeated if the partition of the lock fails just then, nor asked for other keys that a full hash bucket evicts.
 
 ## Cost
 
-A failed node's locks last until its schema change ends, whichever of its sessions began it, and while the metadata group is down. Before cluster version 4 the leader does not tell a job's node, so any running job counts, and a block between its decision and its publication does not.
+DDL under an advisory lock takes one more request. A failed node's locks last until its schema change ends, whichever of its sessions began it, and while the metadata group is down. Before cluster version 4 the leader does not tell a job's node, so any running job counts, and a block between its decision and its publication does not.
 
 ## Test
 
-`AdvisoryLockTest.ddlDoesNotTakeEffectAfterItsLockWasTaken` and `queuedDdlDoesNotStartAfterItsLockWasTaken`. `delayedDdlRequestDoesNotStartAfterItsLockWasTaken` is expected to fail.
+`AdvisoryLockTest.ddlDoesNotTakeEffectAfterItsLockWasTaken`, `queuedDdlDoesNotStartAfterItsLockWasTaken`, `delayedDdlRequestDoesNotStartAfterItsLockWasTaken`, `ddlStartsAfterAnotherTakeoverHasRevokedItsToken` and `takeoverReturnsTheLockToAHolderThatHasStartedDdl`.

@@ -37,8 +37,12 @@ public interface ClusterView {
   /**
    * Asks the metadata leader from {@code loop}, so the result is not stale. Fails if no leader
    * answers soon.
+   *
+   * @param revokesStartToken whether each change that has not started must confirm its session's
+   *     advisory locks again
    */
-  default Promise<SchemaChangeOwner> fetchSchemaChangeOwner(EventLoop loop) {
+  default Promise<SchemaChangeOwner> fetchSchemaChangeOwner(
+      EventLoop loop, boolean revokesStartToken) {
     return Promise.of(SchemaChangeOwner.NONE);
   }
 

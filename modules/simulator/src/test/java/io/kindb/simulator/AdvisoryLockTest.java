@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.metadata.MetadataRequest;
+import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
-import io.kindb.testing.ExpectedFailure;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -283,8 +284,8 @@ class AdvisoryLockTest {
   }
 
   @Test
-  @ExpectedFailure("the metadata group starts a job without verifying its session's advisory locks")
   void delayedDdlRequestDoesNotStartAfterItsLockWasTaken() {
+    cluster.waitUntilLatestVersionIsActive();
     holder.query("SELECT pg_advisory_lock(7)");
     cluster
         .getSimulation()
@@ -302,6 +303,67 @@ class AdvisoryLockTest {
     cluster.getSimulation().runFor(30_000);
 
     assertThat(queryFlag(contender, "to_regclass('later') IS NULL")).isEqualTo(wasAbsent);
+  }
+
+  @Test
+  void ddlStartsAfterAnotherTakeoverHasRevokedItsToken() {
+    cluster.waitUntilLatestVersionIsActive();
+    holder.query("SELECT pg_advisory_lock(7)");
+    SimulatedConnection migrator = cluster.connect(1);
+    migrator.query("SELECT pg_advisory_lock(8)");
+    cluster.killNode(3);
+    cluster.startNode(3);
+    cluster.getSimulation().runFor(10_000);
+    var startTokens = new HashSet<Long>();
+    cluster
+        .getSimulation()
+        .setCallDelay(
+            call ->
+                call instanceof MetadataRequest.StartJob start
+                        && startTokens.add(start.startToken())
+                    ? 500
+                    : 0);
+    Promise<SqlResult> ddl = migrator.execute("CREATE TABLE later (id int)");
+    cluster.getSimulation().runUntil(() -> !startTokens.isEmpty());
+
+    contender.query("SELECT pg_advisory_lock(7)");
+
+    cluster.getSimulation().await(ddl).requireSuccess();
+    assertThat(startTokens).hasSize(2);
+    assertThat(queryFlag(contender, "to_regclass('later') IS NOT NULL")).isTrue();
+  }
+
+  @Test
+  void takeoverReturnsTheLockToAHolderThatHasStartedDdl() {
+    cluster.waitUntilLatestVersionIsActive();
+    cluster
+        .getSimulation()
+        .await(cluster.callAdmin(new AdminRequest.Configure(null, null, 10, null, null)));
+    holder.query("CREATE TABLE t (id int PRIMARY KEY, n int); SELECT pg_advisory_lock(7)");
+    cluster.getMachine(3).pause();
+    cluster.getSimulation().runFor(30_000);
+    boolean[] isTakeoverSent = {false};
+    cluster
+        .getSimulation()
+        .setCallDelay(
+            call -> {
+              if (!(call instanceof PartitionRequest.Envelope envelope)) {
+                return 0;
+              }
+              if (envelope.request() instanceof PartitionRequest.Prepare && !isTakeoverSent[0]) {
+                isTakeoverSent[0] = true;
+                return 500;
+              }
+              return envelope.request() instanceof PartitionRequest.AdvanceFence ? 500 : 0;
+            });
+    Promise<SqlResult> takeover = contender.execute("SELECT 1 WHERE pg_try_advisory_lock(7)");
+    cluster.getSimulation().runUntil(() -> isTakeoverSent[0]);
+    cluster.getMachine(3).resume();
+
+    holder.query("CREATE INDEX later ON t (n)");
+
+    assertThat(cluster.getSimulation().await(takeover).requireSuccess().getRowCount()).isZero();
+    assertThat(queryFlag(holder, "pg_advisory_unlock(7)")).isTrue();
   }
 
   private SqlResult pauseDdlAndTakeLock() {

@@ -59,9 +59,10 @@ public final class ImageFetcher implements ClusterView {
   }
 
   @Override
-  public Promise<SchemaChangeOwner> fetchSchemaChangeOwner(EventLoop callerLoop) {
+  public Promise<SchemaChangeOwner> fetchSchemaChangeOwner(
+      EventLoop callerLoop, boolean revokesStartToken) {
     return new MetadataClient(callerLoop, this)
-        .fetchJobOwner(store.getTopology().getActiveVersion());
+        .fetchJobOwner(store.getTopology().getActiveVersion(), revokesStartToken);
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.CommitGuard;
 import io.kindb.transaction.StatementSettings;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -31,6 +32,7 @@ record JobClient(
     Gateway gateway, ImageFetcher fetcher, MetadataClient client, int maxCascadeWaitCount) {
 
   private static final int TIME_ZONE_CLUSTER_VERSION = 4;
+  private static final int START_TOKEN_CLUSTER_VERSION = 4;
   private static final int MAX_STATEMENT_LENGTH = 4_096;
   private static final long CATALOG_TIMEOUT_MILLIS = 5_000;
 
@@ -224,11 +226,30 @@ record JobClient(
         .then(
             clear ->
                 clear
-                    ? settings
-                        .commitGuard()
-                        .confirmLocks()
-                        .then(_ -> sendStart(header, request, settings.lockSettings().processId()))
+                    ? confirmLocks(request, settings.commitGuard())
+                        .then(
+                            confirmed ->
+                                sendStart(header, confirmed, settings.lockSettings().processId()))
                     : Promise.of(Optional.empty()));
+  }
+
+  /**
+   * Yields {@code request} with a start token that precedes the confirmation. A block needs none,
+   * since its commit verifies the locks.
+   */
+  private Promise<MetadataRequest> confirmLocks(MetadataRequest request, CommitGuard guard) {
+    if (!(request instanceof MetadataRequest.StartJob start)
+        || guard.listConditions().isEmpty()
+        || gateway.clusterVersion().getActive() < START_TOKEN_CLUSTER_VERSION) {
+      return guard.confirmLocks().map(_ -> request);
+    }
+    return sendRequest(new MetadataRequest.GetStartToken())
+        .map(response -> ((MetadataResponse.StartToken) response).token())
+        .then(
+            token ->
+                guard
+                    .confirmLocks()
+                    .map(_ -> new MetadataRequest.StartJob(start.header(), start.steps(), token)));
   }
 
   private Promise<Optional<Optional<Long>>> sendStart(

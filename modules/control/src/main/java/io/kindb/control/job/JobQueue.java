@@ -14,6 +14,7 @@ import io.kindb.kvclient.SchemaChangeOwner;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Statements take turns, oldest first, so each is normally bound only once. Turns are advisory
  * and expire: what orders jobs is that one starts only on the version that it was bound against.
+ *
+ * <p>A session with advisory locks obtains a start token, confirms its locks, and submits its job
+ * with the token. Taking the lock of a failed session revokes the token, as does the end of the
+ * leadership.
  */
 public final class JobQueue {
   private static final long TURN_TIMEOUT_MILLIS = 1_000;
@@ -33,6 +38,11 @@ public final class JobQueue {
   private final List<TransactionId> waitingRequestIds = new ArrayList<>();
   private @Nullable TransactionId turnHolder;
   private long grantedTurnCount;
+
+  /** The only valid start token, or 0 if there is none. */
+  private long validStartToken;
+
+  private Promise<Unit> lastStartProposal = Promise.done();
 
   public JobQueue(EventLoop loop, Leadership leadership) {
     this.loop = loop;
@@ -62,15 +72,30 @@ public final class JobQueue {
     return new MetadataResponse.Done();
   }
 
-  public Promise<MetadataResponse> startJob(JobHeader header, MetadataCommand command) {
-    return leadership
-        .propose(command)
+  public MetadataResponse issueStartToken() {
+    while (validStartToken == 0) {
+      validStartToken = loop.getRandom().nextLong();
+    }
+    return new MetadataResponse.StartToken(validStartToken);
+  }
+
+  /** A {@code startToken} of 0 is always valid. */
+  public Promise<MetadataResponse> startJob(
+      JobHeader header, MetadataCommand command, long startToken) {
+    boolean isRevoked = startToken != 0 && startToken != validStartToken;
+    if (!isRevoked) {
+      lastStartProposal = leadership.propose(command);
+    }
+    // A duplicate of the request may have started the job before the revocation.
+    return (isRevoked ? awaitProposedStarts() : lastStartProposal)
         .map(
             _ -> {
               releaseTurn(header.requestId());
               JobHeader startedHeader = findHeader(header.jobId());
               if (startedHeader == null) {
-                return new MetadataResponse.UnknownJob();
+                return isRevoked && header.jobId() > leadership.getState().getCatalogVersion()
+                    ? new MetadataResponse.Rejected()
+                    : new MetadataResponse.UnknownJob();
               }
               return startedHeader.requestId().equals(header.requestId())
                   ? new MetadataResponse.Done()
@@ -107,9 +132,11 @@ public final class JobQueue {
             });
   }
 
-  public Promise<MetadataResponse> describeOwner() {
-    return leadership
-        .confirm()
+  public Promise<MetadataResponse> describeOwner(boolean revokesStartToken) {
+    if (revokesStartToken) {
+      validStartToken = 0;
+    }
+    return awaitProposedStarts()
         .map(
             _ -> {
               Job job = leadership.getState().job();
@@ -120,6 +147,11 @@ public final class JobQueue {
 
   static SqlException createCancellationError() {
     return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+  }
+
+  /** Completes once the state has every job that this or an earlier leader has started. */
+  private Promise<Unit> awaitProposedStarts() {
+    return lastStartProposal.then(_ -> leadership.confirm());
   }
 
   private boolean isNextInTurn(TransactionId requestId) {

@@ -70,7 +70,7 @@ public final class JobSubmitter implements SchemaChanger {
                 throw new BlockRequiredException();
               }
               return new JobClient.PlannedJob(
-                  steps.isEmpty() ? null : new MetadataRequest.StartJob(header, steps), steps);
+                  steps.isEmpty() ? null : new MetadataRequest.StartJob(header, steps, 0), steps);
             },
             settings,
             settings.lockSettings().lockTimeoutMillis(),

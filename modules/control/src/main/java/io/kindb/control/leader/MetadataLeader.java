@@ -96,9 +96,11 @@ public final class MetadataLeader {
       case MetadataRequest.AwaitCascades await -> cascadeGate.awaitCascades(await);
       case MetadataRequest.StartJob start ->
           jobQueue.startJob(
-              start.header(), new MetadataCommand.StartJob(start.header(), start.steps()));
+              start.header(),
+              new MetadataCommand.StartJob(start.header(), start.steps()),
+              start.startToken());
       case MetadataRequest.StartBlock(JobHeader header) ->
-          jobQueue.startJob(header, new MetadataCommand.StartBlock(header));
+          jobQueue.startJob(header, new MetadataCommand.StartBlock(header), 0);
       case MetadataRequest.StartBatch start ->
           blockService.startBatch(start.jobId(), start.batch());
       case MetadataRequest.AwaitBatch await ->
@@ -109,7 +111,9 @@ public final class MetadataLeader {
       case MetadataRequest.EndBlock(long jobId) -> blockService.endBlock(jobId);
       case MetadataRequest.AwaitJob(long jobId) -> jobQueue.awaitJob(jobId);
       case MetadataRequest.CancelJob(long jobId) -> jobQueue.cancelJob(jobId);
-      case MetadataRequest.GetJobOwner _ -> jobQueue.describeOwner();
+      case MetadataRequest.GetJobOwner(boolean revokesStartToken) ->
+          jobQueue.describeOwner(revokesStartToken);
+      case MetadataRequest.GetStartToken _ -> Promise.of(jobQueue.issueStartToken());
       case MetadataRequest.ListJobs _ ->
           leadership
               .confirm()

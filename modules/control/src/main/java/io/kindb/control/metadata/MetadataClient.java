@@ -82,7 +82,7 @@ public final class MetadataClient {
   }
 
   /** As {@link #send}, with a short timeout, since the callers poll. */
-  public Promise<SchemaChangeOwner> fetchJobOwner(int clusterVersion) {
+  public Promise<SchemaChangeOwner> fetchJobOwner(int clusterVersion, boolean revokesStartToken) {
     // Each poll has a new client, which must not always begin with the same unreachable voter.
     nextVoterIndex = loop.getRandom().nextInt(Integer.MAX_VALUE);
     if (clusterVersion < 4) {
@@ -94,7 +94,7 @@ public final class MetadataClient {
                       ((MetadataResponse.Jobs) response)
                           .jobs().stream().anyMatch(SchemaChangeStatus::isProgressing)));
     }
-    return send(new MetadataRequest.GetJobOwner(), OWNER_TIMEOUT_MILLIS)
+    return send(new MetadataRequest.GetJobOwner(revokesStartToken), OWNER_TIMEOUT_MILLIS)
         .map(response -> ((MetadataResponse.JobOwner) response).owner());
   }
 

@@ -70,9 +70,16 @@ public sealed interface MetadataRequest {
   @Tag(5)
   record ReleaseTurn(TransactionId requestId) implements MetadataRequest {}
 
-  /** Yields {@code Done}, {@code Rejected} if the job can never start, or {@code UnknownJob}. */
+  /**
+   * Yields {@code Done}, {@code Rejected} if this request can never start the job, or {@code
+   * UnknownJob}.
+   *
+   * @param startToken from before the confirmation of the session's advisory locks, or 0 if it has
+   *     none
+   */
   @Tag(6)
-  record StartJob(JobHeader header, List<Step> steps) implements MetadataRequest {}
+  record StartJob(JobHeader header, List<Step> steps, @Since(4) long startToken)
+      implements MetadataRequest {}
 
   /** Yields {@code JobFinished}, {@code Pending} or {@code UnknownJob}. */
   @Tag(7)
@@ -127,5 +134,10 @@ public sealed interface MetadataRequest {
   /** Yields {@code JobOwner}. */
   @Tag(26)
   @Since(4)
-  record GetJobOwner() implements MetadataRequest {}
+  record GetJobOwner(boolean revokesStartToken) implements MetadataRequest {}
+
+  /** Yields {@code StartToken}. */
+  @Tag(27)
+  @Since(4)
+  record GetStartToken() implements MetadataRequest {}
 }

@@ -55,4 +55,8 @@ public sealed interface MetadataResponse {
   @Tag(21)
   @Since(4)
   record JobOwner(SchemaChangeOwner owner) implements MetadataResponse {}
+
+  @Tag(22)
+  @Since(4)
+  record StartToken(long token) implements MetadataResponse {}
 }

@@ -124,11 +124,14 @@ public final class AdvisoryLocks {
                 : 0));
   }
 
-  /** Yields whether a schema change of the failed {@code holder} may still take effect. */
+  /**
+   * Yields whether a schema change of the failed {@code holder} may still take effect. One that has
+   * not started must confirm its locks again.
+   */
   private Promise<Boolean> mayChangeSchema(Holder holder) {
     return gateway
         .cluster()
-        .fetchSchemaChangeOwner(gateway.loop())
+        .fetchSchemaChangeOwner(gateway.loop(), true)
         .handle(
             owner -> Promise.of(owner.mayOutlastSessionOf(holder.nodeId())), _ -> Promise.of(true));
   }
@@ -202,15 +205,37 @@ public final class AdvisoryLocks {
     long keyStamp =
         InternalRows.getKeyStamp(stored) + (states.contains(HolderState.EXPIRED) ? 1 : 0);
     return rows.replaceRow(rowKey, stored, bucket.encodePayload(keyStamp))
-        .map(
+        .then(
             timestamp -> {
               if (timestamp.isEmpty()) {
                 throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE,
                     "the partition of the advisory lock is unavailable");
               }
-              return new HeldLock(holder, rowKey, keyStamp);
+              var lock = new HeldLock(holder, rowKey, keyStamp);
+              return IntStream.range(0, states.size())
+                  .filter(index -> states.get(index) == HolderState.EXPIRED)
+                  .mapToObj(storedHolders::get)
+                  .filter(expired -> expired.key().equals(holder.key()))
+                  .findAny()
+                  .map(expired -> confirmTakeover(lock, expired))
+                  .orElseGet(() -> Promise.of(lock));
             });
+  }
+
+  /**
+   * Until it was replaced, {@code expired} could confirm its lock and start a schema change. It
+   * gets the lock back if it may have done so.
+   */
+  private Promise<Acquisition> confirmTakeover(HeldLock lock, Holder expired) {
+    return mayChangeSchema(expired)
+        .then(
+            isActive ->
+                isActive
+                    ? InternalRows.executeWithRetries(
+                            gateway, rows -> replaceHolder(rows, lock.holder, List.of(expired)))
+                        .<Acquisition>map(_ -> createConflict(expired))
+                    : Promise.<Acquisition>of(lock));
   }
 
   private Conflict createConflict(Holder holder) {
@@ -257,15 +282,17 @@ public final class AdvisoryLocks {
    */
   private void releaseLock(Holder holder) {
     processIdsByHolder.remove(holder);
-    InternalRows.executeWithRetries(gateway, rows -> eraseHolder(rows, holder));
+    InternalRows.executeWithRetries(gateway, rows -> replaceHolder(rows, holder, List.of()));
   }
 
-  private static Promise<Unit> eraseHolder(InternalRows rows, Holder holder) {
+  private static Promise<Unit> replaceHolder(
+      InternalRows rows, Holder holder, List<Holder> replacements) {
     byte[] rowKey = LockBucket.createRowKey(holder.key(), rows.getPartitionCount());
     return rows.readRow(rowKey)
         .then(
             stored -> {
               var holders = new ArrayList<>(LockBucket.decode(stored.orElse(null)).holders());
+              holders.addAll(replacements);
               return holders.remove(holder)
                   ? rows.replaceRow(
                           rowKey,

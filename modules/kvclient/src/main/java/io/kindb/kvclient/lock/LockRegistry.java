@@ -132,7 +132,7 @@ public final class LockRegistry {
   /** Yields no session if the metadata leader does not answer. */
   private Promise<List<Integer>> listSchemaBlockers(ClusterView cluster) {
     return cluster
-        .fetchSchemaChangeOwner(loop)
+        .fetchSchemaChangeOwner(loop, false)
         .handle(
             owner -> fetchProcessIds(Stream.ofNullable(owner.requestId()).toList()),
             _ -> Promise.of(List.of()));
