@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas of one node, on all its event loops. Thread-safe. */
 public final class ReplicationNode implements AutoCloseable {
@@ -84,6 +85,23 @@ public final class ReplicationNode implements AutoCloseable {
       store.wal().close();
       throw exception;
     }
+  }
+
+  /**
+   * Blocks loop 0 to read the replica of the metadata group from a used store, before {@link
+   * #open}. Returns null if there is none.
+   *
+   * @throws InvalidStoreException if the store is corrupt
+   */
+  public static @Nullable CommittedState readMetadataReplica(
+      NodeRuntime runtime, Storage storage, ReplicationOptions options) {
+    EventLoop loop = runtime.getEventLoop(0);
+    return RecoveredStore.readCommittedState(
+        runtime.getDisk(),
+        storage.getSession(loop),
+        options,
+        loop.getRandom(),
+        Replica.METADATA_GROUP_ID);
   }
 
   /** Blocks to find out whether {@code disk} may hold replicas. */

@@ -102,7 +102,8 @@ public final class Node implements AutoCloseable {
   public Promise<Unit> start() {
     var ready = new Promise<Unit>();
     control
-        .joinCluster()
+        .joinCluster(
+            () -> ReplicationNode.readMetadataReplica(runtime, storage, options.replication()))
         .map(this::openReplication)
         .then(this::startControl)
         .onComplete(

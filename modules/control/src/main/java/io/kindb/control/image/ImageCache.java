@@ -5,6 +5,7 @@ import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,10 +75,13 @@ final class ImageCache {
     }
   }
 
+  /** Metadata voters come first, because only they can recover a lost image by themselves. */
   private static PeerList selectPeers(Topology topology) {
+    List<Integer> voterIds = topology.listMetadataNodeIds();
     return new PeerList(
         topology.members().values().stream()
             .filter(member -> member.state() == Member.State.ACTIVE)
+            .sorted(Comparator.comparing(member -> !voterIds.contains(member.nodeId())))
             .limit(MAX_PEER_ADDRESS_COUNT)
             .map(member -> member.descriptor().address())
             .toList());

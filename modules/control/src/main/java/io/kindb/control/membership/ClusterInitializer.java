@@ -150,6 +150,9 @@ public final class ClusterInitializer {
                     ? Promise.done()
                     : Promise.failed(
                         new UnreachableException(
-                            "node %s could not be reserved".formatted(node.address()))));
+                            response instanceof MembershipResponse.InCluster
+                                ? "node %s has the store of an existing cluster; start that cluster's other nodes, or empty its data directory"
+                                    .formatted(node.address())
+                                : "node %s could not be reserved".formatted(node.address()))));
   }
 }

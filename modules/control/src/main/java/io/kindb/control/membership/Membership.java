@@ -12,6 +12,8 @@ import io.kindb.control.image.RecordFile;
 import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.control.metadata.MetadataStateMachine;
+import io.kindb.replication.CommittedState;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.ReplicationNode;
 import io.kindb.runtime.EventLoop;
@@ -25,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +41,9 @@ public final class Membership {
   private static final long MAX_JOIN_INTERVAL_MILLIS = 1_000;
   private static final int MAX_KNOWN_ADDRESS_COUNT = 4_096;
 
+  /** How long a node that has lost its image asks for a current one before it recovers its own. */
+  private static final long IMAGE_RECOVERY_DELAY_MILLIS = 10_000;
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final ControlOptions options;
@@ -47,6 +53,7 @@ public final class Membership {
   private final RecordFile<StoreIdentity> identityFile;
   private final Set<NodeAddress> joinAddresses;
   private final boolean hasBeenMember;
+  private final boolean isStoreUsed;
   private final Set<NodeAddress> applicantAddresses = new LinkedHashSet<>();
   private final Set<NodeAddress> calledAddresses = new HashSet<>();
   private final Promise<Unit> joined = new Promise<>();
@@ -74,8 +81,8 @@ public final class Membership {
     peerLocator = new PeerLocator(runtime, imageStore);
     identityFile = new RecordFile<>(runtime, "control/identity", StoreIdentity.class);
     identity = identityFile.readValue();
-    if (identity == null
-        && (imageStore.findImage() != null || ReplicationNode.isStoreUsed(runtime.getDisk()))) {
+    isStoreUsed = imageStore.findImage() != null || ReplicationNode.isStoreUsed(runtime.getDisk());
+    if (identity == null && isStoreUsed) {
       throw new InvalidStoreException("file %s is missing".formatted(identityFile.name()));
     }
     joinAddresses = new LinkedHashSet<>(options.joinAddresses());
@@ -84,8 +91,13 @@ public final class Membership {
     hasBeenMember = !peerAddresses.isEmpty();
   }
 
-  /** Completes when the node has an image. That of a node that was removed does not name it. */
-  public Promise<Unit> joinCluster() {
+  /**
+   * Completes when the node has an image. That of a node that was removed does not name it.
+   *
+   * @param metadataReader reads the store's replica of the metadata group, if the cached image is
+   *     lost. Its {@link InvalidStoreException} fails the result
+   */
+  public Promise<Unit> joinCluster(Supplier<@Nullable CommittedState> metadataReader) {
     int maxVersion = runtime.getClusterVersion().getMaxSupported();
     if (identity == null) {
       writeIdentity(new StoreIdentity(loop.getRandom().nextLong(), null, maxVersion));
@@ -100,7 +112,13 @@ public final class Membership {
     if (isMember()) {
       return identityWrite;
     }
-    LOGGER.info("Waiting for 'kindb init' or for admission through {}", joinAddresses);
+    if (isStoreUsed) {
+      LOGGER.warn("The cluster image is lost; waiting for admission through {}", joinAddresses);
+      identityWrite.onValue(
+          _ -> loop.schedule(IMAGE_RECOVERY_DELAY_MILLIS, () -> recoverImage(metadataReader)));
+    } else {
+      LOGGER.info("Waiting for 'kindb init' or for admission through {}", joinAddresses);
+    }
     identityWrite.onValue(_ -> requestAdmission());
     return joined;
   }
@@ -135,6 +153,30 @@ public final class Membership {
       imageStore.installFirstImage(image).onValue(joined::complete);
     }
     return joined;
+  }
+
+  /**
+   * Like a cached image, that of the local replica may lag. Nodes without one join through this.
+   */
+  private void recoverImage(Supplier<@Nullable CommittedState> metadataReader) {
+    if (isMember()) {
+      return;
+    }
+    try {
+      CommittedState replica = metadataReader.get();
+      ClusterImage image =
+          replica == null
+              ? null
+              : MetadataStateMachine.recoverImage(runtime.getClusterVersion(), replica);
+      if (image != null) {
+        LOGGER.warn(
+            "Recovered revision={} of the cluster image from the metadata replica",
+            image.revision());
+        installImage(image);
+      }
+    } catch (InvalidStoreException exception) {
+      joined.fail(exception);
+    }
   }
 
   /**
@@ -198,6 +240,9 @@ public final class Membership {
               && imageStore.findImage() != null
           ? admitNode(sourceNodeId, node)
           : Promise.of(new MembershipResponse.InCluster());
+    }
+    if (isStoreUsed && request instanceof MembershipRequest.Reserve) {
+      return Promise.of(new MembershipResponse.InCluster());
     }
     StoreIdentity current = requireNonNull(identity);
     if (request instanceof MembershipRequest.Join(NodeDescriptor node)

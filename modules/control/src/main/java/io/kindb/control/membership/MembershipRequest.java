@@ -28,7 +28,8 @@ public sealed interface MembershipRequest {
 
   /**
    * Durably names the only node that may found a cluster with the receiver, unless one is named
-   * already. Answered like {@code Probe}.
+   * already. Answered like {@code Probe}, but a store that has had an image yields {@code
+   * InCluster}.
    */
   @Tag(3)
   record Reserve(NodeAddress founder) implements MembershipRequest {}

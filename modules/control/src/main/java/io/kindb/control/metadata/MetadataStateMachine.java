@@ -6,6 +6,7 @@ import io.kindb.control.image.ClusterImage;
 import io.kindb.control.image.ImageDelta;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.ImageUpdate;
+import io.kindb.replication.CommittedState;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
 import io.kindb.runtime.ClusterVersion;
@@ -45,13 +46,44 @@ public final class MetadataStateMachine implements StateMachine {
     this.clusterVersion = clusterVersion;
     this.imageStore = imageStore;
     this.leadershipListener = leadershipListener;
-    if (serializedState != null) {
-      state =
-          clusterVersion.decode(CHECKPOINT_CODEC, serializedState, "a metadata checkpoint").state();
-    }
+    state = decodeState(clusterVersion, serializedState);
     if (state != null) {
       imageStore.applyUpdate(new ImageUpdate.Snapshot(state.image()));
     }
+  }
+
+  /** Returns the image of a stored replica, or null if that has no committed image. */
+  public static @Nullable ClusterImage recoverImage(
+      ClusterVersion clusterVersion, CommittedState replica) {
+    MetadataState state = decodeState(clusterVersion, replica.checkpoint());
+    for (byte[] entry : replica.commands()) {
+      MetadataCommand command = decodeCommand(clusterVersion, entry);
+      state = getStateBefore(command, state).applyCommand(command).state();
+    }
+    return state == null ? null : state.image();
+  }
+
+  private static @Nullable MetadataState decodeState(
+      ClusterVersion clusterVersion, byte @Nullable [] checkpoint) {
+    return checkpoint == null
+        ? null
+        : clusterVersion.decode(CHECKPOINT_CODEC, checkpoint, "a metadata checkpoint").state();
+  }
+
+  private static MetadataCommand decodeCommand(ClusterVersion clusterVersion, byte[] entry) {
+    return clusterVersion.decode(COMMAND_CODEC, entry, "a metadata log entry");
+  }
+
+  /** Returns {@code state}, or the initial state if {@code command} is the first of the log. */
+  private static MetadataState getStateBefore(
+      MetadataCommand command, @Nullable MetadataState state) {
+    return state == null && command instanceof MetadataCommand.Found(ClusterImage image)
+        ? new MetadataState(image, null, List.of())
+        : requireState(state);
+  }
+
+  private static MetadataState requireState(@Nullable MetadataState state) {
+    return requireNonNull(state, "the metadata log does not start with Found");
   }
 
   private byte[] encodeCommand(MetadataCommand command) {
@@ -60,10 +92,8 @@ public final class MetadataStateMachine implements StateMachine {
 
   @Override
   public void apply(long index, byte[] entry) {
-    MetadataCommand command = clusterVersion.decode(COMMAND_CODEC, entry, "a metadata log entry");
-    if (state == null && command instanceof MetadataCommand.Found(ClusterImage image)) {
-      state = new MetadataState(image, null, List.of());
-    }
+    MetadataCommand command = decodeCommand(clusterVersion, entry);
+    state = getStateBefore(command, state);
     long revision = getState().image().revision();
     MetadataState.Transition transition = getState().applyCommand(command);
     state = transition.state();
@@ -119,6 +149,6 @@ public final class MetadataStateMachine implements StateMachine {
   }
 
   private MetadataState getState() {
-    return requireNonNull(state, "the metadata log does not start with Found");
+    return requireState(state);
   }
 }

@@ -25,6 +25,7 @@ import io.kindb.control.metadata.MetadataStateMachine;
 import io.kindb.control.scan.ScanWorker;
 import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.Gateway;
+import io.kindb.replication.CommittedState;
 import io.kindb.replication.Replica;
 import io.kindb.replication.ReplicationNode;
 import io.kindb.replication.StateMachine;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,8 +145,10 @@ public final class ControlNode {
    * Yields the node's id once it is a member, at once after a restart. By then the network has its
    * identity and the registry has a catalog. For a node that was removed, only {@link #getRemoval}
    * completes.
+   *
+   * @param metadataReader calls {@link ReplicationNode#readMetadataReplica}
    */
-  public Promise<Integer> joinCluster() {
+  public Promise<Integer> joinCluster(Supplier<@Nullable CommittedState> metadataReader) {
     var admin =
         new AdminService(
             new ClusterInitializer(controlLoop, membership),
@@ -156,9 +160,13 @@ public final class ControlNode {
         .serve(AdminRequest.SERVICE, (_, request) -> admin.handleRequest(request));
     var nodeId = new Promise<Integer>();
     membership
-        .joinCluster()
-        .onValue(
-            _ -> {
+        .joinCluster(metadataReader)
+        .onComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                nodeId.fail(failure);
+                return;
+              }
               Member self =
                   store.getTopology().findMemberByStoreId(membership.getDescriptor().storeId());
               if (self == null) {

@@ -113,7 +113,10 @@ final class TestNode {
     database = new ClusterDatabase(gateway, new NodeResources(EVALUATOR));
     ready =
         control
-            .joinCluster()
+            .joinCluster(
+                () ->
+                    ReplicationNode.readMetadataReplica(
+                        process, process.getStorage(), ReplicationOptions.DEFAULT))
             .then(
                 _ -> {
                   replication =

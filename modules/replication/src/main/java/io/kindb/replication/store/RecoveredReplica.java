@@ -2,11 +2,13 @@ package io.kindb.replication.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.replication.CommittedState;
 import io.kindb.replication.raft.LogEntry;
 import io.kindb.replication.raft.RaftGroup;
 import io.kindb.replication.raft.RaftLog;
 import io.kindb.replication.wal.WriteAheadLog;
 import io.kindb.runtime.ByteReader;
+import java.util.stream.LongStream;
 
 /**
  * A replica's durable state: an image, and the WAL records that have been replayed on top of it.
@@ -55,6 +57,17 @@ public final class RecoveredReplica {
       return image.unappliedEntries().get((int) (index - image.appliedId().index() - 1));
     }
     return requireNonNull(GroupJournal.readEntry(wal, position));
+  }
+
+  /** Blocks to read the committed commands after the image's applied index. */
+  CommittedState readCommittedState(WriteAheadLog wal) {
+    return new CommittedState(
+        image.state(),
+        LongStream.rangeClosed(image.appliedId().index() + 1, log.getCommitIndex())
+            .mapToObj(index -> readEntry(wal, index))
+            .filter(entry -> entry.kind() == LogEntry.Kind.COMMAND)
+            .map(LogEntry::payload)
+            .toList());
   }
 
   /** Committed payloads are dropped at once, so the heap does not grow with the WAL. */

@@ -2,6 +2,7 @@ package io.kindb.replication.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.replication.CommittedState;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.wal.WriteAheadLog;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** What a node finds on its disk at start-up. {@code replicas} is keyed by group id. */
 public record RecoveredStore(
@@ -31,16 +33,7 @@ public record RecoveredStore(
     int salt = StoreIdentity.readOrCreateSalt(disk, random);
     long replayPosition = CheckpointStore.readReplayPosition(disk, reader);
     var replicas = new TreeMap<Integer, RecoveredReplica>();
-    CheckpointStore.readImages(
-        reader, (groupId, image) -> replicas.put(groupId, new RecoveredReplica(image, true)));
-    WriteAheadLog wal =
-        WriteAheadLog.open(
-            disk,
-            options,
-            salt,
-            replayPosition,
-            StoreIdentity.isTruncationAccepted(disk),
-            (position, content) -> replayRecord(replicas, position, content));
+    WriteAheadLog wal = readReplicas(disk, reader, options, salt, replayPosition, replicas);
     try {
       StoreIdentity identity =
           StoreIdentity.recordBoot(disk, random, wal.getDurablePosition(), clusterVersion);
@@ -52,6 +45,25 @@ public record RecoveredStore(
     }
   }
 
+  /**
+   * Blocks to read one replica of a used store, without recording a boot. Returns null if the store
+   * has no replica of {@code groupId}. Throws {@link InvalidStoreException}.
+   */
+  public static @Nullable CommittedState readCommittedState(
+      Disk disk,
+      StorageReader reader,
+      ReplicationOptions options,
+      RandomGenerator random,
+      int groupId) {
+    int salt = StoreIdentity.readOrCreateSalt(disk, random);
+    long replayPosition = CheckpointStore.readReplayPosition(disk, reader);
+    var replicas = new TreeMap<Integer, RecoveredReplica>();
+    try (WriteAheadLog wal = readReplicas(disk, reader, options, salt, replayPosition, replicas)) {
+      RecoveredReplica replica = replicas.get(groupId);
+      return replica == null ? null : replica.readCommittedState(wal);
+    }
+  }
+
   /** Returns the staged snapshots whose installation must be repeated. */
   public List<Long> listSnapshotFileIds() {
     return replicas.values().stream()
@@ -59,6 +71,25 @@ public record RecoveredStore(
         .filter(image -> image.phase() == ReplicaImage.Phase.INSTALLING)
         .map(ReplicaImage::snapshotFileId)
         .toList();
+  }
+
+  /** Fills {@code replicas} from the checkpoint and the WAL, and returns the open WAL. */
+  private static WriteAheadLog readReplicas(
+      Disk disk,
+      StorageReader reader,
+      ReplicationOptions options,
+      int salt,
+      long replayPosition,
+      Map<Integer, RecoveredReplica> replicas) {
+    CheckpointStore.readImages(
+        reader, (groupId, image) -> replicas.put(groupId, new RecoveredReplica(image, true)));
+    return WriteAheadLog.open(
+        disk,
+        options,
+        salt,
+        replayPosition,
+        StoreIdentity.isTruncationAccepted(disk),
+        (position, content) -> replayRecord(replicas, position, content));
   }
 
   private static void replayRecord(
