@@ -7,6 +7,7 @@ import io.kindb.simulator.runtime.NetworkConditions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement whose checks or actions take seconds does not repeat them for unrelated events. */
@@ -36,14 +37,29 @@ class LongCheckTest extends RowLockTestBase {
         "BEGIN; UPDATE nodes SET owner_id = 2 WHERE id = 1; COMMIT"
       })
   void statementOutlivesUnrelatedSchemaChanges(String statement) {
-    var result = client.execute(statement);
-    for (int count = 0; !result.isDone(); count++) {
-      otherClient.query("ALTER TABLE unrelated ALTER counter SET DEFAULT " + count);
-      simulation.runFor(500);
-    }
-
-    assertThat(result.getValue().error()).isNull();
+    assertThat(runBesideSchemaChanges(statement).error()).isNull();
     assertThat(countRows("nodes WHERE owner_id = 1")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      %s DO UPDATE SET counter = 1                                          | 1
+      %s DO NOTHING                                                         | 0
+      BEGIN; %s DO UPDATE SET counter = 1; COMMIT                           | 1
+      BEGIN; %s DO NOTHING; COMMIT                                          | 0
+      BEGIN ISOLATION LEVEL REPEATABLE READ; %s DO UPDATE SET counter = 1; COMMIT | 1
+      BEGIN ISOLATION LEVEL REPEATABLE READ; %s DO NOTHING; COMMIT | 0
+      """)
+  void upsertOutlivesUnrelatedSchemaChanges(String template, int updatedRowCount) {
+    client.query("ALTER TABLE nodes ADD counter int");
+    String statement =
+        template.formatted("INSERT INTO nodes VALUES (200, 1) ON CONFLICT (id, owner_id)");
+
+    assertThat(runBesideSchemaChanges(statement).error()).isNull();
+    assertThat(countRows("nodes WHERE counter = 1")).isEqualTo(updatedRowCount);
   }
 
   @Test
@@ -70,5 +86,14 @@ class LongCheckTest extends RowLockTestBase {
     cluster.stopNode(2);
 
     assertThat(simulation.await(endMillis)).isLessThan(deadlineMillis);
+  }
+
+  private SqlResult runBesideSchemaChanges(String statement) {
+    var result = client.execute(statement);
+    for (int count = 0; !result.isDone(); count++) {
+      otherClient.query("ALTER TABLE unrelated ALTER counter SET DEFAULT " + count);
+      simulation.runFor(500);
+    }
+    return result.getValue();
   }
 }

@@ -209,7 +209,7 @@ final class BodyAttempt implements RowAccess {
       List<@Nullable Object[]> rowValues,
       boolean keysOnly) {
     if (conflictFinder == null) {
-      WriteScope scope = state.createWriteScope(schema, cancellation);
+      WriteScope scope = state.createConflictScope(schema, table, cancellation);
       conflictFinder =
           new ConflictFinder(
               state.getRepeatableSnapshot() == null ? reader : scope.createRowReader(),

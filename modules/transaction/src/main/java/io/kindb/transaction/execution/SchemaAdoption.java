@@ -83,30 +83,38 @@ final class SchemaAdoption {
     }
     alteredTables.forEach(table -> checkWrittenColumns(scope, table));
     alteredTables.forEach(table -> convertRows(scope, table));
-    writtenTables.forEach(table -> checkUpdateActions(scope, table));
+    writtenTables.forEach(table -> checkMissedActions(scope, table));
   }
 
-  /** Throws if a buffered key change of {@code table} has missed a new ON UPDATE action. */
-  private static void checkUpdateActions(WriteScope scope, TableSchema table) {
+  /** Throws if a key change or an expanded delete of {@code table} has missed a new action. */
+  private static void checkMissedActions(WriteScope scope, TableSchema table) {
     List<Action> earlierActions = listActions(table.getChildEdges());
     for (Edge edge : scope.schema().getTable(table.getId()).getChildEdges()) {
-      if (edge.getForeignKey().onUpdate() != ReferentialAction.NO_ACTION
-          && !earlierActions.containsAll(listActions(List.of(edge)))
+      if (!earlierActions.containsAll(listActions(List.of(edge)))
           && scope.buffer().listChanges().stream()
-              .anyMatch(change -> changesReferencedKey(scope.buffer(), change, edge))) {
+              .anyMatch(
+                  change ->
+                      change.tableId() == table.getId()
+                          && triggersAction(scope.buffer(), change, edge))) {
         throw createAlteredError(table);
       }
     }
   }
 
-  private static boolean changesReferencedKey(WriteBuffer buffer, RowChange change, Edge edge) {
-    if (change.tableId() != edge.getParent().getId() || change.row() == null) {
+  private static boolean triggersAction(WriteBuffer buffer, RowChange change, Edge edge) {
+    Row row = change.row();
+    if (row == null) {
+      return !change.rekeyed() && edge.getDeleteBehavior().changesChildren();
+    }
+    if (edge.getForeignKey().onUpdate() == ReferentialAction.NO_ACTION) {
       return false;
     }
     byte[] originKey = change.originKey();
     Row committedRow =
         originKey == null ? change.base() : requireNonNull(buffer.findChange(originKey)).base();
-    return committedRow != null && Edges.changesReferencedValues(edge, committedRow, change.row());
+    // The transaction's own children can reference a row that it has inserted.
+    Row oldRow = committedRow != null ? committedRow : change.getOldRow();
+    return oldRow == null ? originKey != null : Edges.changesReferencedValues(edge, oldRow, row);
   }
 
   /**

@@ -324,6 +324,14 @@ final class TransactionState {
     return createWriteScope(schema, createFence(schema, Set.of()), cancellationCheck);
   }
 
+  /** As above, for ON CONFLICT, which reads the ancestors of {@code table} before it is written. */
+  WriteScope createConflictScope(Schema schema, TableSchema table, Cancellation cancellation) {
+    return createWriteScope(
+        schema,
+        createFence(schema, Set.of(), Set.of(table.getId())),
+        createCancellationCheck(cancellation));
+  }
+
   private WriteScope createWriteScope(
       Schema schema, AttemptFence fence, Runnable cancellationCheck) {
     var keys = new KeyReader(gateway, schema, null, fence, cancellationCheck);
