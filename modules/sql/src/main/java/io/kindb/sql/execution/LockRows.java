@@ -58,6 +58,17 @@ public record LockRows(
   }
 
   /**
+   * Returns the operator whose one run makes all reads of {@code root}, apart from slots, or null.
+   */
+  public static @Nullable LockRows findSoleReader(Operator root) {
+    Operator operator = root;
+    while (operator != null && !(operator instanceof LockRows)) {
+      operator = operator instanceof Join ? null : findPipelinedInput(operator);
+    }
+    return (LockRows) operator;
+  }
+
+  /**
    * Returns the input that {@code operator} reads only as far as its own consumer reads, or null.
    */
   private static @Nullable Operator findPipelinedInput(Operator operator) {

@@ -129,12 +129,13 @@ public record RowLocker(
   }
 
   /**
-   * Opens {@code input}. A lookup of one key asks for its lock on the same request, unless a
-   * subquery needs the snapshot that a read would choose.
+   * Opens {@code input}. A lookup of one key asks for its lock on the same request, which yields
+   * the newest version. That is correct only if the statement reads nothing else, since it has no
+   * snapshot.
    */
   RowSource openInput(Frame frame, Operator input, RowLockMode mode, long expectedRowCount) {
     KeyLookup lookup = findSingleLookup(frame, input);
-    if (lookup == null) {
+    if (lookup == null || (mode.isReadLock() && !frame.getExecution().isInputOfSoleReader(input))) {
       return expectedRowCount == Operator.NO_LIMIT
           ? input.open(frame, Operator.NO_LIMIT)
           : input.openExpecting(frame, expectedRowCount);

@@ -34,6 +34,7 @@ public final class StatementExecution {
   private @Nullable OperatorProfile profile;
   private @Nullable LockRows demandedOperator;
   private @Nullable RowDemand demand;
+  private @Nullable LockRows soleReader;
   private boolean locksSubqueriesOnDemand;
   private Runnable lockListener = () -> {};
   private long turnWork;
@@ -61,6 +62,16 @@ public final class StatementExecution {
   public void setDemand(LockRows operator, RowDemand demand) {
     demandedOperator = operator;
     this.demand = demand;
+  }
+
+  /** Takes the result of {@link LockRows#findSoleReader} for the statement's root. */
+  public void setSoleReader(@Nullable LockRows soleReader) {
+    this.soleReader = soleReader;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal operators at two positions of a plan are distinct.
+  boolean isInputOfSoleReader(Operator input) {
+    return soleReader != null && soleReader.input() == input;
   }
 
   /** {@code lockListener} runs whenever a locking clause requests locks. */

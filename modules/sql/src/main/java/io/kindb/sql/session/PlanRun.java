@@ -194,6 +194,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
 
   private Promise<Unit> executePlan(Plan plan, Invocation invocation) {
     var execution = new StatementExecution(services, invocation, plan.slots());
+    execution.setSoleReader(LockRows.findSoleReader(plan.root()));
     boolean hasRowLimit =
         getResolver().getRequestedRowCount() != Operator.NO_LIMIT
             && !state.getBlock().isAutocommit()
