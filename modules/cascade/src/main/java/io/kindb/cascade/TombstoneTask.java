@@ -77,6 +77,7 @@ final class TombstoneTask {
     }
     RangeProgress range = unscannedRanges.getFirst();
     if (range.hasTooManyPages()
+        || (range.isLocal() && handle.isAwaitingRepair(range.childRange.prefix()))
         || ((removesEntriesOnly || !range.isLocal()) && handle.isRemovalBacklogged())) {
       return delayRetry();
     }

@@ -116,9 +116,12 @@ public final class CatalogEditor {
   }
 
   public CatalogEditor addPrimaryKey(String tableName, String columnName) {
+    return replacePrimaryKey(tableName, columnName).dropColumn(tableName, "rowid");
+  }
+
+  public CatalogEditor replacePrimaryKey(String tableName, String columnName) {
     int columnId = getColumnId(tableName, columnName);
     return setNotNull(tableName, columnName, true)
-        .dropColumn(tableName, "rowid")
         .editTable(tableName, parts -> parts.primaryKeyColumnIds = List.of(columnId));
   }
 

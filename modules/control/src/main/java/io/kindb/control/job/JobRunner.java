@@ -159,6 +159,11 @@ public final class JobRunner {
                     () -> isProgressValid() ? Promise.done() : runStepWorks(WorkProgress.INITIAL)));
   }
 
+  private boolean isWorkCancelled() {
+    Job job = leadership.getState().job();
+    return job == null || job.isWorkCancelled();
+  }
+
   private boolean isProgressValid() {
     return workRestoreCount == leadership.getState().restoreCount();
   }
@@ -172,7 +177,8 @@ public final class JobRunner {
             gateway,
             leadership,
             works.get(progress.workIndex()),
-            BitSet.valueOf(progress.completedPartitions()));
+            BitSet.valueOf(progress.completedPartitions()),
+            this::isWorkCancelled);
     runningWork = coordinator;
     runningWorkIndex = progress.workIndex();
     return coordinator
@@ -216,7 +222,9 @@ public final class JobRunner {
                     cleanups,
                     1,
                     work ->
-                        new WorkCoordinator(gateway, leadership, work, new BitSet()).runWork()));
+                        new WorkCoordinator(
+                                gateway, leadership, work, new BitSet(), this::isWorkCancelled)
+                            .runWork()));
   }
 
   /** The backfill's version is closed by now, so no interrupted task can still add an entry. */
@@ -253,7 +261,12 @@ public final class JobRunner {
     }
     return switch (runningWork == null ? null : runningWork.getWork()) {
       case null -> "running";
-      case Work.RemoveStaleEntries _, Work.Backfill _, Work.CopyRows _ -> "backfilling";
+      case Work.RemoveStaleEntries _,
+          Work.Backfill _,
+          Work.CopyRows _,
+          Work.RepairEntries _,
+          Work.RepairRows _ ->
+          "backfilling";
       case Work.ValidateRows _, Work.ValidateUnique _, Work.ValidateReferences _ -> "validating";
     };
   }

@@ -24,10 +24,12 @@ public final class LostVersionCloser {
   private static final int MAX_GENERATION_STEP = 1 << 10;
 
   private static final long IDLE_WAIT_MILLIS = 60_000;
+  private static final long REPAIR_POLL_MILLIS = 5_000;
 
   private final EventLoop loop;
   private final Leadership leadership;
   private final PartitionBroadcast broadcast;
+  private final RelationRepairer repairer;
 
   /** Does not wait for the partitions that the operator has given up. */
   private final PartitionBroadcast survivorBroadcast;
@@ -38,6 +40,9 @@ public final class LostVersionCloser {
   private Promise<Unit> resolution = Promise.done();
   private long checkedRestoreCount;
 
+  /** The {@code restoreCount} whose fence check was followed by a repair. */
+  private long repairedRestoreCount;
+
   /** The {@code restoreCount} for which {@link #resolution} has started a generation. */
   private long skippedRestoreCount;
 
@@ -45,6 +50,7 @@ public final class LostVersionCloser {
     this.leadership = leadership;
     loop = gateway.loop();
     broadcast = new PartitionBroadcast(leadership, gateway.router());
+    repairer = new RelationRepairer(gateway, leadership);
     survivorBroadcast = new PartitionBroadcast(leadership, gateway.router(), this::isAbandoned);
   }
 
@@ -54,6 +60,11 @@ public final class LostVersionCloser {
             leadership
                 .waitUntil(this::needsFenceCheck, IDLE_WAIT_MILLIS)
                 .then(_ -> needsFenceCheck() ? checkFences() : Promise.done()));
+    leadership.repeatWhileActive(
+        () ->
+            leadership
+                .waitUntil(this::needsRepair, IDLE_WAIT_MILLIS)
+                .then(_ -> needsRepair() ? repairRelations() : Promise.done()));
   }
 
   public void recordWatch(int nodeId, long catalogVersion) {
@@ -68,7 +79,9 @@ public final class LostVersionCloser {
    */
   public void startResolution() {
     MetadataState state = leadership.getState();
-    if (resolution.isDone() && state.job() == null && checkedRestoreCount == state.restoreCount()) {
+    if (resolution.isDone()
+        && state.job() == null
+        && repairedRestoreCount == state.restoreCount()) {
       resolution =
           broadcast
               .fetchMaxInstalledVersion()
@@ -118,7 +131,33 @@ public final class LostVersionCloser {
         .map(
             done -> {
               checkedRestoreCount = state.restoreCount();
+              leadership.signalChange();
               return done;
+            });
+  }
+
+  private boolean needsRepair() {
+    MetadataState state = leadership.getState();
+    return state.hasUnresolvedRestore() && repairedRestoreCount < state.restoreCount();
+  }
+
+  /**
+   * Also runs before the fence check. A running job can mark relations as incomplete, and then wait
+   * for a cascade that awaits their repair.
+   */
+  private Promise<Unit> repairRelations() {
+    long checkedCount = checkedRestoreCount;
+    return repairer
+        .repairRelations()
+        .then(
+            isRepaired -> {
+              if (isRepaired && checkedCount == leadership.getState().restoreCount()) {
+                repairedRestoreCount = checkedCount;
+                return Promise.done();
+              }
+              return leadership
+                  .waitUntil(() -> checkedRestoreCount > checkedCount, REPAIR_POLL_MILLIS)
+                  .map(_ -> Unit.VALUE);
             });
   }
 

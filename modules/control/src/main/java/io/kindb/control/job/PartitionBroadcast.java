@@ -6,6 +6,7 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Keys;
 import io.kindb.control.async.Tasks;
 import io.kindb.control.metadata.Leadership;
+import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.kvclient.PartitionRouter;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -15,7 +16,6 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +51,8 @@ final class PartitionBroadcast {
 
   /** What each partition that is still being asked has last been waiting for. */
   private final NavigableMap<Integer, String> obstaclesByPartitionId = new TreeMap<>();
+
+  private Promise<Unit> lossReport = Promise.done();
 
   PartitionBroadcast(Leadership leadership, PartitionRouter router) {
     this(leadership, router, _ -> false);
@@ -133,13 +135,37 @@ final class PartitionBroadcast {
   }
 
   Promise<Long> fetchMaxInstalledVersion() {
-    var versions = new ArrayList<>(List.of(0L));
+    return fetchFences()
+        .map(fences -> fences.values().stream().mapToLong(Fence::installedVersion).max().orElse(0));
+  }
+
+  /** Yields the fences by partition id. */
+  Promise<NavigableMap<Integer, Fence>> fetchFences() {
+    var fences = new TreeMap<Integer, Fence>();
     return advanceFence(
             listPartitionIds(),
             Fence.INITIAL,
             0,
-            (_, status) -> versions.add(status.fence().installedVersion()))
-        .map(_ -> Collections.max(versions));
+            (partitionId, status) -> {
+              fences.put(partitionId, status.fence());
+              return true;
+            })
+        .map(_ -> fences);
+  }
+
+  /**
+   * Records that the incomplete relations of each of {@code fences}, by partition id, are repaired.
+   */
+  Promise<Unit> recordRepairs(NavigableMap<Integer, Fence> fences) {
+    return Tasks.runForEach(
+        fences.entrySet(),
+        FENCE_CONCURRENCY,
+        entry ->
+            advanceFence(
+                List.of(entry.getKey()),
+                entry.getValue().createRepairedFence(),
+                0,
+                (_, _) -> true));
   }
 
   /** Brings the router's knowledge of the partitions' leaders up to date. */
@@ -183,10 +209,23 @@ final class PartitionBroadcast {
         partitionIds,
         FENCE_CONCURRENCY,
         new PartitionRequest.AdvanceFence(fence, drainWaitMillis, previousNextId),
-        (partitionId, response) ->
-            response instanceof PartitionResponse.FenceStatus status
-                && status.fence().advanceTo(fence).equals(status.fence())
-                && requirement.test(partitionId, status));
+        (partitionId, response) -> {
+          if (!(response instanceof PartitionResponse.FenceStatus status)) {
+            return false;
+          }
+          reportUndetectedLoss(status.fence());
+          return status.fence().advanceTo(fence).equals(status.fence())
+              && requirement.test(partitionId, status);
+        });
+  }
+
+  /** Only a restore starts a repair, and a store cannot report a rollback at the block level. */
+  private void reportUndetectedLoss(Fence fence) {
+    if (fence.hasPendingRepair()
+        && lossReport.isDone()
+        && !leadership.getState().hasUnresolvedRestore()) {
+      lossReport = leadership.propose(new MetadataCommand.RecordRestore());
+    }
   }
 
   private Promise<Unit> pollRoots(

@@ -2,7 +2,6 @@ package io.kindb.control.job;
 
 import io.kindb.control.async.Tasks;
 import io.kindb.control.image.Member;
-import io.kindb.control.metadata.Job;
 import io.kindb.control.metadata.JobError;
 import io.kindb.control.metadata.Leadership;
 import io.kindb.control.plan.Work;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,11 +41,18 @@ final class WorkCoordinator {
   private final PartitionBroadcast broadcast;
   private final Work work;
   private final BitSet completedPartitionIds;
+  private final BooleanSupplier isCancelled;
   private final Map<Worker, Integer> bufferBytesByWorker = new HashMap<>();
   private @Nullable JobError error;
   private boolean interrupted;
 
-  WorkCoordinator(Gateway gateway, Leadership leadership, Work work, BitSet completedPartitionIds) {
+  WorkCoordinator(
+      Gateway gateway,
+      Leadership leadership,
+      Work work,
+      BitSet completedPartitionIds,
+      BooleanSupplier isCancelled) {
+    this.isCancelled = isCancelled;
     this.gateway = gateway;
     this.leadership = leadership;
     this.work = work;
@@ -55,7 +62,7 @@ final class WorkCoordinator {
 
   }
 
-  /** Completes when the work is done, has found an error, or the job was cancelled. */
+  /** Completes when the work is done, has found an error, or was cancelled. */
   Promise<Unit> runWork() {
     List<Cursor> cursors =
         broadcast.listPartitionIds().stream()
@@ -167,7 +174,6 @@ final class WorkCoordinator {
   }
 
   private boolean isStopped() {
-    Job job = leadership.getState().job();
-    return error != null || !leadership.isActive() || job == null || job.isWorkCancelled();
+    return error != null || !leadership.isActive() || isCancelled.getAsBoolean();
   }
 }

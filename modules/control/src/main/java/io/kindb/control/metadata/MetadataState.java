@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.CatalogVersions;
 import io.kindb.control.image.ClusterImage;
 import io.kindb.control.image.ImageDelta;
+import io.kindb.control.plan.RewriteDefinition;
 import io.kindb.control.plan.Step;
 import io.kindb.runtime.Since;
 import java.util.ArrayList;
@@ -21,17 +22,19 @@ import org.jspecify.annotations.Nullable;
  * @param restoreCount the number of signs that a log has lost its end: starts of restored stores,
  *     and adopted images
  * @param resolvedRestoreCount the {@code restoreCount} up to which no lost version can be reused
+ * @param recentRewrites the most recently started rewrites, oldest first
  */
 public record MetadataState(
     ClusterImage image,
     @Nullable Job job,
     List<JobResult> recentResults,
     @Since(4) long restoreCount,
-    @Since(4) long resolvedRestoreCount) {
+    @Since(4) long resolvedRestoreCount,
+    @Since(4) List<RewriteDefinition> recentRewrites) {
   private static final int MAX_RESULT_COUNT = 256;
 
   public MetadataState(ClusterImage image, @Nullable Job job, List<JobResult> recentResults) {
-    this(image, job, recentResults, 0, 0);
+    this(image, job, recentResults, 0, 0, List.of());
   }
 
   /** The state after a command, and the change of the image if there is one. */
@@ -82,7 +85,9 @@ public record MetadataState(
           adoptImage(other, generation);
       case MetadataCommand.RecordRestore _ -> recordRestore(image);
       case MetadataCommand.ResolveRestores(long count) ->
-          new Transition(new MetadataState(image, job, recentResults, restoreCount, count), null);
+          new Transition(
+              new MetadataState(image, job, recentResults, restoreCount, count, recentRewrites),
+              null);
       case MetadataCommand.ChangeTopology(var change) -> applyDelta(change, job);
       case MetadataCommand.StartJob(JobHeader header, List<Step> steps) ->
           job == null && header.jobId() == getCatalogVersion() + 1
@@ -121,7 +126,13 @@ public record MetadataState(
   private Transition recordRestore(ClusterImage newImage) {
     Job newJob = job == null ? null : job.withProgress(WorkProgress.INITIAL);
     return new Transition(
-        new MetadataState(newImage, newJob, recentResults, restoreCount + 1, resolvedRestoreCount),
+        new MetadataState(
+            newImage,
+            newJob,
+            recentResults,
+            restoreCount + 1,
+            resolvedRestoreCount,
+            recentRewrites),
         null);
   }
 
@@ -163,23 +174,46 @@ public record MetadataState(
       results.removeFirst();
     }
     return new Transition(
-        new MetadataState(image, null, results, restoreCount, resolvedRestoreCount), null);
+        new MetadataState(image, null, results, restoreCount, resolvedRestoreCount, recentRewrites),
+        null);
   }
 
   private Transition publishStep(Job newJob) {
-    return applyDelta(
-        new ImageDelta.CatalogChange(newJob.getStep().delta(), newJob.isTransitional()), newJob);
+    Transition transition =
+        applyDelta(
+            new ImageDelta.CatalogChange(newJob.getStep().delta(), newJob.isTransitional()),
+            newJob);
+    return image.topology().clusterVersion() >= 4
+        ? new Transition(transition.state().recordRewrites(newJob.getStep()), transition.delta())
+        : transition;
+  }
+
+  private MetadataState recordRewrites(Step step) {
+    return new MetadataState(
+        image,
+        job,
+        recentResults,
+        restoreCount,
+        resolvedRestoreCount,
+        RewriteDefinition.appendRewrites(recentRewrites, step, image.catalog()));
   }
 
   private Transition applyDelta(ImageDelta delta, @Nullable Job newJob) {
     return new Transition(
         new MetadataState(
-            image.applyDelta(delta), newJob, recentResults, restoreCount, resolvedRestoreCount),
+            image.applyDelta(delta),
+            newJob,
+            recentResults,
+            restoreCount,
+            resolvedRestoreCount,
+            recentRewrites),
         delta);
   }
 
   private Transition replaceJob(Job newJob) {
     return new Transition(
-        new MetadataState(image, newJob, recentResults, restoreCount, resolvedRestoreCount), null);
+        new MetadataState(
+            image, newJob, recentResults, restoreCount, resolvedRestoreCount, recentRewrites),
+        null);
   }
 }

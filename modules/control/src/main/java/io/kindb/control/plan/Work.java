@@ -97,4 +97,17 @@ public sealed interface Work {
   /** Removes the entries that an interrupted backfill added for rows that changed meanwhile. */
   @Tag(6)
   record RemoveStaleEntries(int tableId, int indexId) implements Work {}
+
+  /** Repeats the backfill of reverse indexes that a partition has lost. It belongs to no job. */
+  @Tag(21)
+  @Since(4)
+  record RepairEntries(int tableId, List<Integer> indexIds) implements Work {}
+
+  /**
+   * Repeats {@code rewrite} for the rows whose source and copy are both in {@code partitionIds},
+   * which have lost it. It belongs to no job.
+   */
+  @Tag(22)
+  @Since(4)
+  record RepairRows(RewriteDefinition rewrite, List<Integer> partitionIds) implements Work {}
 }

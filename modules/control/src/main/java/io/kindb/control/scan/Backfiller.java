@@ -39,10 +39,14 @@ final class Backfiller implements PageProcessor {
   private final PartitionAccess access;
   private final TableSchema table;
   private final List<IndexSchema> indexes;
+  private final boolean checksSizes;
   private final List<ScannedRange> ranges = new ArrayList<>();
   private final EntryBuffer buffer = new EntryBuffer();
 
-  Backfiller(PartitionAccess access, TableSchema table, List<Integer> indexIds) {
+  /** Without {@code checksSizes}, an oversized entry is omitted, since no parent has its key. */
+  Backfiller(
+      PartitionAccess access, TableSchema table, List<Integer> indexIds, boolean checksSizes) {
+    this.checksSizes = checksSizes;
     this.access = access;
     this.table = table;
     indexes = indexIds.stream().map(table::getIndex).toList();
@@ -94,8 +98,12 @@ final class Backfiller implements PageProcessor {
       for (IndexSchema index : indexes) {
         byte[] entryKey = index.computeEntryKey(row);
         if (entryKey != null) {
-          checkEntrySize(index, entryKey);
-          index.checkSizeAfterSetNull(row.values());
+          if (checksSizes) {
+            checkEntrySize(index, entryKey);
+            index.checkSizeAfterSetNull(row.values());
+          } else if (computeColumnsLength(entryKey) > Keys.MAX_COLUMNS_LENGTH) {
+            continue;
+          }
           entryKeys.add(entryKey);
           byteCount += entryKey.length;
         } else if (!index.getIndex().isPlain()) {
@@ -106,9 +114,13 @@ final class Backfiller implements PageProcessor {
     return new PageEntries(entryKeys, rowIndex);
   }
 
+  private static int computeColumnsLength(byte[] entryKey) {
+    return Keys.getEntryPrefix(entryKey).length - Keys.HEADER_LENGTH;
+  }
+
   private static void checkEntrySize(IndexSchema index, byte[] entryKey) {
     if (entryKey.length > Keys.MAX_COLUMNS_LENGTH) {
-      int length = Keys.getEntryPrefix(entryKey).length - Keys.HEADER_LENGTH;
+      int length = computeColumnsLength(entryKey);
       if (length > Keys.MAX_COLUMNS_LENGTH) {
         throw new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,

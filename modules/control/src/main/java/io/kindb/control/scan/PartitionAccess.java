@@ -73,11 +73,11 @@ final class PartitionAccess {
   /** The limit on the rows of a response. It grows once a response has reached it. */
   private int responseBytes = MemoryReservation.UNRESERVED_BYTES;
 
-  PartitionAccess(Gateway gateway, long catalogVersion, long bufferBytes) {
+  PartitionAccess(Gateway gateway, FenceTag tag, long bufferBytes) {
     this.bufferBytes = bufferBytes;
 
     this.gateway = gateway;
-    tag = FenceTag.forTransaction(catalogVersion);
+    this.tag = tag;
   }
 
   /** Returns the cursor after {@code page}, unless that was the last page. */

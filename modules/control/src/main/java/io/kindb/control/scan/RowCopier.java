@@ -29,8 +29,11 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Converts the rows of a table that nothing changes, and inserts them into its replacement.
@@ -39,8 +42,16 @@ import org.jspecify.annotations.Nullable;
  * derived from its source's key, which tells an earlier attempt's copy from a duplicate key. If the
  * new key is not repeatable, the first conversion of each row is stored in a scratch relation
  * beside that row, and every attempt copies that one.
+ *
+ * <p>A {@linkplain Work.RepairRows repair} omits the rows that violate the new definition. They
+ * were changed or deleted before the rewrite, by writes that the partition has also lost.
  */
 final class RowCopier implements PageProcessor {
+  /** The copies of the first {@code rowCount} rows of a page. Only a repair omits some. */
+  private record PageCopies(List<PutRow> copies, int rowCount) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RowCopier.class);
+
   /** The buffer is sorted in one turn of the event loop. */
   private static final int MAX_BUFFER_BYTES = 4 << 20;
 
@@ -53,6 +64,10 @@ final class RowCopier implements PageProcessor {
   private final long catalogVersion;
   private final Violations violations;
   private final NavigableMap<byte[], PutRow> copiesByKey = new TreeMap<>(Bytes.ORDER);
+
+  /** The partitions that a repair writes to, or null if this is no repair. */
+  private final @Nullable Set<Integer> repairedPartitionIds;
+
   private long bufferedBytes;
 
   RowCopier(
@@ -60,7 +75,9 @@ final class RowCopier implements PageProcessor {
       PartitionAccess access,
       Schema schema,
       Work.CopyRows work,
-      RowEvaluator evaluator) {
+      RowEvaluator evaluator,
+      @Nullable Set<Integer> repairedPartitionIds) {
+    this.repairedPartitionIds = repairedPartitionIds;
     this.access = access;
     this.work = work;
     catalogVersion = schema.getVersion();
@@ -85,12 +102,14 @@ final class RowCopier implements PageProcessor {
             page ->
                 drawSequenceValues(page.keys().size())
                     .map(sequenceValues -> convertRows(page, sequenceValues))
-                    .then(copies -> selectFirstConversions(page, copies))
-                    .map(
-                        copies -> {
-                          copies.forEach(this::bufferCopy);
-                          return access.advanceCursor(page, copies.size());
-                        }));
+                    .then(
+                        converted ->
+                            selectFirstConversions(page, converted.copies())
+                                .map(
+                                    copies -> {
+                                      copies.forEach(this::bufferCopy);
+                                      return access.advanceCursor(page, converted.rowCount());
+                                    })));
   }
 
   @Override
@@ -116,18 +135,31 @@ final class RowCopier implements PageProcessor {
     return Promise.all(values).recover(PartitionAccess::convertRefusal);
   }
 
-  /** Returns the copies of the first rows of {@code page}. */
-  private List<PutRow> convertRows(Page page, List<List<Long>> sequenceValues) {
+  private PageCopies convertRows(Page page, List<List<Long>> sequenceValues) {
     var copies = new ArrayList<PutRow>();
     long sizeBytes = 0;
-    while (copies.size() < page.keys().size() && sizeBytes < PartitionAccess.MAX_OUTPUT_BYTES) {
-      int index = copies.size();
+    int index = 0;
+    for (; index < page.keys().size() && sizeBytes < PartitionAccess.MAX_OUTPUT_BYTES; index++) {
       byte[] key = page.keys().get(index);
       Row row = source.getRowCodec().decodeRow(key, requireNonNull(page.values().get(index)));
-      copies.add(createCopy(key, converter.convertRow(row.values(), sequenceValues.get(index))));
-      sizeBytes += copies.getLast().key().length + copies.getLast().payload().length;
+      try {
+        copies.add(createCopy(key, converter.convertRow(row.values(), sequenceValues.get(index))));
+        sizeBytes += copies.getLast().key().length + copies.getLast().payload().length;
+      } catch (SqlException violation) {
+        handleViolation(violation);
+      }
     }
-    return copies;
+    return new PageCopies(copies, index);
+  }
+
+  private void handleViolation(SqlException violation) {
+    if (repairedPartitionIds == null) {
+      throw violation;
+    }
+    LOGGER.warn(
+        "The repair of table \"{}\" omits a row: {}",
+        target.getTable().name(),
+        violation.getMessage());
   }
 
   private PutRow createCopy(byte[] sourceKey, @Nullable Object[] values) {
@@ -164,8 +196,13 @@ final class RowCopier implements PageProcessor {
   }
 
   private void bufferCopy(PutRow copy) {
-    if (copiesByKey.put(copy.key(), copy) != null) {
-      throw createDuplicateError(decodeCopy(copy));
+    // Any other partition has the copy, or has deleted it since.
+    if (repairedPartitionIds != null
+        && !repairedPartitionIds.contains(Keys.getPartitionId(copy.key()))) {
+      return;
+    }
+    if (copiesByKey.putIfAbsent(copy.key(), copy) != null) {
+      handleViolation(createDuplicateError(decodeCopy(copy)));
     }
     bufferedBytes += copy.key().length + copy.payload().length;
   }
@@ -184,7 +221,7 @@ final class RowCopier implements PageProcessor {
             : Arrays.equals(
                 sourceKey.extractValues(row.values()), sourceKey.extractValues(storedRow.values()));
     if (!sameSource) {
-      throw createDuplicateError(row);
+      handleViolation(createDuplicateError(row));
     }
   }
 

@@ -9,6 +9,7 @@ import io.kindb.control.metadata.JobError;
 import io.kindb.control.plan.Work;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.kvclient.Gateway;
+import io.kindb.partition.protocol.FenceTag;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
@@ -20,6 +21,7 @@ import io.kindb.transaction.constraint.WriteScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -64,9 +66,14 @@ public final class ScanWorker {
 
   private Promise<ScanTask.Result> executeTask(ScanTask task) {
 
+    // A repair is work for committed cascades, so incomplete relations admit it.
+    boolean isRepair =
+        task.work() instanceof Work.RepairEntries || task.work() instanceof Work.RepairRows;
     var access =
         new PartitionAccess(
-            gateway, task.catalogVersion(), Math.min(maxBufferBytes, task.bufferBytes()));
+            gateway,
+            new FenceTag(task.catalogVersion(), isRepair),
+            Math.min(maxBufferBytes, task.bufferBytes()));
     return fetcher
         .waitForCatalog(gateway.loop(), task.catalogVersion(), CATALOG_TIMEOUT_MILLIS)
         .then(_ -> processCursors(createProcessor(task, access), task))
@@ -124,7 +131,11 @@ public final class ScanWorker {
     }
     return switch (task.work()) {
       case Work.Backfill work ->
-          new Backfiller(access, schema.getTable(work.tableId()), work.indexIds());
+          new Backfiller(
+              access, schema.getTable(work.tableId()), work.indexIds(), /* checksSizes= */ true);
+      case Work.RepairEntries work ->
+          new Backfiller(
+              access, schema.getTable(work.tableId()), work.indexIds(), /* checksSizes= */ false);
       case Work.ValidateRows work ->
           new RowValidator(access, schema.getTable(work.tableId()), work, evaluator);
       case Work.ValidateUnique work -> {
@@ -143,7 +154,15 @@ public final class ScanWorker {
               schema.getEdge(work.foreignKeyId()),
               work.constraintName(),
               evaluator);
-      case Work.CopyRows work -> new RowCopier(gateway, access, schema, work, evaluator);
+      case Work.CopyRows work -> new RowCopier(gateway, access, schema, work, evaluator, null);
+      case Work.RepairRows work ->
+          new RowCopier(
+              gateway,
+              access,
+              work.rewrite().createSchema(schema),
+              work.rewrite().copy(),
+              evaluator,
+              new HashSet<>(work.partitionIds()));
       case Work.RemoveStaleEntries work ->
           new StaleEntryRemover(
               new EntryConfirmer(access, schema.getTable(work.tableId())), work.indexId());

@@ -106,7 +106,6 @@ class LostBackfillTest {
   }
 
   @Test
-  @ExpectedFailure("a cascade step reads the incomplete reverse index, and misses its children")
   void cascadeThroughAnIncompleteForeignKeyLeavesNoOrphan() {
     TestCluster cluster = createUnreplicatedCluster();
     cluster.changeSchema(
@@ -125,6 +124,100 @@ class LostBackfillTest {
   }
 
   @Test
+  void cascadeThatPrecedesTheRepairWaitsForTheEntries() {
+    assertPendingCascadeIsComplete(
+        editor -> editor,
+        editor -> editor.addForeignKey("h_t", "h.b", "t.id", ReferentialAction.CASCADE),
+        "h");
+  }
+
+  @Test
+  void cascadeThatPrecedesTheRepairWaitsForTheEntriesOfAUniqueKey() {
+    assertPendingCascadeIsComplete(
+        editor -> editor.addIndex("t", "t_b", Index.Kind.UNIQUE, "b"),
+        editor -> editor.addForeignKey("h_t", "h.b", "t.b", ReferentialAction.CASCADE),
+        "h");
+  }
+
+  @Test
+  void cascadeThatPrecedesTheRepairWaitsForTheRows() {
+    assertPendingCascadeIsComplete(
+        editor -> editor.addForeignKey("h_t", "h.a", "t.id", ReferentialAction.CASCADE),
+        editor -> editor.addPrimaryKey("h", "b"),
+        "incomplete_h");
+  }
+
+  @Test
+  void undetectedRollbackIsRepairedAfterTheNextSchemaChange() {
+    TestCluster cluster = createUnreplicatedCluster();
+    cluster.changeSchema(
+        editor -> editor.addForeignKey("t_p", "t.a", "p.id", ReferentialAction.CASCADE));
+    TestNode damagedNode = findNonVoter(cluster);
+    DiskImage copy = damagedNode.machine.copyDisk();
+    cluster.changeSchema(
+        editor -> editor.addForeignKey("h_t", "h.b", "t.id", ReferentialAction.CASCADE));
+    cluster.nodes.forEach(node -> node.machine.kill());
+    damagedNode.machine.rollBackDisk(copy);
+    cluster.nodes.forEach(node -> node.machine.getDisk().deleteFile("replication/peers"));
+    List.copyOf(cluster.nodes).forEach(cluster::restartNode);
+    cluster.waitUntilReady();
+
+    cluster.changeSchema(editor -> editor.createTable("new_table", "id"));
+    LongStream.range(0, 10)
+        .forEach(key -> cluster.await(cluster.nodes.getFirst().deleteRow("p", key)));
+    cluster.simulation.runFor(15_000);
+
+    assertThat(cluster.readRows("h").size()).isZero();
+  }
+
+  @Test
+  void repairRestoresNoRowThatAnIntactPartitionHasDeleted() {
+    TestCluster cluster = createUnreplicatedCluster();
+    cluster.changeSchema(editor -> editor.createTable("m", "rowid", "a", "b"));
+    cluster.await(cluster.selectServingNode().insertRows("m", createRowsWithScatteredKeys()));
+    cluster.simulation.runFor(3_000);
+    TestNode damagedNode = findNonVoter(cluster);
+    DiskImage copy = damagedNode.machine.copyDisk();
+    int sourceId = cluster.getSchema().findTable("m").getId();
+    int sourceRowCount = damagedNode.listLedKeys(sourceId).size();
+    cluster.changeSchema(editor -> editor.addPrimaryKey("m", "b"));
+    LongStream.range(1_000, 1_100).forEach(key -> cluster.await(damagedNode.deleteRow("m", key)));
+    truncateLogs(cluster, List.of(damagedNode), List.of(copy));
+
+    cluster.changeSchema(editor -> editor.renameTable("m", "incomplete_m"));
+
+    // Only the deletes of the damaged partition are lost.
+    int targetId = cluster.getSchema().findTable("incomplete_m").getId();
+    assertThat(cluster.readRows("incomplete_m").size())
+        .isBetween(1, sourceRowCount - 1)
+        .isEqualTo(findNonVoter(cluster).listLedKeys(targetId).size());
+  }
+
+  @Test
+  void repairRepeatsConsecutiveRewritesAndOmitsViolatingRows() {
+    TestCluster cluster = createUnreplicatedCluster();
+    cluster.changeSchema(editor -> editor.createTable("m", "id", "rowid", "b"));
+    TestNode damagedNode = findNonVoter(cluster);
+    cluster.await(
+        damagedNode.insertRows(
+            "m",
+            LongStream.range(0, 100)
+                .mapToObj(key -> new Long[] {key, key < 50 ? key : null, key})
+                .toList()));
+    DiskImage copy = damagedNode.machine.copyDisk();
+    LongStream.range(50, 100).forEach(key -> cluster.await(damagedNode.deleteRow("m", key)));
+    cluster.changeSchema(editor -> editor.replacePrimaryKey("m", "rowid"));
+    cluster.changeSchema(editor -> editor.addPrimaryKey("m", "b"));
+    cluster.changeSchema(editor -> editor.addColumn("m", "c"));
+    truncateLogs(cluster, List.of(damagedNode), List.of(copy));
+
+    cluster.changeSchema(editor -> editor.renameTable("m", "incomplete_m"));
+
+    assertThat(cluster.readRows("incomplete_m").stream().map(row -> row.values()[2]))
+        .containsExactlyInAnyOrderElementsOf(LongStream.range(0, 50).boxed().toList());
+  }
+
+  @Test
   void partiallyRewrittenTableIsReadableOnlyUnderAnotherName() {
     TestCluster cluster = createClusterWithPartialChange(editor -> editor.addPrimaryKey("h", "b"));
     assertIncomplete(cluster, cluster.selectServingNode().readRows("h"));
@@ -136,11 +229,10 @@ class LostBackfillTest {
 
     cluster.changeSchema(editor -> editor.renameTable("h", "incomplete_h"));
 
-    assertThat(cluster.readRows("incomplete_h")).hasSizeBetween(1, 99);
+    assertThat(cluster.readRows("incomplete_h")).hasSize(100);
   }
 
   @Test
-  @ExpectedFailure("the source rows are stored under a table id that the catalog no longer has")
   void sourceRowsOfAPartiallyLostRewriteAreReadable() {
     TestCluster cluster = createClusterWithPartialChange(editor -> editor.addPrimaryKey("h", "b"));
 
@@ -260,6 +352,54 @@ class LostBackfillTest {
     assertThat(listIndexStates(cluster)).containsExactly(ElementState.PUBLIC);
     assertThat(cluster.await(readThroughIndex(cluster.selectServingNode())).size())
         .isEqualTo(10_000);
+  }
+
+  /**
+   * Deletes the available parents of {@code t} while the partition that loses {@code lostEdit} is
+   * down. Each row of {@code t} has one child, in the table that is finally named {@code
+   * childName}.
+   */
+  private static void assertPendingCascadeIsComplete(
+      UnaryOperator<CatalogEditor> earlierEdit,
+      UnaryOperator<CatalogEditor> lostEdit,
+      String childName) {
+    TestCluster cluster = createUnreplicatedCluster();
+    TestNode gatewayNode = cluster.findLeader(Replica.METADATA_GROUP_ID);
+    // These columns put an entry into another partition than its row.
+    for (long key = 0; key < 100; key++) {
+      cluster.await(gatewayNode.updateRow("t", key, 2, 99 - key));
+      cluster.await(gatewayNode.updateRow("h", key, 1, 99 - key));
+    }
+    cluster.changeSchema(
+        editor ->
+            earlierEdit
+                .apply(editor)
+                .addForeignKey("t_p", "t.a", "p.id", ReferentialAction.CASCADE));
+    TestNode damagedNode = findNonVoter(cluster);
+    DiskImage copy = damagedNode.machine.copyDisk();
+    cluster.changeSchema(lostEdit);
+    damagedNode.machine.kill();
+    cluster.simulation.runFor(3_000);
+    for (long key = 0; key < 10; key++) {
+      // The client of an unavailable parent is disconnected by the restart.
+      var _ = gatewayNode.deleteRow("p", key);
+    }
+
+    restartWithTruncatedLogs(cluster, List.of(damagedNode), List.of(copy));
+    // The repair waits for the partition of this node, while the cascades continue in the others.
+    cluster.nodes.get(1).machine.kill();
+    cluster.simulation.runFor(15_000);
+    cluster.restartNode(findStoppedNode(cluster));
+    cluster.simulation.runFor(15_000);
+    cluster.changeSchema(editor -> editor.renameTable("h", childName));
+
+    assertThat(cluster.readRows(childName).size())
+        .isEqualTo(cluster.readRows("t").size())
+        .isLessThan(100);
+  }
+
+  private static List<Long[]> createRowsWithScatteredKeys() {
+    return LongStream.range(0, 100).mapToObj(key -> new Long[] {key, 0L, 1_000 + key}).toList();
   }
 
   private static Promise<List<Row>> readThroughIndex(TestNode node) {

@@ -203,6 +203,11 @@ final class ActiveTombstone implements TombstoneHandle {
   }
 
   @Override
+  public boolean isAwaitingRepair(byte[] prefix) {
+    return leadership.isAwaitingRepair(prefix);
+  }
+
+  @Override
   public Promise<EntryPage> scanEntries(byte[] startKey, byte[] endKey, int limit) {
     return leadership.storage.readWithoutBlocking(
         storage -> EntryPage.read(storage, startKey, endKey, limit));

@@ -1,12 +1,14 @@
 package io.kindb.partition.leader;
 
 import io.kindb.catalog.CascadeReach;
+import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.read.PinnedState;
@@ -30,15 +32,11 @@ final class FenceKeeper {
 
   private final Leadership leadership;
 
-  /** Includes the changes that are proposed, so that a request is tested in log order. */
-  private Fence fence;
-
   private Promise<Unit> fenceApplied = Promise.done();
   private @Nullable IncompleteRelations incompleteRelations;
 
   FenceKeeper(Leadership leadership) {
     this.leadership = leadership;
-    fence = leadership.state.getFence();
   }
 
   /** Returns the refusal of {@code tag}, or null if it is accepted and the node has its schema. */
@@ -51,7 +49,7 @@ final class FenceKeeper {
       leadership.context.fenceRefusalCount().increment();
       return new PartitionResponse.PartitionBehind();
     }
-    if (tag.version() > fence.installedVersion()) {
+    if (tag.version() > leadership.fence.installedVersion()) {
       // Closing the predecessor too keeps its readers from values that only this version allows.
       proposeFence(new Fence(0, tag.version(), tag.version()));
     }
@@ -62,6 +60,15 @@ final class FenceKeeper {
   @Nullable PartitionResponse findWriteRefusal(FenceTag tag, Supplier<Stream<byte[]>> keys) {
     PartitionResponse refusal = findRefusal(tag);
     return refusal != null ? refusal : findIncompleteRelation(tag, keys, /* isWrite= */ true);
+  }
+
+  /** As the overload for keys. A cascade also reads no entries that await their repair. */
+  @Nullable PartitionResponse findReadRefusal(PartitionRequest.Read read) {
+    return read instanceof PartitionRequest.ScanEntries scan
+            && scan.tag().cascadeStep()
+            && leadership.isAwaitingRepair(scan.startKey())
+        ? new PartitionResponse.PartitionBehind()
+        : findReadRefusal(read.tag(), read::streamKeys);
   }
 
   /**
@@ -84,7 +91,9 @@ final class FenceKeeper {
     Fence.IdRange unprovenIds =
         findUnprovenIds(FenceTag.forTransaction(leadership.context.schemas().getLatestVersion()));
     IncompleteRelations relations =
-        schema == null || fence.incompleteIds().isEmpty() ? null : getIncompleteRelations(schema);
+        schema == null || leadership.fence.incompleteIds().isEmpty()
+            ? null
+            : getIncompleteRelations(schema);
     return read -> {
       if (unprovenIds != null && containsAnyKey(unprovenIds, read.streamKeys())) {
         return new PartitionResponse.PartitionBehind();
@@ -101,13 +110,29 @@ final class FenceKeeper {
 
   /** Returns null unless this leader is deposed, or a log has lost a schema change. */
   private Fence.@Nullable IdRange findUnprovenIds(FenceTag tag) {
-    return fence.findUnprovenIds(tag.version(), Integer.MAX_VALUE);
+    return leadership.fence.findUnprovenIds(tag.version(), Integer.MAX_VALUE);
   }
 
-  /** A committed cascade is not refused, because the drop of the relation would wait for it. */
+  /** As {@link #findRefusal}, for steps that may be in a table whose rows are not repaired yet. */
+  @Nullable PartitionResponse findStepRefusal(PartitionRequest.ApplySteps request) {
+    PartitionResponse refusal = findRefusal(new FenceTag(request.catalogVersion(), true));
+    Schema schema = leadership.context.schemas().findSchema(request.catalogVersion());
+    if (refusal != null || schema == null || !leadership.fence.hasPendingRepair()) {
+      return refusal;
+    }
+    for (Step step : request.steps().decodeSteps()) {
+      Edge edge = schema.findEdge(step.foreignKeyId());
+      if (edge != null && leadership.fence.isAwaitingRepair(edge.getChild().getId())) {
+        return new PartitionResponse.PartitionBehind();
+      }
+    }
+    return null;
+  }
+
+  /** A committed cascade waits for the repair of a relation, and is not refused afterwards. */
   private @Nullable PartitionResponse findIncompleteRelation(
       FenceTag tag, Supplier<Stream<byte[]>> keys, boolean isWrite) {
-    if (fence.incompleteIds().isEmpty() || tag.cascadeStep()) {
+    if (leadership.fence.incompleteIds().isEmpty() || tag.cascadeStep()) {
       return null;
     }
     Schema schema = leadership.context.schemas().findSchema(tag.version());
@@ -119,8 +144,10 @@ final class FenceKeeper {
 
   private IncompleteRelations getIncompleteRelations(Schema schema) {
     if (incompleteRelations == null
-        || !incompleteRelations.matchesInputs(schema.getVersion(), fence.incompleteIds())) {
-      incompleteRelations = new IncompleteRelations(schema.getCatalog(), fence.incompleteIds());
+        || !incompleteRelations.matchesInputs(
+            schema.getVersion(), leadership.fence.incompleteIds())) {
+      incompleteRelations =
+          new IncompleteRelations(schema.getCatalog(), leadership.fence.incompleteIds());
       for (String cause : incompleteRelations.listCauses()) {
         LOGGER.warn(
             "partitionId={} has lost a schema change, and refuses what depends on {}",
@@ -133,7 +160,9 @@ final class FenceKeeper {
 
   private @Nullable PartitionResponse findVersionRefusal(FenceTag tag) {
     long minimumVersion =
-        tag.cascadeStep() ? fence.minStepVersion() : fence.minTransactionVersion();
+        tag.cascadeStep()
+            ? leadership.fence.minStepVersion()
+            : leadership.fence.minTransactionVersion();
     long nodeVersion = leadership.context.schemas().getLatestVersion();
     if (tag.version() > nodeVersion) {
       leadership.context.catalogRefresher().accept(tag.version());
@@ -150,12 +179,13 @@ final class FenceKeeper {
   }
 
   boolean hasAcceptedVersionAbove(long catalogVersion) {
-    return fence.installedVersion() > catalogVersion;
+    return leadership.fence.installedVersion() > catalogVersion;
   }
 
   Promise<PartitionResponse> advanceFence(PartitionRequest.AdvanceFence request) {
     Fence.IdRange unprovenIds =
-        fence.findUnprovenIds(request.fence().installedVersion(), request.previousNextId());
+        leadership.fence.findUnprovenIds(
+            request.fence().installedVersion(), request.previousNextId());
     proposeFence(
         unprovenIds == null || unprovenIds.startId() >= unprovenIds.endId()
             ? request.fence()
@@ -166,9 +196,9 @@ final class FenceKeeper {
   }
 
   private void proposeFence(Fence requested) {
-    Fence advanced = fence.advanceTo(requested);
-    if (!advanced.equals(fence)) {
-      fence = advanced;
+    Fence advanced = leadership.fence.advanceTo(requested);
+    if (!advanced.equals(leadership.fence)) {
+      leadership.fence = advanced;
       var applied = new Promise<Unit>();
       fenceApplied = applied;
       leadership.propose(new Effect.AdvanceFence(advanced), () -> applied.complete(Unit.VALUE));

@@ -8,6 +8,7 @@ import io.kindb.partition.lock.LockTable;
 import io.kindb.partition.lock.PendingWrites;
 import io.kindb.partition.lock.RowLockTable;
 import io.kindb.partition.protocol.CascadePriority;
+import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.read.VersionHistory;
@@ -72,6 +73,12 @@ final class Leadership {
   /** For waits that can outlast this leadership. */
   final CallbackScope callbacks = new CallbackScope();
 
+  /**
+   * Includes the changes that are proposed, so that a request is tested in log order. Only {@link
+   * FenceKeeper} assigns it.
+   */
+  Fence fence;
+
   private final Replica replica;
   private final GuardedLoop loop;
   private final Runnable failureHandler;
@@ -88,6 +95,7 @@ final class Leadership {
     this.context = context.withLoop(loop);
     this.replica = replica;
     this.state = state;
+    fence = state.getFence();
     term = replica.getTerm();
     storage = replica.getStorage();
     storage.cacheGroup(getPartitionId());
@@ -262,6 +270,10 @@ final class Leadership {
       }
     }
     return false;
+  }
+
+  boolean isAwaitingRepair(byte[] key) {
+    return fence.isAwaitingRepair(Keys.getRelationId(key));
   }
 
   boolean isLocal(byte[] key) {

@@ -59,7 +59,7 @@ final class ReadHandler {
     if (time == null) {
       return new PartitionResponse.SnapshotUnavailable();
     }
-    PartitionResponse refusal = fence.findReadRefusal(request.tag(), request::streamKeys);
+    PartitionResponse refusal = fence.findReadRefusal(request);
     if (refusal != null) {
       return refusal;
     }
@@ -169,8 +169,7 @@ final class ReadHandler {
     if (!leadership.isActive()) {
       return Promise.of(leadership.createNotLeader());
     }
-    PartitionResponse refusal =
-        request == null ? null : fence.findReadRefusal(request.tag(), request::streamKeys);
+    PartitionResponse refusal = request == null ? null : fence.findReadRefusal(request);
     if (refusal != null) {
       return Promise.of(refusal);
     }

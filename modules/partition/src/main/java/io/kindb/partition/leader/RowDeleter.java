@@ -246,7 +246,9 @@ final class RowDeleter {
 
   /** Returns the first entries that are left to the driver. The row's lock excludes new entries. */
   private EntryPage processRange(Edge edge, byte[] prefix, int depth) {
-    if (rangeAccess == RangeAccess.NONE || !leadership.isLocal(prefix)) {
+    if (rangeAccess == RangeAccess.NONE
+        || !leadership.isLocal(prefix)
+        || leadership.isAwaitingRepair(prefix)) {
       return EntryPage.UNREAD;
     }
     if (rangeAccess == RangeAccess.LOCAL_STEPS && edge.isColocated() && hasBudget()) {

@@ -1,7 +1,6 @@
 package io.kindb.partition.leader;
 
 import io.kindb.catalog.Schema;
-import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -60,7 +59,7 @@ final class StepHandler {
   }
 
   Promise<PartitionResponse> applySteps(PartitionRequest.ApplySteps request) {
-    PartitionResponse refusal = fence.findRefusal(new FenceTag(request.catalogVersion(), true));
+    PartitionResponse refusal = fence.findStepRefusal(request);
     Schema schema = leadership.context.schemas().findSchema(request.catalogVersion());
     if (refusal != null || schema == null) {
       return Promise.of(refusal != null ? refusal : new PartitionResponse.PartitionBehind());

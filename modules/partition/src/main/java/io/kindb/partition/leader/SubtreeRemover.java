@@ -110,6 +110,7 @@ final class SubtreeRemover {
               // Only steps wait for row locks.
               if (!isDrained
                   || fence.hasAcceptedVersionAbove(catalogVersion)
+                  || leadership.fence.hasPendingRepair()
                   || leadership.rowLocks.hasLockedKey(leadership::isClosed)) {
                 return Promise.done();
               }

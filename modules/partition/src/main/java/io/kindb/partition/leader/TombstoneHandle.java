@@ -39,6 +39,9 @@ public interface TombstoneHandle {
   /** Returns whether the removal of further entries has to wait. */
   boolean isRemovalBacklogged();
 
+  /** Returns whether the entries under {@code prefix}, in this partition, may not be read yet. */
+  boolean isAwaitingRepair(byte[] prefix);
+
   /** Reports an exception of the driver, and has a new leader start the work again. */
   void restartLeadership(RuntimeException defect);
 

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *     recorded
  * @param completedIdBound the relations with lower ids were created by jobs that have ended
  * @param incompleteIds the relations that may lack data, since the partition has lost versions
+ * @param repairedIdBound the incomplete relations with lower ids have all rows and reverse-index
+ *     entries that can be recovered
  */
 public record Fence(
     long minStepVersion,
@@ -24,7 +26,8 @@ public record Fence(
     long installedVersion,
     @Since(4) long completedVersion,
     @Since(4) int completedIdBound,
-    @Since(4) List<IdRange> incompleteIds) {
+    @Since(4) List<IdRange> incompleteIds,
+    @Since(4) int repairedIdBound) {
   public static final Fence INITIAL = new Fence(1, 1, 1);
 
   /** The relation ids in {@code [startId, endId)}. */
@@ -35,16 +38,40 @@ public record Fence(
   }
 
   public Fence(long minStepVersion, long minTransactionVersion, long installedVersion) {
-    this(minStepVersion, minTransactionVersion, installedVersion, 0, 0, List.of());
+    this(minStepVersion, minTransactionVersion, installedVersion, 0, 0, List.of(), 0);
   }
 
   public Fence withCompletion(long version, int idBound) {
     return new Fence(
-        minStepVersion, minTransactionVersion, installedVersion, version, idBound, incompleteIds);
+        minStepVersion,
+        minTransactionVersion,
+        installedVersion,
+        version,
+        idBound,
+        incompleteIds,
+        repairedIdBound);
   }
 
   public Fence withIncompleteIds(IdRange range) {
-    return advanceTo(new Fence(0, 0, 0, 0, 0, List.of(range)));
+    return advanceTo(new Fence(0, 0, 0, 0, 0, List.of(range), 0));
+  }
+
+  /** Returns the least fence that records this one's incomplete relations as repaired. */
+  public Fence createRepairedFence() {
+    int idBound = incompleteIds.stream().mapToInt(IdRange::endId).max().orElse(0);
+    return new Fence(0, 0, 0, 0, 0, List.of(), idBound);
+  }
+
+  public boolean hasPendingRepair() {
+    return !incompleteIds.isEmpty()
+        && incompleteIds.stream().anyMatch(range -> range.endId() > repairedIdBound);
+  }
+
+  /** Returns whether a cascade could miss rows or entries of {@code relationId} that are stored. */
+  public boolean isAwaitingRepair(int relationId) {
+    return !incompleteIds.isEmpty()
+        && relationId >= repairedIdBound
+        && incompleteIds.stream().anyMatch(range -> range.containsId(relationId));
   }
 
   /**
@@ -73,6 +100,7 @@ public record Fence(
         Math.max(installedVersion, other.installedVersion),
         Math.max(completedVersion, other.completedVersion),
         Math.max(completedIdBound, other.completedIdBound),
-        Stream.concat(incompleteIds.stream(), other.incompleteIds.stream()).distinct().toList());
+        Stream.concat(incompleteIds.stream(), other.incompleteIds.stream()).distinct().toList(),
+        Math.max(repairedIdBound, other.repairedIdBound));
   }
 }
