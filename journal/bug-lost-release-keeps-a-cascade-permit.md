@@ -1,11 +1,14 @@
-# A lost release keeps a cascade permit for 60 s (open)
+# A lost release kept a cascade permit for 60 s
 
 **Found by** an independent model tester of the fixes of cascades.
 
 **Symptom.** After a series of node faults, large deletes stalled for 27 to 38 s. Three runs with one restart each did not repeat that.
 
-**Cause.** Probably the lease: a holder that fails before its release arrives keeps its permit for 60 s. The simulator shows such a stall when releases are lost. The tester's run was not traced.
+**Cause.** Only a release or the end of the lease removed a holder. A release is lost if its sender fails, and a delayed renewal can undo it. The simulator shows such a stall. The tester's run was not traced.
 
-**Not fixed.** The lease covers the election of a root's next leader. A shorter one would admit further large deletes during an outage, and was not tried.
+**Fix.** The permit table asks a partition that has not renewed for 2 s, and removes it if its leader has no vote or root with that permit. A gateway has no successor, so its lease is 10 s.
+A shorter lease for partitions would admit further large deletes during an outage.
 
-**Test.** `CascadePermitTest.lostReleasesDoNotDelayADeleteOnAnIdleCluster` is expected to fail.
+**Cost.** One more request in version 4. A gateway that is paused for over 10 s between its grant and its commit lets one more large delete start.
+
+**Test.** `CascadePermitTest.lostReleasesDoNotDelayADeleteOnAnIdleCluster`, and `CascadePermitTableTest`.

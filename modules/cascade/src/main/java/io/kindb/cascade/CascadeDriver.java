@@ -8,6 +8,7 @@ import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit.Action;
+import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
@@ -85,6 +86,19 @@ public final class CascadeDriver implements CascadeExecutor {
     long timeoutMillis =
         action == Action.RELEASE ? PERMIT_RELEASE_TIMEOUT_MILLIS : PERMIT_REQUEST_TIMEOUT_MILLIS;
     return CascadePermitClient.sendAction(gateway, age, partitionId, action, timeoutMillis)
+        .recover(_ -> Promise.of(false));
+  }
+
+  @Override
+  public Promise<Boolean> confirmPermitRelease(TransactionId age, int partitionId) {
+    return gateway
+        .router()
+        .send(
+            partitionId,
+            new PartitionRequest.ConfirmPermitRelease(age),
+            gateway.loop().getMonotonicMillis() + PERMIT_REQUEST_TIMEOUT_MILLIS)
+        .reportDefect(gateway.loop(), "a request to the holder of a cascade permit")
+        .map(response -> response instanceof PartitionResponse.Done)
         .recover(_ -> Promise.of(false));
   }
 

@@ -267,6 +267,11 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   }
 
   @Override
+  public Promise<Boolean> confirmPermitRelease(TransactionId age, int partitionId) {
+    throw new AssertionError("the small cascade of age=%s needs no permit".formatted(age));
+  }
+
+  @Override
   public boolean isLeaderMissing(int partitionId) {
     return false;
   }

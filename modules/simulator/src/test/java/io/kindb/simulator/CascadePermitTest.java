@@ -110,7 +110,6 @@ class CascadePermitTest {
   }
 
   @Test
-  @ExpectedFailure("a permit whose release is lost counts until its lease of 60 s ends")
   void lostReleasesDoNotDelayADeleteOnAnIdleCluster() {
     IntStream.range(0, 3).forEach(id -> createWorkspace(id, 100, 34_000));
     simulation.setCallDelay(

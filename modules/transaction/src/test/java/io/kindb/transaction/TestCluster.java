@@ -249,6 +249,11 @@ final class TestCluster {
       }
 
       @Override
+      public Promise<Boolean> confirmPermitRelease(TransactionId age, int partitionId) {
+        return driver.confirmPermitRelease(age, partitionId);
+      }
+
+      @Override
       public long getMinBudgetBytes() {
         return Long.MAX_VALUE;
       }

@@ -55,6 +55,12 @@ public interface CascadeExecutor {
   Promise<Boolean> updatePermit(
       TransactionId age, int partitionId, UpdateCascadePermit.Action action);
 
+  /**
+   * Yields whether {@code partitionId} is known to need the permit of {@code age} no longer. Never
+   * fails.
+   */
+  Promise<Boolean> confirmPermitRelease(TransactionId age, int partitionId);
+
   /** Returns whether this event loop's last request to {@code partitionId} found no leader. */
   boolean isLeaderMissing(int partitionId);
 

@@ -2,7 +2,8 @@ package io.kindb.partition.leader;
 
 import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
 import io.kindb.partition.protocol.TransactionId;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -12,10 +13,17 @@ import java.util.TreeMap;
  * transaction is served first. It is not replicated: a new leader learns it from the next renewals.
  */
 final class CascadePermitTable {
-  private static final long WAITER_LEASE_MILLIS = 10_000;
+  /** A partition that last renewed the permit of {@code age} at {@code renewalMillis}. */
+  record OverdueHolder(TransactionId age, int partitionId, long renewalMillis) {}
+
+  /** For waiters and gateways, which have no successor that could renew the lease. */
+  private static final long SHORT_LEASE_MILLIS = 10_000;
 
   /** Covers the election of the next leader of a root, which continues the renewals. */
-  private static final long HOLDER_LEASE_MILLIS = 60_000;
+  private static final long PARTITION_LEASE_MILLIS = 60_000;
+
+  /** A partition without a renewal for this long is asked, at this interval, about its release. */
+  private static final long OVERDUE_MILLIS = 2_000;
 
   /** A new leader grants nothing until the holders have had this long to renew. */
   private static final long RECOVERY_MILLIS = 3_000;
@@ -26,14 +34,21 @@ final class CascadePermitTable {
   private static final long EXPIRY_CHECK_INTERVAL_MILLIS = 100;
 
   private static final class Lease {
-    final Map<Integer, Long> renewalMillisByHolderId = new HashMap<>();
+    final Map<Integer, Long> renewalMillisByHolderId = new TreeMap<>();
     boolean granted;
     long grantMillis;
+
+    long getDurationMillis(int holderId) {
+      return granted && holderId != UpdateCascadePermit.GATEWAY_HOLDER_ID
+          ? PARTITION_LEASE_MILLIS
+          : SHORT_LEASE_MILLIS;
+    }
   }
 
   private final SortedMap<TransactionId, Lease> leasesByAge = new TreeMap<>();
   private final long startMillis;
   private long nextExpiryCheckMillis = Long.MIN_VALUE;
+  private long nextOverdueCheckMillis = Long.MIN_VALUE;
 
   CascadePermitTable(long startMillis) {
     this.startMillis = startMillis;
@@ -46,10 +61,7 @@ final class CascadePermitTable {
 
   /** Returns whether the transaction of {@code request} holds a permit afterwards. */
   boolean updatePermit(UpdateCascadePermit request, long nowMillis) {
-    if (nowMillis >= nextExpiryCheckMillis) {
-      nextExpiryCheckMillis = nowMillis + EXPIRY_CHECK_INTERVAL_MILLIS;
-      removeExpiredHolders(nowMillis);
-    }
+    removeExpiredHolders(nowMillis);
     Lease lease = leasesByAge.computeIfAbsent(request.age(), _ -> new Lease());
     if (request.action() == UpdateCascadePermit.Action.RELEASE) {
       lease.renewalMillisByHolderId.remove(request.holderId());
@@ -69,10 +81,49 @@ final class CascadePermitTable {
     return lease.granted;
   }
 
+  /**
+   * Returns the holders that are due to be asked about their release. A release can be lost with
+   * its sender, or be followed by a delayed renewal.
+   */
+  List<OverdueHolder> pollOverdueHolders(long nowMillis) {
+    if (leasesByAge.isEmpty() || nowMillis < nextOverdueCheckMillis) {
+      return List.of();
+    }
+    nextOverdueCheckMillis = nowMillis + OVERDUE_MILLIS;
+    removeExpiredHolders(nowMillis);
+    var holders = new ArrayList<OverdueHolder>();
+    leasesByAge.forEach(
+        (age, lease) ->
+            lease.renewalMillisByHolderId.forEach(
+                (holderId, renewalMillis) -> {
+                  if (holderId != UpdateCascadePermit.GATEWAY_HOLDER_ID
+                      && nowMillis - renewalMillis >= OVERDUE_MILLIS) {
+                    holders.add(new OverdueHolder(age, holderId, renewalMillis));
+                  }
+                }));
+    return holders;
+  }
+
+  /** Removes {@code holder}, unless it has renewed its lease since it was overdue. */
+  void removeHolder(OverdueHolder holder) {
+    Lease lease = leasesByAge.get(holder.age);
+    if (lease != null
+        && lease.renewalMillisByHolderId.remove(holder.partitionId, holder.renewalMillis)
+        && lease.renewalMillisByHolderId.isEmpty()) {
+      leasesByAge.remove(holder.age);
+    }
+  }
+
   private void removeExpiredHolders(long nowMillis) {
+    if (nowMillis < nextExpiryCheckMillis) {
+      return;
+    }
+    nextExpiryCheckMillis = nowMillis + EXPIRY_CHECK_INTERVAL_MILLIS;
     for (Lease lease : leasesByAge.values()) {
-      long leaseMillis = lease.granted ? HOLDER_LEASE_MILLIS : WAITER_LEASE_MILLIS;
-      lease.renewalMillisByHolderId.values().removeIf(millis -> nowMillis - millis > leaseMillis);
+      lease
+          .renewalMillisByHolderId
+          .entrySet()
+          .removeIf(entry -> nowMillis - entry.getValue() > lease.getDurationMillis(entry.getKey()));
     }
     leasesByAge.values().removeIf(lease -> lease.renewalMillisByHolderId.isEmpty());
   }

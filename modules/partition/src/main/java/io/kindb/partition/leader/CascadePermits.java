@@ -73,6 +73,11 @@ final class CascadePermits {
     }
   }
 
+  /** Returns whether a verdict, vote or root of this leader holds the permit of {@code age}. */
+  boolean holdsPermit(TransactionId age) {
+    return referenceCountsByAge.containsKey(age);
+  }
+
   void handleTick() {
     long nowMillis = loop.getMonotonicMillis();
     endChecks(nowMillis);
@@ -131,7 +136,7 @@ final class CascadePermits {
   }
 
   private void releaseIfUnreferenced(TransactionId age) {
-    if (!referenceCountsByAge.containsKey(age)) {
+    if (!holdsPermit(age)) {
       executor.updatePermit(age, partitionId, Action.RELEASE);
     }
   }

@@ -120,10 +120,24 @@ public final class PartitionLeader {
     participant.handleTimeouts(Network.NO_NODE);
     tombstones.handleTick();
     leadership.cascadePermits.handleTick();
+    permitTable.pollOverdueHolders(leadership.getMonotonicMillis()).forEach(this::removeIfReleased);
     sweeper.sweepIfDue();
     staleEntries.forgetIfDue();
     steps.resumePausedTasks();
     leadership.flushProposals();
+  }
+
+  private void removeIfReleased(CascadePermitTable.OverdueHolder holder) {
+    leadership
+        .context
+        .cascadeExecutor()
+        .confirmPermitRelease(holder.age(), holder.partitionId())
+        .onValue(
+            isReleased -> {
+              if (isReleased) {
+                permitTable.removeHolder(holder);
+              }
+            });
   }
 
   public StaleEntryQueue getStaleEntries() {
@@ -195,6 +209,7 @@ public final class PartitionLeader {
               permitTable.updatePermit(update, leadership.getMonotonicMillis())
                   ? PartitionResponse.DONE
                   : new PartitionResponse.TimedOut());
+      case PartitionRequest.ConfirmPermitRelease(TransactionId age) -> confirmPermitRelease(age);
       case PartitionRequest.SampleEntries sample -> sampleEntries(sample);
       case PartitionRequest.AcquireLocks acquire ->
           dispatchAfterLoading(
@@ -221,6 +236,17 @@ public final class PartitionLeader {
       case PartitionRequest.Unpin _, PartitionRequest.GetChecksum _ ->
           throw new AssertionError("request=%s needs no leader".formatted(request));
     };
+  }
+
+  /** An inherited vote holds its permit only once its roots are applied. */
+  private Promise<PartitionResponse> confirmPermitRelease(TransactionId age) {
+    return participant
+        .awaitPreparedDeletes()
+        .then(
+            _ ->
+                leadership.cascadePermits.holdsPermit(age)
+                    ? Promise.of(new PartitionResponse.TimedOut())
+                    : leadership.confirmResponse(PartitionResponse.DONE));
   }
 
   private Promise<PartitionResponse> sampleEntries(PartitionRequest.SampleEntries request) {

@@ -443,6 +443,14 @@ public sealed interface PartitionRequest {
   }
 
   /**
+   * Asks a holder of the permit of {@code age} that has stopped renewing it. Yields {@code Done} if
+   * no vote or root of the partition needs that permit, or else {@code TimedOut}.
+   */
+  @Tag(67)
+  @Since(4)
+  record ConfirmPermitRelease(TransactionId age) implements PartitionRequest {}
+
+  /**
    * Counts up to {@code limit} applied entries in {@code [startKey, endKey)} for an estimate. It
    * waits for no lock, and checks neither the fence nor the leadership. Yields {@code EntrySample}.
    */

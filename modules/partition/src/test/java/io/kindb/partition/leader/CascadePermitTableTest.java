@@ -2,9 +2,11 @@ package io.kindb.partition.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.partition.leader.CascadePermitTable.OverdueHolder;
 import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
 import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit.Action;
 import io.kindb.partition.protocol.TransactionId;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CascadePermitTableTest {
@@ -23,7 +25,7 @@ class CascadePermitTableTest {
   @Test
   void permitOfAnEarlierLeaderCountsUntilItsLeaseExpires() {
     assertThat(updatePermit(1, Action.ACQUIRE, 0)).isTrue();
-    assertThat(updatePermit(2, Action.RENEW, 5_000)).isTrue();
+    assertThat(renewForPartition(2, 5_000)).isTrue();
     assertThat(updatePermit(3, Action.ACQUIRE, 61_000)).isFalse();
     assertThat(updatePermit(3, Action.ACQUIRE, 66_000)).isTrue();
   }
@@ -44,6 +46,33 @@ class CascadePermitTableTest {
     assertThat(updatePermit(2, Action.ACQUIRE, 0)).isFalse();
     table.updatePermit(new UpdateCascadePermit(age, 7, Action.RELEASE, 1), 0);
     assertThat(updatePermit(2, Action.ACQUIRE, 0)).isTrue();
+  }
+
+  @Test
+  void permitOfAFailedGatewayExpiresAfter10Seconds() {
+    assertThat(updatePermit(1, Action.ACQUIRE, 0)).isTrue();
+    assertThat(updatePermit(2, Action.ACQUIRE, 9_000)).isFalse();
+    assertThat(updatePermit(2, Action.ACQUIRE, 11_000)).isTrue();
+  }
+
+  @Test
+  void overdueHolderIsRemovedUnlessItHasRenewed() {
+    renewForPartition(1, 0);
+    assertThat(table.pollOverdueHolders(1_000)).isEmpty();
+    List<OverdueHolder> holders = table.pollOverdueHolders(3_000);
+    assertThat(holders).hasSize(1);
+
+    renewForPartition(1, 3_100);
+    holders.forEach(table::removeHolder);
+    assertThat(updatePermit(2, Action.ACQUIRE, 3_200)).isFalse();
+
+    table.pollOverdueHolders(6_000).forEach(table::removeHolder);
+    assertThat(updatePermit(2, Action.ACQUIRE, 6_000)).isTrue();
+  }
+
+  private boolean renewForPartition(int age, long nowMillis) {
+    return table.updatePermit(
+        new UpdateCascadePermit(TransactionId.createLocal(age), 7, Action.RENEW, 1), nowMillis);
   }
 
   private boolean updatePermit(int age, Action action, long nowMillis) {
