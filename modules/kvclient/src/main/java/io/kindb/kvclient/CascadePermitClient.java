@@ -86,6 +86,21 @@ public final class CascadePermitClient {
             outcome ->
                 outcome instanceof CommitOutcome.Aborted aborted
                         && aborted.reason() == AbortReason.CASCADE_PERMIT_REQUIRED
+                    ? runAfterRefusal(request, attempt, cancellationCheck)
+                    : Promise.of(outcome));
+  }
+
+  /** The refusing partition may have most of the descendants of a small delete. */
+  private Promise<CommitOutcome> runAfterRefusal(
+      CommitRequest request, Supplier<Promise<CommitOutcome>> attempt, Runnable cancellationCheck) {
+    if (!request.favorRefusingPartition()) {
+      return runWithPermit(request, attempt, cancellationCheck);
+    }
+    return attempt
+        .get()
+        .then(
+            outcome ->
+                outcome instanceof CommitOutcome.Aborted
                     ? runWithPermit(request, attempt, cancellationCheck)
                     : Promise.of(outcome));
   }

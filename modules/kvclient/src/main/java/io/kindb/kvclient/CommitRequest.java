@@ -29,6 +29,7 @@ public final class CommitRequest {
   /** The part of a transaction that one partition votes on. */
   record Participant(int partitionId, List<Condition> conditions, List<Write> writes) {}
 
+  private static final int NO_PARTITION = -1;
   private static final int MIN_ENCODED_WRITE_COUNT = 512;
   private static final Codec<Condition> CONDITION_CODEC = RecordCodec.create(Condition.class);
   private static final Codec<Write> WRITE_CODEC = RecordCodec.create(Write.class);
@@ -44,6 +45,8 @@ public final class CommitRequest {
   private boolean outcomeAwaited;
   private boolean cascadeAwaited;
   private boolean hasCascadePermit;
+  private int refusingPartitionId = NO_PARTITION;
+  private int favoredPartitionId = NO_PARTITION;
 
   public CommitRequest(FenceTag tag) {
     this(tag, WorkClass.FOREGROUND);
@@ -149,8 +152,34 @@ public final class CommitRequest {
     return hasCascadePermit;
   }
 
-  /** Returns the {@code deletingPartitionCount} of the prepare for {@code partitionId}. */
-  int countDeletingPartitions(int partitionId) {
+  /** Records the participant whose size estimate has refused the last attempt. */
+  void recordPermitRefusal(int partitionId) {
+    refusingPartitionId = partitionId;
+  }
+
+  /**
+   * Gives the participant of {@link #recordPermitRefusal} half of the steps that need no permit,
+   * and the others equal parts of the rest. Returns false if that does not increase its part.
+   */
+  boolean favorRefusingPartition() {
+    if (favoredPartitionId != NO_PARTITION || countDeletingPartitions(refusingPartitionId) <= 2) {
+      return false;
+    }
+    favoredPartitionId = refusingPartitionId;
+    return true;
+  }
+
+  /** Returns the {@code estimateFactor} of the prepare for {@code partitionId}. */
+  int computeEstimateFactor(int partitionId) {
+    int partitionCount = countDeletingPartitions(partitionId);
+    if (favoredPartitionId == NO_PARTITION || partitionCount <= 1) {
+      return partitionCount;
+    }
+    return partitionId == favoredPartitionId ? 2 : 2 * (partitionCount - 1);
+  }
+
+  /** Counts the participants that delete rows of the same table, the least for several tables. */
+  private int countDeletingPartitions(int partitionId) {
     int minCount = 0;
     for (IntSet partitionIds : deletingPartitionIdsByTableId.values()) {
       if (partitionIds.contains(partitionId) && (minCount == 0 || partitionIds.size() < minCount)) {

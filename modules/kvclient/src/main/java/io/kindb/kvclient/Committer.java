@@ -32,8 +32,8 @@ public final class Committer {
   /** With the timeout of the prepare, this stays within an overloaded partition's retention. */
   private static final long VOTE_RECOVERY_MILLIS = 15_000;
 
-  /** The cluster version that added {@link Prepare#deletingPartitionCount}. */
-  private static final int MIN_DELETING_COUNT_VERSION = 4;
+  /** The cluster version that added {@link Prepare#estimateFactor}. */
+  private static final int MIN_ESTIMATE_FACTOR_VERSION = 4;
 
   private final EventLoop loop;
   private final NodeRuntime runtime;
@@ -147,9 +147,9 @@ public final class Committer {
               resolved,
               request.isCascadeAwaited() && participantIds.length == 1,
               request.hasCascadePermit(),
-              runtime.getClusterVersion().getActive() < MIN_DELETING_COUNT_VERSION
+              runtime.getClusterVersion().getActive() < MIN_ESTIMATE_FACTOR_VERSION
                   ? 0
-                  : request.countDeletingPartitions(participant.partitionId()));
+                  : request.computeEstimateFactor(participant.partitionId()));
       Promise<PartitionResponse> vote =
           router.send(participant.partitionId(), prepare, request.getWorkClass());
       vote.onComplete(
@@ -180,6 +180,9 @@ public final class Committer {
       }
       responseCount++;
       if (response instanceof PartitionResponse.Aborted(AbortReason reason, int conditionIndex)) {
+        if (reason == AbortReason.CASCADE_PERMIT_REQUIRED) {
+          request.recordPermitRefusal(participant.partitionId());
+        }
         abort(
             participant,
             new CommitOutcome.Aborted(

@@ -89,6 +89,6 @@ class PreparedBudgetTest extends PartitionTestBase {
         first.resolved(),
         first.awaitsCascade(),
         /* hasCascadePermit= */ false,
-        /* deletingPartitionCount= */ 0);
+        /* estimateFactor= */ 0);
   }
 }

@@ -149,6 +149,6 @@ class RowLockProtocolTest extends PartitionTestBase {
         request.resolved(),
         request.awaitsCascade(),
         /* hasCascadePermit= */ false,
-        /* deletingPartitionCount= */ 0);
+        /* estimateFactor= */ 0);
   }
 }

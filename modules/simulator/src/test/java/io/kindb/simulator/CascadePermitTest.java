@@ -126,17 +126,35 @@ class CascadePermitTest {
   }
 
   @Test
-  @ExpectedFailure("a partition assumes that all others have as many descendants as its roots")
   void smallDeleteWithAnUnevenTreeNeedsNoPermit() {
+    assertThat(deleteUnevenTree(1, 5_000)).isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+  }
+
+  @Test
+  void largeDeleteWithAnUnevenTreeNeedsAPermit() {
+    assertThat(deleteUnevenTree(1, 34_000)).isEqualTo(SqlState.QUERY_CANCELED);
+  }
+
+  @Test
+  @ExpectedFailure("only one partition gets a larger part of the steps that need no permit")
+  void smallDeleteWithSeveralLargeBranchesNeedsNoPermit() {
+    assertThat(deleteUnevenTree(3, 5_000)).isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+  }
+
+  /** Deletes 100 projects while no permit is free. {@code branchCount} of them have more tasks. */
+  private SqlState deleteUnevenTree(int branchCount, int extraTaskCount) {
     IntStream.range(0, 2).forEach(id -> createWorkspace(id, 100, 34_000));
     createWorkspace(2, 100, 2_000);
-    connection.query("INSERT INTO tasks SELECT -n, 200 FROM generate_series(1, 5000) n");
+    for (int offset = 0; offset < branchCount * extraTaskCount; offset += 1_000) {
+      connection.query(
+          "INSERT INTO tasks SELECT -n - %d, 200 + n %% %d FROM generate_series(1, 1000) n"
+              .formatted(offset, branchCount));
+    }
     blockSteps();
     IntStream.range(0, 2).forEach(id -> simulation.await(startDelete(id, 0)).requireSuccess());
     connection.query("SET cascade_wait = 0; SET statement_timeout = 5000");
 
-    assertThat(connection.awaitResult("DELETE FROM projects WHERE workspace_id = 2").getSqlState())
-        .isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+    return connection.awaitResult("DELETE FROM projects WHERE workspace_id = 2").getSqlState();
   }
 
   @ParameterizedTest

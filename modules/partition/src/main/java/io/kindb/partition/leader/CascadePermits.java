@@ -8,6 +8,7 @@ import io.kindb.runtime.Unit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -26,6 +27,8 @@ final class CascadePermits {
   /** A delete's size estimate, and whether it holds a permit. */
   record Verdict(CascadeExecutor.Estimate estimate, boolean hasPermit) {}
 
+  private record CheckId(TransactionId age, int estimateFactor) {}
+
   private static final class SizeCheck {
     final Promise<Verdict> verdict = new Promise<>();
     final Promise<Unit> ended = new Promise<>();
@@ -35,7 +38,7 @@ final class CascadePermits {
   private final EventLoop loop;
   private final CascadeExecutor executor;
   private final int partitionId;
-  private final Map<TransactionId, SizeCheck> checksByAge = new LinkedHashMap<>();
+  private final Map<CheckId, SizeCheck> checksById = new LinkedHashMap<>();
   private final Map<TransactionId, Integer> referenceCountsByAge = new LinkedHashMap<>();
   private long nextRenewalMillis = Long.MIN_VALUE;
 
@@ -50,14 +53,15 @@ final class CascadePermits {
    * once, so that its commit is not sent again.
    */
   Promise<Verdict> requestVerdict(
-      TransactionId age, Supplier<Promise<CascadeExecutor.Estimate>> estimator) {
-    SizeCheck earlier = checksByAge.get(age);
+      TransactionId age, int estimateFactor, Supplier<Promise<CascadeExecutor.Estimate>> estimator) {
+    var checkId = new CheckId(age, estimateFactor);
+    SizeCheck earlier = checksById.get(checkId);
     if (earlier != null) {
       return earlier.verdict;
     }
     var check = new SizeCheck();
     Promise<CascadeExecutor.Estimate> estimate = estimator.get();
-    checksByAge.put(age, check);
+    checksById.put(checkId, check);
     estimate.then(result -> decideVerdict(age, result, check.ended)).forwardTo(check.verdict);
     check.verdict.onValue(
         _ -> check.expiryMillis = loop.getMonotonicMillis() + VERDICT_LIFETIME_MILLIS);
@@ -67,10 +71,7 @@ final class CascadePermits {
   /** Keeps the permit of {@code age} at least until {@code ended}, or the end of the leadership. */
   void holdPermit(TransactionId age, Promise<Unit> ended) {
     addReference(age, ended);
-    SizeCheck check = checksByAge.remove(age);
-    if (check != null) {
-      check.ended.complete(Unit.VALUE);
-    }
+    endChecks((checkId, _) -> checkId.age.equals(age));
   }
 
   /** Returns whether a verdict, vote or root of this leader holds the permit of {@code age}. */
@@ -80,7 +81,7 @@ final class CascadePermits {
 
   void handleTick() {
     long nowMillis = loop.getMonotonicMillis();
-    endChecks(nowMillis);
+    endChecks((_, check) -> check.expiryMillis <= nowMillis);
     if (nowMillis >= nextRenewalMillis) {
       nextRenewalMillis = nowMillis + RENEWAL_INTERVAL_MILLIS;
       for (TransactionId age : List.copyOf(referenceCountsByAge.keySet())) {
@@ -91,15 +92,16 @@ final class CascadePermits {
 
   /** Releases the permits that no vote has used. The others pass to the next leader. */
   void close() {
-    endChecks(Long.MAX_VALUE);
+    endChecks((_, _) -> true);
   }
 
-  private void endChecks(long maxExpiryMillis) {
-    checksByAge
-        .values()
+  private void endChecks(BiPredicate<CheckId, SizeCheck> condition) {
+    checksById
+        .entrySet()
         .removeIf(
-            check -> {
-              if (check.expiryMillis <= maxExpiryMillis) {
+            entry -> {
+              SizeCheck check = entry.getValue();
+              if (condition.test(entry.getKey(), check)) {
                 check.ended.complete(Unit.VALUE);
               }
               return check.ended.isDone();

@@ -183,9 +183,10 @@ final class PrepareEvaluator {
       return Promise.of(new Verdict(Estimate.NONE, /* hasPermit= */ true));
     }
     // One row is no sample of other partitions. A gateway that is still at version 3 sends 0.
-    int partitionCount = tombstones.size() > 1 ? Math.max(1, request.deletingPartitionCount()) : 1;
+    int partitionCount = tombstones.size() > 1 ? Math.max(1, request.estimateFactor()) : 1;
     return leadership.cascadePermits.requestVerdict(
         request.age(),
+        partitionCount,
         () -> context.cascadeExecutor().estimateCascade(tombstones, partitionCount, needsReserve));
   }
 

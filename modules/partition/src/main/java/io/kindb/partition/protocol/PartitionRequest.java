@@ -249,8 +249,8 @@ public sealed interface PartitionRequest {
    * @param awaitsCascade whether {@code Committed} may wait up to {@link #MAX_CASCADE_WAIT_MILLIS}
    *     for the commit's cascade, which saves an {@code AwaitRows}
    * @param hasCascadePermit whether the gateway has waited for a permit for a large cascade
-   * @param deletingPartitionCount the number of participants that delete rows of the same table as
-   *     {@code writes}, the least if there are several tables, or 0 without a delete
+   * @param estimateFactor multiplies the size estimate of this partition's cascade, so that the
+   *     participants share the steps that need no permit; 0 without a delete
    */
   @Tag(6)
   record Prepare(
@@ -264,7 +264,7 @@ public sealed interface PartitionRequest {
       ResolvedRange resolved,
       boolean awaitsCascade,
       @Since(4) boolean hasCascadePermit,
-      @Since(4) int deletingPartitionCount)
+      @Since(4) int estimateFactor)
       implements PartitionRequest {
     /** A later response would count as lost on a relayed call. */
     public static final long MAX_CASCADE_WAIT_MILLIS = 80;
