@@ -77,5 +77,4 @@ Later, 65 cases tried every row of that table on three-node clusters, at about t
 No node exited, each always answered within 2.7 s, and all reservations returned to zero. The slowest refusal took 12.6 s, for a delete that first searched a tree.
 Earlier runs found [a blocked event loop](bug-ddl-of-a-block-blocked-the-event-loop.md) and [a wrong SQLSTATE](bug-statement-competes-with-itself-for-memory.md).
 
-An idle cursor `WITH HOLD` outside a block keeps its reserved memory without a timeout. Others can then get 40001, but a timeout would disconnect clients that 0.2.0 keeps.
-The rows would have to spill to disk, which was not attempted. `SessionMemoryTest.idleHeldCursorsLeaveMemoryForOtherSessions` is expected to fail.
+An idle cursor `WITH HOLD` [keeps its reserved memory](bug-idle-held-cursors-refused-sorts.md) without a timeout.

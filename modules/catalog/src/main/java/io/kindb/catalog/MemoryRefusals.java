@@ -64,6 +64,7 @@ public final class MemoryRefusals {
   private static String describeUse(MemoryClass memoryClass) {
     return switch (memoryClass) {
       case SORTS -> "sorted, hashed and buffered rows";
+      case HELD_RESULTS -> "the held rows of cursors and portals";
       case WRITE_BUFFERS -> "uncommitted writes";
       case SCANS, DUMPS, READS, DISK_QUEUE -> "rows that are read or computed together";
       case SESSIONS -> "prepared statements, settings and savepoints";

@@ -17,6 +17,8 @@ public enum MemoryClass {
   DUMPS(0.0625, true),
   /** The rows that statements sort, hash and buffer. */
   SORTS(0.125, false),
+  /** The rows of cursors and portals that outlast their statement, and may be idle for ever. */
+  HELD_RESULTS(0.125, false),
   /** The uncommitted writes of this node's clients. */
   WRITE_BUFFERS(0.375, false),
   /** The prepared statements, settings and savepoints of this node's sessions. */

@@ -174,9 +174,19 @@ class SessionMemoryTest extends MemoryTestBase {
   }
 
   @Test
-  @ExpectedFailure("held rows stay in the memory for sorts, without a timeout or a spill to disk")
   void idleHeldCursorsLeaveMemoryForOtherSessions() {
-    String query = "SELECT repeat('x', 10000) || g FROM generate_series(1, 300) g ORDER BY 1";
+    verifySuccessBesideIdleCursors(
+        "SELECT repeat('x', 10000) || g FROM generate_series(1, 300) g ORDER BY 1");
+  }
+
+  @Test
+  @ExpectedFailure("held rows stay in memory, without a timeout or a spill to disk")
+  void idleHeldCursorsLeaveMemoryForOtherHeldCursors() {
+    verifySuccessBesideIdleCursors(
+        "BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT repeat('x', 10000) || g FROM generate_series(1, 300) g; COMMIT; CLOSE c");
+  }
+
+  private void verifySuccessBesideIdleCursors(String query) {
     for (String name : List.of("a", "b")) {
       client.executeQuery(
           "BEGIN; DECLARE %s CURSOR WITH HOLD FOR SELECT repeat('x', 10000) || g FROM generate_series(1, 700) g; COMMIT"

@@ -57,7 +57,7 @@ final class HoldableRows implements RowSource {
    */
   Promise<Unit> holdRows(MemoryBudget budget) {
     if (heldMemory == null) {
-      heldMemory = budget.createReservation(MemoryClass.SORTS);
+      heldMemory = budget.createReservation(MemoryClass.HELD_RESULTS);
     }
     MemoryReservation memory = heldMemory;
     return Promise.repeatWhile(
