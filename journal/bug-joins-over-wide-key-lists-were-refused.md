@@ -8,7 +8,7 @@
 
 **Fix.** After a refusal, the join drops the lists of its window and reads them one at a time, unless the statement has side effects. **Cost:** those rows are read twice.
 
-**Open.** One list is still read whole, so the self-join is refused. No fix was attempted; it needs lookups that return only the first rows.
+The self-join was still refused, since one list was read whole. Now a list is read in parts of a quarter of the share. A smaller list is one batch, as before.
 
-**Test.** In `OperatorMemoryTest`, `joinReadsWideKeyListsOneAtATimeAfterARefusal` failed before the fix, and `selfJoinReadsAKeyListOfWideRowsInParts` is expected to fail.
-So is `statementThatCompetesOnlyWithItselfIsNotToldToRetry`, which now has its lookup in a lateral subquery, where nothing is read again.
+**Test.** In `OperatorMemoryTest`, `joinReadsWideKeyListsOneAtATimeAfterARefusal` and `selfJoinReadsAKeyListOfWideRowsInParts` failed before their fixes.
+`keyListOfWideRowsMergesOwnWritesIntoItsParts` and `partsOfAKeyListReadOneSnapshot` check the results of a list in parts.

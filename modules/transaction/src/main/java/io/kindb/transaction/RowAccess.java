@@ -35,6 +35,9 @@ public interface RowAccess {
   /** Reads rows by primary key. The result has the order of the keys, with null for no row. */
   Promise<List<@Nullable Row>> getRows(TableSchema table, List<@Nullable Object[]> keyValues);
 
+  /** As {@link #getRows}, but for only the first keys, and at least one, if the rows are large. */
+  Promise<List<@Nullable Row>> getFirstRows(TableSchema table, List<@Nullable Object[]> keyValues);
+
   /** Opens a cursor. It needs no closing: it ends with the attempt. */
   RowCursor scanRows(ScanRange range);
 

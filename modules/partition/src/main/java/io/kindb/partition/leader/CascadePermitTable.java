@@ -123,7 +123,8 @@ final class CascadePermitTable {
       lease
           .renewalMillisByHolderId
           .entrySet()
-          .removeIf(entry -> nowMillis - entry.getValue() > lease.getDurationMillis(entry.getKey()));
+          .removeIf(
+              entry -> nowMillis - entry.getValue() > lease.getDurationMillis(entry.getKey()));
     }
     leasesByAge.values().removeIf(lease -> lease.renewalMillisByHolderId.isEmpty());
   }

@@ -53,7 +53,9 @@ final class CascadePermits {
    * once, so that its commit is not sent again.
    */
   Promise<Verdict> requestVerdict(
-      TransactionId age, int estimateFactor, Supplier<Promise<CascadeExecutor.Estimate>> estimator) {
+      TransactionId age,
+      int estimateFactor,
+      Supplier<Promise<CascadeExecutor.Estimate>> estimator) {
     var checkId = new CheckId(age, estimateFactor);
     SizeCheck earlier = checksById.get(checkId);
     if (earlier != null) {

@@ -84,13 +84,29 @@ class OperatorMemoryTest extends MemoryTestBase {
   }
 
   @Test
-  @ExpectedFailure("the budget does not know that the competing reservations have one owner")
   void statementThatCompetesOnlyWithItselfIsNotToldToRetry() {
     client.executeQuery("CREATE TABLE files (id int PRIMARY KEY, body text)");
     client.executeQuery("INSERT INTO files SELECT generate_series(1, 20), repeat('x', 200000)");
     String sql =
         "SELECT sum(length(body)) FROM members, LATERAL (SELECT body FROM files WHERE id IN (%s) OFFSET 0) f WHERE project_id < 65"
             .formatted(formatList("user_id + %d", 20));
+
+    assertThat(
+            Optional.ofNullable(
+                    catchThrowableOfType(SqlException.class, () -> client.executeQuery(sql)))
+                .map(SqlException::getSqlState))
+        .isNotEqualTo(Optional.of(SqlState.SERIALIZATION_FAILURE));
+  }
+
+  @Test
+  @ExpectedFailure("the budget does not know that the competing reservations have one owner")
+  void blockThatCompetesOnlyWithItsOwnCursorsIsNotToldToRetry() {
+    String sql =
+        IntStream.range(0, 3)
+            .mapToObj(
+                "DECLARE c%d CURSOR FOR SELECT repeat('x', 10000) || g FROM generate_series(1, 600) g ORDER BY 1; FETCH c%<d"
+                    ::formatted)
+            .collect(Collectors.joining(";", "BEGIN;", ""));
 
     assertThat(
             Optional.ofNullable(
@@ -165,17 +181,46 @@ class OperatorMemoryTest extends MemoryTestBase {
   }
 
   @Test
-  @ExpectedFailure("a lookup holds the rows of up to 1,024 keys together, whatever their size")
   void selfJoinReadsAKeyListOfWideRowsInParts() {
-    client.executeQuery("CREATE TABLE files (id int PRIMARY KEY, body text)");
-    for (int id = 1; id <= 16; id++) {
-      client.executeQuery("INSERT INTO files VALUES (%d, repeat('x', 1000000))".formatted(id));
-    }
+    createWideFiles(16);
     String sql =
         "SELECT sum(length(a.body) + length(b.body)) FROM files a JOIN files b USING (id) WHERE a.id IN (%s)"
             .formatted(formatList("%d", 16));
 
-    assertThat(catchThrowableOfType(SqlException.class, () -> client.executeQuery(sql))).isNull();
+    assertThat(client.queryValue(sql)).isEqualTo("32000000");
+  }
+
+  @Test
+  void keyListOfWideRowsMergesOwnWritesIntoItsParts() {
+    createWideFiles(40);
+    client.executeQuery(
+        """
+        BEGIN; DELETE FROM files WHERE id IN (1, 7, 8); UPDATE files SET body = '' WHERE id IN (2, 9, 40);
+        INSERT INTO files VALUES (42, '')""");
+
+    assertThat(
+            client.queryValue(
+                "SELECT string_agg(id || ':' || sign(length(body)), ',') FROM files WHERE id IN (%s)"
+                    .formatted(formatList("%d", 45))))
+        .isEqualTo(
+            IntStream.rangeClosed(2, 42)
+                .filter(id -> !List.of(7, 8, 41).contains(id))
+                .mapToObj(id -> id + (List.of(2, 9, 40, 42).contains(id) ? ":0" : ":1"))
+                .collect(Collectors.joining(",")));
+  }
+
+  @Test
+  void partsOfAKeyListReadOneSnapshot() {
+    createWideFiles(20);
+    client.executeQuery(
+        "BEGIN; DECLARE parts CURSOR FOR SELECT length(body), body FROM files WHERE id IN (%s); FETCH 1 FROM parts"
+            .formatted(formatList("%d", 20)));
+    other.executeQuery("DELETE FROM files WHERE id > 17");
+    simulation.runFor(30_000);
+
+    client.executeQuery("FETCH ALL FROM parts");
+
+    assertThat(client.rows).hasSize(19);
   }
 
   @Test
@@ -270,6 +315,13 @@ class OperatorMemoryTest extends MemoryTestBase {
             IntStream.rangeClosed(1, 7400)
                 .mapToObj(id -> String.valueOf(order.endsWith("DESC") ? 7401 - id : id))
                 .collect(Collectors.joining(",")));
+  }
+
+  private void createWideFiles(int rowCount) {
+    client.executeQuery("CREATE TABLE files (id int PRIMARY KEY, body text)");
+    for (int id = 1; id <= rowCount; id++) {
+      client.executeQuery("INSERT INTO files VALUES (%d, repeat('x', 1000000))".formatted(id));
+    }
   }
 
   private long measureSimulatedMillis(String sql) {

@@ -2,10 +2,12 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.MemoryRefusals;
+import io.kindb.catalog.Row;
 import io.kindb.catalog.Table;
 import io.kindb.runtime.Promise;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads rows by their whole primary key, many keys in one request. */
@@ -48,15 +50,67 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
                       .recordProgress(chunk.size())
                       .map(_ -> openKeys(frame, path, source, chunk))));
     }
-    Promise<List<@Nullable Object[]>> batch =
-        frame.getRowAccess().getRows(source.table(), keys).map(source::convertRows);
+    var holder = new Object();
     return RowSource.defer(
-        batch.map(
-            rows ->
-                frame.holdUntilEnd(
-                    RowSource.ofBatch(Promise.of(rows)),
-                    path,
-                    HeapSizes.estimateBatchBytes(rows))));
+        readRows(frame, holder, source, keys, frame.getMaxMergedBytes())
+            .andFinally(() -> frame.holdBatch(holder, null, 0))
+            .map(storedRows -> createSource(frame, path, source, keys, storedRows)));
+  }
+
+  /** Returns {@code firstRows}, and then the rows of the remaining {@code keys}. */
+  private static RowSource createSource(
+      Frame frame,
+      AccessPath path,
+      TableSource source,
+      List<@Nullable Object[]> keys,
+      List<@Nullable Row> firstRows) {
+    List<@Nullable Object[]> rows = source.convertRows(firstRows);
+    RowSource firstPart =
+        frame.holdUntilEnd(
+            RowSource.ofBatch(Promise.of(rows)), path, HeapSizes.estimateBatchBytes(rows));
+    if (firstRows.size() == keys.size()) {
+      return firstPart;
+    }
+    List<@Nullable Object[]> remainingKeys = keys.subList(firstRows.size(), keys.size());
+    return ConcatenatedSource.<Supplier<RowSource>>of(
+        List.of(() -> firstPart, () -> openKeys(frame, path, source, remainingKeys)),
+        Supplier::get);
+  }
+
+  /**
+   * Yields the rows of the first {@code keys}, until they reach {@code maxBytes}. Between two
+   * reads, {@code holder} reserves them in the memory of the statement.
+   */
+  private static Promise<List<@Nullable Row>> readRows(
+      Frame frame,
+      Object holder,
+      TableSource source,
+      List<@Nullable Object[]> keys,
+      long maxBytes) {
+    var rows = new ArrayList<@Nullable Row>(keys.size());
+    long[] byteCount = {0};
+    return Promise.repeatWhile(
+            () ->
+                frame
+                    .getRowAccess()
+                    .getFirstRows(source.table(), keys.subList(rows.size(), keys.size()))
+                    .map(
+                        firstRows -> {
+                          rows.addAll(firstRows);
+                          if (rows.size() == keys.size()) {
+                            return false;
+                          }
+                          byteCount[0] += estimateBytes(firstRows);
+                          frame.holdBatch(holder, null, byteCount[0]);
+                          return byteCount[0] < maxBytes;
+                        }))
+        .map(_ -> rows);
+  }
+
+  private static long estimateBytes(List<@Nullable Row> rows) {
+    return rows.stream()
+        .mapToLong(row -> row == null ? 0 : HeapSizes.estimateRowBytes(row.values()))
+        .sum();
   }
 
   @Override
@@ -110,17 +164,10 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
       Frame frame, List<List<@Nullable Object[]>> keyLists) {
     var keys = new ArrayList<@Nullable Object[]>();
     keyLists.forEach(keys::addAll);
-    return frame
-        .getRowAccess()
-        .getRows(source.table(), keys)
+    return readRows(frame, source, source, keys, Long.MAX_VALUE)
         .map(
             storedRows -> {
-              frame.holdBatch(
-                  source,
-                  null,
-                  storedRows.stream()
-                      .mapToLong(row -> row == null ? 0 : HeapSizes.estimateRowBytes(row.values()))
-                      .sum());
+              frame.holdBatch(source, null, estimateBytes(storedRows));
               var sources = new ArrayList<RowSource>();
               int start = 0;
               for (List<@Nullable Object[]> keyList : keyLists) {

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,19 @@ public final class RowReader {
 
   /** Reads rows by key. The result has null for a null key and for an absent row. */
   public Promise<List<@Nullable Row>> getRows(TableSchema table, List<byte @Nullable []> rowKeys) {
+    return readRows(table, rowKeys, keys::getRows);
+  }
+
+  /** As {@link #getRows}, but for only the first keys, and at least one, if the rows are large. */
+  public Promise<List<@Nullable Row>> getFirstRows(
+      TableSchema table, List<byte @Nullable []> rowKeys) {
+    return readRows(table, rowKeys, keys::getFirstRows);
+  }
+
+  private Promise<List<@Nullable Row>> readRows(
+      TableSchema table,
+      List<byte @Nullable []> rowKeys,
+      Function<List<byte[]>, Promise<List<StoredRow>>> lookup) {
     @Nullable Row[] rows = new Row[rowKeys.size()];
     var storedKeys = new ArrayList<byte[]>(rows.length);
     int[] positions = new int[rows.length];
@@ -69,14 +83,17 @@ public final class RowReader {
         storedKeys.add(key);
       }
     }
-    return keys.getRows(storedKeys)
+    return lookup
+        .apply(storedKeys)
         .map(
             storedRows -> {
               for (int index = 0; index < storedRows.size(); index++) {
                 rows[positions[index]] =
                     decodeRow(table, storedKeys.get(index), storedRows.get(index).value());
               }
-              return Arrays.asList(rows);
+              return storedRows.size() == storedKeys.size()
+                  ? Arrays.asList(rows)
+                  : Arrays.asList(rows).subList(0, positions[storedRows.size()]);
             });
   }
 

@@ -156,6 +156,19 @@ final class BodyAttempt implements RowAccess {
   @Override
   public Promise<List<@Nullable Row>> getRows(
       TableSchema table, List<@Nullable Object[]> keyValues) {
+    return readRows(table, keyValues, rowKeys -> reader.getRows(table, rowKeys));
+  }
+
+  @Override
+  public Promise<List<@Nullable Row>> getFirstRows(
+      TableSchema table, List<@Nullable Object[]> keyValues) {
+    return readRows(table, keyValues, rowKeys -> reader.getFirstRows(table, rowKeys));
+  }
+
+  private Promise<List<@Nullable Row>> readRows(
+      TableSchema table,
+      List<@Nullable Object[]> keyValues,
+      Function<List<byte @Nullable []>, Promise<List<@Nullable Row>>> lookup) {
     hasQueried = true;
     var rowKeys = new ArrayList<byte @Nullable []>(keyValues.size());
     for (@Nullable Object[] values : keyValues) {
@@ -164,8 +177,7 @@ final class BodyAttempt implements RowAccess {
       rowKeys.add(
           key == null || key.length > Keys.HEADER_LENGTH + Keys.MAX_COLUMNS_LENGTH ? null : key);
     }
-    Promise<List<@Nullable Row>> read =
-        prepareRead(table).then(_ -> reader.getRows(table, rowKeys));
+    Promise<List<@Nullable Row>> read = prepareRead(table).then(_ -> lookup.apply(rowKeys));
     return !isCopySource(table)
         ? read
         : read.map(
