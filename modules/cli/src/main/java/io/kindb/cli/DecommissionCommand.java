@@ -30,9 +30,15 @@ final class DecommissionCommand extends HostCommand {
   @Override
   protected void execute() throws InterruptedException {
     nodeIds.forEach(nodeId -> checkRange("--node", nodeId, 1, Integer.MAX_VALUE));
+    AdminResponse.Status status;
+    try (AdminClient client = openAdminClient()) {
+      status = client.fetchStatus();
+      startDecommission(client, status);
+    }
     try (var client =
         new AdminClient(
-            findRemainingNode(), credentialOptions.readCredentials().clusterSecret().getValue())) {
+            findRemainingNode(status),
+            credentialOptions.readCredentials().clusterSecret().getValue())) {
       var replicaCountsByNodeId = new TreeMap<Integer, Integer>();
       nodeIds.forEach(nodeId -> replicaCountsByNodeId.put(nodeId, -1));
       while (!replicaCountsByNodeId.isEmpty()) {
@@ -62,15 +68,23 @@ final class DecommissionCommand extends HostCommand {
     }
   }
 
-  /** A removed node stops, so it cannot be the one that reports the end. */
-  private NodeAddress findRemainingNode() throws InterruptedException {
-    try (AdminClient client = openAdminClient()) {
-      var status = (AdminResponse.Status) client.send(new AdminRequest.GetStatus());
-      return status.nodes().stream()
-          .filter(node -> !nodeIds.contains(node.nodeId()) && node.state().equals("live"))
-          .map(NodeStatus::address)
-          .min(Comparator.comparing(address -> !address.equals(host)))
-          .orElse(host);
+  /**
+   * Has the cluster accept or refuse the nodes as a set. Before cluster version 4, it decides on
+   * each node at its first poll.
+   */
+  private void startDecommission(AdminClient client, AdminResponse.Status status)
+      throws InterruptedException {
+    if (status.clusterVersion() >= 4) {
+      client.send(new AdminRequest.StartDecommission(nodeIds));
     }
+  }
+
+  /** A removed node stops, so it cannot be the one that reports the end. */
+  private NodeAddress findRemainingNode(AdminResponse.Status status) {
+    return status.nodes().stream()
+        .filter(node -> !nodeIds.contains(node.nodeId()) && node.state().equals("live"))
+        .map(NodeStatus::address)
+        .min(Comparator.comparing(address -> !address.equals(host)))
+        .orElse(host);
   }
 }

@@ -1,8 +1,7 @@
 package io.kindb.cli;
 
 import io.kindb.cli.client.AdminClient;
-import io.kindb.control.AdminRequest;
-import io.kindb.control.AdminResponse;
+import io.kindb.cli.client.CommandException;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.NodeStatus;
 import picocli.CommandLine.Command;
@@ -15,11 +14,13 @@ final class StatusCommand extends HostCommand {
   @Override
   protected void execute() throws InterruptedException {
     try (AdminClient client = openAdminClient()) {
-      var status = (AdminResponse.Status) client.send(new AdminRequest.GetStatus());
+      var status = client.fetchStatus();
       ClusterSettings settings = status.settings();
       printLine(
-          "%d partitions, %d replicas each, %d pending moves",
-          status.partitionCount(), settings.replicaCount(), status.pendingMoveCount());
+          "%d partitions, %d replicas each, %s pending moves",
+          status.partitionCount(),
+          settings.replicaCount(),
+          status.hasMetadataLeader() ? String.valueOf(status.pendingMoveCount()) : "unknown");
       printLine(
           "At most %d moves a minute; a node is replaced after %d s of silence",
           settings.movesPerMinute(), settings.deadNodeTimeoutSeconds());
@@ -54,6 +55,11 @@ final class StatusCommand extends HostCommand {
       for (NodeStatus node : status.nodes()) {
         node.problems()
             .forEach(problem -> printLine("Node %d is degraded: %s", node.nodeId(), problem));
+      }
+      if (!status.hasMetadataLeader()) {
+        throw new CommandException(
+            "the node at %s reaches no metadata leader, so its settings and node list may be outdated",
+            host);
       }
     }
   }

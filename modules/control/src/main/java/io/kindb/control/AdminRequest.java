@@ -2,7 +2,9 @@ package io.kindb.control;
 
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,11 @@ public sealed interface AdminRequest {
   /** Yields {@code Decommissioning} while replicas move off the node, and then {@code Done}. */
   @Tag(2)
   record Decommission(int nodeId) implements AdminRequest {}
+
+  /** Starts the decommission of all of {@code nodeIds} and yields {@code Done}, or of none. */
+  @Tag(5)
+  @Since(4)
+  record StartDecommission(List<Integer> nodeIds) implements AdminRequest {}
 
   /** Yields {@code Status}. */
   @Tag(3)

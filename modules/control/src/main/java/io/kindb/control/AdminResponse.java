@@ -25,7 +25,10 @@ public sealed interface AdminResponse {
   @Tag(6)
   record Decommissioning(int remainingReplicaCount) implements AdminResponse {}
 
-  /** {@code pendingMoveCount} counts the groups that are moving or waiting to move. */
+  /**
+   * {@code pendingMoveCount} counts the groups that are moving or waiting to move. Only the
+   * metadata leader knows it.
+   */
   @Tag(7)
   record Status(
       int partitionCount,
@@ -33,5 +36,11 @@ public sealed interface AdminResponse {
       int pendingMoveCount,
       List<NodeStatus> nodes,
       int clusterVersion)
-      implements AdminResponse {}
+      implements AdminResponse {
+    public static final int UNKNOWN_MOVE_COUNT = -1;
+
+    public boolean hasMetadataLeader() {
+      return pendingMoveCount != UNKNOWN_MOVE_COUNT;
+    }
+  }
 }

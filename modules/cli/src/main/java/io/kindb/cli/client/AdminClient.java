@@ -43,6 +43,13 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
+  /** Returns the node's status. Later requests can use the formats of its cluster version. */
+  public AdminResponse.Status fetchStatus() throws InterruptedException {
+    var status = (AdminResponse.Status) send(new AdminRequest.GetStatus());
+    client.observeClusterVersion(status.clusterVersion());
+    return status;
+  }
+
   @Override
   public void close() {
     client.close();

@@ -19,6 +19,7 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.ExpectedFailure;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -125,6 +126,8 @@ public final class MetadataLeader {
                               .toList()));
       case MetadataRequest.Decommission(int nodeId) ->
           topologyManager.decommissionNode(nodeId).map(MetadataResponse.Administered::new);
+      case MetadataRequest.StartDecommission(List<Integer> nodeIds) ->
+          topologyManager.startDecommission(nodeIds).map(MetadataResponse.Administered::new);
       case MetadataRequest.Configure(var settings) ->
           topologyManager.configureCluster(settings).map(MetadataResponse.Administered::new);
       case MetadataRequest.CountPendingMoves _ ->

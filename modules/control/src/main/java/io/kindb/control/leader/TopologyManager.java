@@ -11,8 +11,11 @@ import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,21 +91,42 @@ final class TopologyManager {
   }
 
   Promise<AdminResponse> decommissionNode(int nodeId) {
+    return startDecommission(List.of(nodeId))
+        .map(
+            response ->
+                response instanceof AdminResponse.Done
+                        && getTopology().members().containsKey(nodeId)
+                    ? new AdminResponse.Decommissioning(getTopology().countAssignments(nodeId))
+                    : response);
+  }
+
+  /** Marks all of {@code nodeIds} as leaving in one revision, or refuses without a change. */
+  Promise<AdminResponse> startDecommission(List<Integer> nodeIds) {
+    var response = new Promise<AdminResponse>();
     return changeTopology(
             topology -> {
               var change = TopologyChange.create(null);
-              Member member = topology.members().get(nodeId);
-              if (member != null
-                  && member.state() != Member.State.LEAVING
-                  && canDecommission(topology, nodeId)) {
-                change.members().add(member.withState(Member.State.LEAVING));
-                monitor
-                    .listPredecessors(topology.members().values(), member)
-                    .forEach(older -> change.members().add(older.withState(Member.State.LEAVING)));
+              Optional<String> problem = findDecommissionProblem(topology, nodeIds);
+              response.complete(
+                  problem
+                      .<AdminResponse>map(AdminResponse.Refused::new)
+                      .orElseGet(AdminResponse.Done::new));
+              if (problem.isEmpty()) {
+                listStayingMembers(topology, nodeIds).stream()
+                    .flatMap(
+                        member ->
+                            Stream.concat(
+                                Stream.of(member),
+                                monitor
+                                    .listPredecessors(topology.members().values(), member)
+                                    .stream()))
+                    .distinct()
+                    .forEach(
+                        member -> change.members().add(member.withState(Member.State.LEAVING)));
               }
               return change;
             })
-        .map(_ -> describeDecommission(getTopology(), nodeId));
+        .then(_ -> response);
   }
 
   Promise<AdminResponse> configureCluster(AdminRequest.Configure request) {
@@ -110,28 +134,37 @@ final class TopologyManager {
         .map(_ -> new AdminResponse.Done());
   }
 
-  private static AdminResponse describeDecommission(Topology topology, int nodeId) {
-    Member member = topology.members().get(nodeId);
-    if (member == null) {
-      return nodeId > 0 && nodeId < topology.nextNodeId()
-          ? new AdminResponse.Done()
-          : new AdminResponse.Refused("the cluster has no node " + nodeId);
+  private static Optional<String> findDecommissionProblem(
+      Topology topology, List<Integer> nodeIds) {
+    for (int nodeId : nodeIds) {
+      if (nodeId < 1 || nodeId >= topology.nextNodeId()) {
+        return Optional.of("the cluster has no node " + nodeId);
+      }
     }
-    if (member.state() == Member.State.LEAVING) {
-      return new AdminResponse.Decommissioning(topology.countAssignments(nodeId));
-    }
-    return new AdminResponse.Refused(
-        "without node %d, fewer than %d nodes would remain for the replicas; add a node or lower the replica count first"
-            .formatted(nodeId, topology.settings().replicaCount()));
-  }
-
-  private static boolean canDecommission(Topology topology, int nodeId) {
     long remainingCount =
         topology.members().values().stream()
-            .filter(member -> member.state() == Member.State.ACTIVE && member.nodeId() != nodeId)
+            .filter(
+                member ->
+                    member.state() == Member.State.ACTIVE && !nodeIds.contains(member.nodeId()))
             .count();
-    return remainingCount >= topology.settings().replicaCount()
-        || topology.countAssignments(nodeId) == 0;
+    if (remainingCount >= topology.settings().replicaCount()
+        || listStayingMembers(topology, nodeIds).stream()
+            .allMatch(member -> topology.countAssignments(member.nodeId()) == 0)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "without node %s, fewer than %d nodes would remain for the replicas; add a node or lower the replica count first"
+            .formatted(
+                nodeIds.stream().map(String::valueOf).collect(Collectors.joining(" and node ")),
+                topology.settings().replicaCount()));
+  }
+
+  /** Returns the members among {@code nodeIds} whose decommission has not started. */
+  private static List<Member> listStayingMembers(Topology topology, List<Integer> nodeIds) {
+    return topology.members().values().stream()
+        .filter(
+            member -> nodeIds.contains(member.nodeId()) && member.state() != Member.State.LEAVING)
+        .toList();
   }
 
   /** Moves wait while members change, so that none is started towards a member being removed. */

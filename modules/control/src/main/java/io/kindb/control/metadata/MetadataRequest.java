@@ -101,6 +101,11 @@ public sealed interface MetadataRequest {
   @Tag(11)
   record Configure(AdminRequest.Configure settings) implements MetadataRequest {}
 
+  /** Yields {@code Administered}. */
+  @Tag(13)
+  @Since(4)
+  record StartDecommission(List<Integer> nodeIds) implements MetadataRequest {}
+
   /** Yields {@code PendingMoves}. */
   @Tag(12)
   record CountPendingMoves() implements MetadataRequest {}

@@ -12,6 +12,7 @@ import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.UnreachableException;
+import java.util.List;
 
 /** Answers an operator's requests, forwarding them to the metadata leader. Runs on loop 0. */
 record AdminService(
@@ -24,6 +25,8 @@ record AdminService(
       case AdminRequest.Initialize initialize -> initializer.initializeCluster(initialize);
       case AdminRequest.Decommission(int nodeId) ->
           forwardRequest(new MetadataRequest.Decommission(nodeId));
+      case AdminRequest.StartDecommission(List<Integer> nodeIds) ->
+          forwardRequest(new MetadataRequest.StartDecommission(nodeIds));
       case AdminRequest.GetStatus _ -> forwardRequest(new MetadataRequest.CountPendingMoves());
       case AdminRequest.Configure configure ->
           configure
@@ -44,26 +47,36 @@ record AdminService(
             this::convertResponse,
             failure ->
                 failure instanceof UnreachableException
-                    ? Promise.of(new AdminResponse.Retry("the metadata group is unavailable"))
+                    ? respondWithoutLeader(request)
                     : Promise.failed(failure));
   }
 
+  /** An operator needs the nodes' states most when the metadata group is unavailable. */
+  private Promise<AdminResponse> respondWithoutLeader(MetadataRequest request) {
+    return request instanceof MetadataRequest.CountPendingMoves
+        ? collectStatus(AdminResponse.Status.UNKNOWN_MOVE_COUNT)
+        : Promise.of(new AdminResponse.Retry("the metadata group is unavailable"));
+  }
+
   private Promise<AdminResponse> convertResponse(MetadataResponse response) {
-    Topology topology = store.getTopology();
     return switch (response) {
       case MetadataResponse.Administered administered -> Promise.of(administered.response());
-      case MetadataResponse.PendingMoves(int count) ->
-          inspector
-              .listNodes()
-              .map(
-                  nodes ->
-                      new AdminResponse.Status(
-                          topology.getPartitionCount(),
-                          topology.settings(),
-                          count,
-                          nodes,
-                          topology.getActiveVersion()));
+      case MetadataResponse.PendingMoves(int count) -> collectStatus(count);
       default -> Promise.of(new AdminResponse.Retry("the placement is being planned"));
     };
+  }
+
+  private Promise<AdminResponse> collectStatus(int pendingMoveCount) {
+    Topology topology = store.getTopology();
+    return inspector
+        .listNodes()
+        .map(
+            nodes ->
+                new AdminResponse.Status(
+                    topology.getPartitionCount(),
+                    topology.settings(),
+                    pendingMoveCount,
+                    nodes,
+                    topology.getActiveVersion()));
   }
 }

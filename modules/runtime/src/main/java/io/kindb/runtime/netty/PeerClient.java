@@ -42,6 +42,11 @@ public final class PeerClient implements AutoCloseable {
     return finished.join().getValue();
   }
 
+  /** Writes later requests in {@code version}, which the called node has reported as active. */
+  public void observeClusterVersion(int version) {
+    runtime.getClusterVersion().observeVersion(version, "the cluster");
+  }
+
   @Override
   public void close() {
     runtime.close();
