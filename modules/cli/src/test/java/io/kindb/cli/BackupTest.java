@@ -268,6 +268,16 @@ class BackupTest {
         """);
   }
 
+  @Test
+  void postgresLoadsTheExtremeIntervals() throws Exception {
+    assertPostgresLoadsDump(
+        """
+        CREATE TABLE altered (a interval DEFAULT '-1 year -2 mons 3 days -04:05:06.000007', b interval[]);
+        INSERT INTO altered VALUES ('-2562047788:00:54.775808', '{2562047788:00:54.775807}'),
+          ('-2147483648 mons -2147483648 days', '{2147483647 mons 2147483647 days, 0}');
+        """);
+  }
+
   private void assertPostgresLoadsDump(String definitions) throws Exception {
     runSql(kindb, definitions + "INSERT INTO public.altered DEFAULT VALUES;");
     runBackupCommand("dump");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kindb.cli.backup.Dump;
 import io.kindb.cli.backup.Restore;
 import io.kindb.testing.ExpectedFailure;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /** Dumps of unusual databases, and under unusual conditions, from real nodes. */
 @Timeout(600)
@@ -94,6 +96,30 @@ class DumpTest {
     runSql("CREATE TABLE t (a bpchar[] DEFAULT '{de}');\nINSERT INTO t VALUES (ARRAY['abc'])");
     assertSameAfterRestore("TABLE t");
     assertThat(queryValue("INSERT INTO t DEFAULT VALUES RETURNING a")).isEqualTo("{de}");
+  }
+
+  /** The setting stores the values that 0.2.0 accepted from any statement. */
+  @Test
+  void restoresValuesBeyondTheLimitsOfInput() throws Exception {
+    runSql("CREATE TABLE t (a json, b jsonb, c numeric[], d timestamptz(0), e json[])");
+    String nested = "[".repeat(501) + "]".repeat(501);
+    String row =
+        String.join(
+            "\t",
+            nested,
+            "{\"a\": [" + "[], ".repeat(500_000) + "-0.50], \"b\": \"c\"}",
+            "{" + "1e131071,".repeat(9) + "1}",
+            "294277-01-01 00:00:00+00",
+            "{" + nested + "}");
+    try (Connection connection = cluster.connect(0);
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET kindb.copy_oversized_rows = on; SET TimeZone = 'UTC'");
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn("COPY t FROM STDIN", new StringReader(row));
+    }
+    assertSameAfterRestore("SELECT md5(concat(a, b, c[9], cardinality(c), d, e)) FROM t");
   }
 
   @Test

@@ -32,6 +32,8 @@ final class SnapshotReader {
       statement.execute("ROLLBACK");
       statement.execute("SET client_stall_timeout = 0");
       statement.execute("SET TimeZone = 'UTC'");
+      // PostgreSQL cannot read the minimum interval in the default style.
+      statement.execute("SET IntervalStyle = iso_8601");
       // Every regclass is then printed with its schema.
       statement.execute("SET search_path = ''");
       statement.execute("SET retain_catalog = on");

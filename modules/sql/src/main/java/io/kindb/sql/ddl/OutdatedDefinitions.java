@@ -17,10 +17,13 @@ public final class OutdatedDefinitions {
   /** While it is on, new definitions get the rules of cluster version 3. */
   public static final String SETTING = "kindb.outdated_expressions";
 
+  /** Is on in the session of a dump. */
+  public static final String DUMPING_SETTING = "kindb.dumping";
+
   private OutdatedDefinitions() {}
 
   public static boolean isDumping(EvaluationContext context) {
-    return "on".equals(context.findSetting("kindb.dumping"));
+    return "on".equals(context.findSetting(DUMPING_SETTING));
   }
 
   public static boolean isOutdatedIndex(Index index) {

@@ -4,8 +4,14 @@ import io.kindb.catalog.Column;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.copy.CopyFormat;
 import io.kindb.sql.copy.RowDecoder;
+import io.kindb.sql.expression.BoundCast;
+import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.type.ModifiedType;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCodec;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +30,8 @@ public record CopyFrom(
     implements Operator {
   /**
    * With the value {@code on}, rows may exceed the row limit, as the default of an added column
-   * makes stored rows do. PostgreSQL and earlier releases accept the name as that of a custom
-   * setting.
+   * makes stored rows do, and values have the {@linkplain TypeCodec#withDumpLimits limits of a
+   * dump}. PostgreSQL and earlier releases accept the name as that of a custom setting.
    */
   public static final String OVERSIZED_ROWS_SETTING = "kindb.copy_oversized_rows";
 
@@ -40,8 +46,15 @@ public record CopyFrom(
     CopyInput input = frame.getExecution().getInvocation().copyInput();
     input.beginCopyIn(columns.size(), format.binary());
     var decoder = RowDecoder.create(format, constraints.table().getTable().name(), columns);
-    RowSource lines = new CopyLineSource(frame, input, decoder, fieldValues);
     boolean limitsRowSize = !"on".equals(frame.findSetting(OVERSIZED_ROWS_SETTING));
+    RowSource lines =
+        new CopyLineSource(
+            frame,
+            input,
+            decoder,
+            limitsRowSize || format.binary()
+                ? fieldValues
+                : IntStream.range(0, columns.size()).mapToObj(this::bindDumpedField).toList());
     return lines.mapBatches(
         batch ->
             frame
@@ -51,6 +64,17 @@ public record CopyFrom(
                     _ ->
                         frame.evaluateRows(
                             batch, line -> insertLine(frame, decoder, line, limitsRowSize))));
+  }
+
+  private BoundExpression bindDumpedField(int index) {
+    ModifiedType target = ModifiedType.of(columns.get(index).type());
+    TypeCodec codec = TypeCodec.of(target.type()).withDumpLimits();
+    return new BoundCast(
+        new BoundColumn(index, SqlType.UNKNOWN, -1),
+        target.type(),
+        target.modifier(),
+        (text, context) ->
+            target.applyModifier(codec.parseText((String) text, context.getTimeZone()), false));
   }
 
   private @Nullable Object[] insertLine(

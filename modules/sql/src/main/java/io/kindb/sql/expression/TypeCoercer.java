@@ -6,6 +6,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.sql.expression.Casts.Cast;
 import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.StoredValues;
 import io.kindb.sql.type.TypeCategory;
 import io.kindb.sql.type.TypeCodec;
 import java.time.ZoneOffset;
@@ -77,7 +78,17 @@ public final class TypeCoercer {
                       column.name(), target.type().getSqlName(), expression.type().getSqlName()))
           .withField(SqlException.Field.HINT, "You will need to rewrite or cast the expression.");
     }
-    return applyModifier(converted, target, false);
+    BoundExpression fitted = applyModifier(converted, target, false);
+    boolean isInput = expression.type() == SqlType.UNKNOWN || expression instanceof BoundParameter;
+    if (!StoredValues.hasLimits(target.type()) || (isInput && target.modifier() < 0)) {
+      return fitted;
+    }
+    return ConstantFolder.fold(
+        new BoundCast(
+            fitted,
+            target.type(),
+            target.modifier(),
+            (value, _) -> StoredValues.checkValue(value)));
   }
 
   /** Converts the argument of a construct, such as WHERE or LIMIT, that requires {@code target}. */

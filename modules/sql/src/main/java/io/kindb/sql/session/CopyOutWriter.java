@@ -4,6 +4,7 @@ import io.kindb.runtime.ByteWriter;
 import io.kindb.sql.copy.BinaryCopyEncoder;
 import io.kindb.sql.copy.CopyEncoder;
 import io.kindb.sql.copy.CopyFormat;
+import io.kindb.sql.ddl.OutdatedDefinitions;
 import io.kindb.sql.type.TypeCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,12 @@ final class CopyOutWriter {
   CopyOutWriter(SessionState state, CopyFormat format, List<ResultColumn> columns) {
     this.state = state;
     encoder = new CopyEncoder(format);
+    boolean isDumping = "on".equals(state.findSetting(OutdatedDefinitions.DUMPING_SETTING));
     codecs =
-        columns.stream().map(column -> state.getOutputStyle().getCodec(column.type())).toList();
+        columns.stream()
+            .map(column -> state.getOutputStyle().getCodec(column.type()))
+            .map(codec -> isDumping ? codec.withDumpLimits() : codec)
+            .toList();
     state.getClient().beginCopyOut(columns.size(), format.binary());
     binaryEncoder = format.binary() ? new BinaryCopyEncoder(codecs) : null;
     if (format.header() != CopyFormat.Header.ABSENT) {

@@ -277,11 +277,15 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
         : rows.beginStreaming(plan.tables()).then(_ -> awaitDrainedBuffer(execution));
   }
 
-  /** Only the text of a row value can fail, and it must not do so after the write has committed. */
+  /**
+   * The text of a row value or a numeric array can fail, and it must not do so after the write has
+   * committed.
+   */
   private void checkRowValues(List<OutputColumn> columns, List<@Nullable Object[]> batch) {
     for (int index = 0; index < columns.size(); index++) {
       SqlType type = columns.get(index).type();
-      if (type.getScalarType().isRow()) {
+      if (type.getScalarType().isRow()
+          || (type.isArray() && type.getElementType() == SqlType.NUMERIC)) {
         for (@Nullable Object[] row : batch) {
           if (row[index] != null) {
             state.getOutputStyle().formatValue(type, row[index]);

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The formats of one-dimensional arrays, and of {@code int2vector} and {@code oidvector}. */
-record ArrayCodec(SqlType type, TypeCodec elementCodec) implements TypeCodec {
+record ArrayCodec(SqlType type, TypeCodec elementCodec, boolean isForDump) implements TypeCodec {
   private static final String SPECIAL_CHARACTERS = "{},\"\\" + ArrayTextParser.WHITESPACE;
 
   private static final Pattern VECTOR_ELEMENT = Pattern.compile("[^ ]+");
@@ -26,8 +26,12 @@ record ArrayCodec(SqlType type, TypeCodec elementCodec) implements TypeCodec {
     private static final long MAX_HEAP_BYTES = 64 << 20;
 
     final List<@Nullable Object> values = new ArrayList<>();
-    private final DigitCounter digits = new DigitCounter();
+    private final DigitCounter digits;
     private long heapBytes;
+
+    InputElements(boolean isForDump) {
+      digits = new DigitCounter(isForDump);
+    }
 
     void add(@Nullable Object element) {
       digits.countValue(element);
@@ -44,7 +48,7 @@ record ArrayCodec(SqlType type, TypeCodec elementCodec) implements TypeCodec {
 
   @Override
   public Object parseText(String text, ZoneId zone) {
-    var elements = new InputElements();
+    var elements = new InputElements(isForDump);
     try {
       splitText(
           text,
@@ -68,7 +72,7 @@ record ArrayCodec(SqlType type, TypeCodec elementCodec) implements TypeCodec {
   @Override
   public String formatText(Object value, ZoneId zone) {
     var output = type.isVector() ? new StringJoiner(" ") : new StringJoiner(",", "{", "}");
-    var digits = new DigitCounter();
+    var digits = new DigitCounter(isForDump);
     for (Object element : (List<?>) value) {
       digits.countValue(element);
       output.add(element == null ? "NULL" : quoteIfNeeded(elementCodec.formatText(element, zone)));
@@ -78,18 +82,23 @@ record ArrayCodec(SqlType type, TypeCodec elementCodec) implements TypeCodec {
 
   @Override
   public TypeCodec withIntervalStyle(IntervalStyle style) {
-    return new ArrayCodec(type, elementCodec.withIntervalStyle(style));
+    return new ArrayCodec(type, elementCodec.withIntervalStyle(style), isForDump);
   }
 
   @Override
   public TypeCodec withOlderSemantics(boolean isOlder) {
-    return isOlder ? new ArrayCodec(type, elementCodec.withOlderSemantics(true)) : this;
+    return isOlder ? new ArrayCodec(type, elementCodec.withOlderSemantics(true), isForDump) : this;
+  }
+
+  @Override
+  public TypeCodec withDumpLimits() {
+    return new ArrayCodec(type, elementCodec.withDumpLimits(), true);
   }
 
   @Override
   public Object readBinary(ByteReader reader) {
     int elementCount = readHeader(reader);
-    var elements = new InputElements();
+    var elements = new InputElements(isForDump);
     for (int index = 0; index < elementCount; index++) {
       int length = reader.readInt();
       elements.add(length == -1 ? null : elementCodec.parseBinary(reader.readRaw(length)));
@@ -107,7 +116,7 @@ record ArrayCodec(SqlType type, TypeCodec elementCodec) implements TypeCodec {
       writer.writeInt(elements.size());
       writer.writeInt(type.getLowerBound());
     }
-    var digits = new DigitCounter();
+    var digits = new DigitCounter(isForDump);
     for (Object element : elements) {
       digits.countValue(element);
       elementCodec.writeField(writer, element);

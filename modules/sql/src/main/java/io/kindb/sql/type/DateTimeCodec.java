@@ -35,6 +35,11 @@ record DateTimeCodec(SqlType type) implements TypeCodec {
   }
 
   @Override
+  public TypeCodec withDumpLimits() {
+    return type == SqlType.DATE ? this : new DumpCodec(type);
+  }
+
+  @Override
   public Object readBinary(ByteReader reader) {
     long value = type == SqlType.DATE ? reader.readInt() : reader.readLong();
     if (!isFinite(value)) {

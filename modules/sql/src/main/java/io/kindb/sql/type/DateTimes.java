@@ -30,6 +30,9 @@ public final class DateTimes {
   private static final long MAX_DATE = fromLocalDate(LocalDate.of(5_874_897, 12, 31));
   private static final long END_TIMESTAMP_DATE = fromLocalDate(LocalDate.of(294_277, 1, 1));
 
+  /** The first timestamp above the range. */
+  static final long END_TIMESTAMP = END_TIMESTAMP_DATE * MICROS_PER_DAY;
+
   private DateTimes() {}
 
   public static boolean isFiniteDate(long date) {
@@ -50,7 +53,7 @@ public final class DateTimes {
 
   /** Returns {@code timestamp} if it is finite and in range. Throws 22008 otherwise. */
   public static long checkTimestamp(long timestamp) {
-    if (timestamp < MIN_DATE * MICROS_PER_DAY || timestamp >= END_TIMESTAMP_DATE * MICROS_PER_DAY) {
+    if (timestamp < MIN_DATE * MICROS_PER_DAY || timestamp >= END_TIMESTAMP) {
       throw createTimestampRangeError();
     }
     return timestamp;

@@ -16,14 +16,26 @@ public final class DigitCounter {
   /** Conversion is superlinear: a number of this length takes twice the time for each digit. */
   private static final int DOUBLED_WORK_DIGIT_COUNT = 4096;
 
+  private final boolean limitsOnlyLength;
   private long work;
+
+  public DigitCounter() {
+    this(false);
+  }
+
+  /** With {@code limitsOnlyLength}, a digit of a long number counts like any other. */
+  DigitCounter(boolean limitsOnlyLength) {
+    this.limitsOnlyLength = limitsOnlyLength;
+  }
 
   /** Counts {@code value} if it is a number. Throws 54000 above the limit. */
   public void countValue(@Nullable Object value) {
     if (value instanceof BigDecimal number) {
       long digitCount = Math.max(number.precision(), number.scale());
       if (digitCount > UNCOUNTED_DIGIT_COUNT) {
-        work += digitCount + digitCount * digitCount / DOUBLED_WORK_DIGIT_COUNT;
+        work +=
+            digitCount
+                + (limitsOnlyLength ? 0 : digitCount * digitCount / DOUBLED_WORK_DIGIT_COUNT);
       }
       if (work > MAX_WORK) {
         throw new SqlException(

@@ -31,17 +31,32 @@ public final class JsonText {
   /** Bounds the memory of a value, which can be 30 times that of its text. */
   private static final int MAX_TOKEN_COUNT = 1_000_000;
 
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth(MAX_NESTING_DEPTH)
-                  .maxTokenCount(MAX_TOKEN_COUNT)
-                  .build())
-          .build();
+  private static final JsonFactory FACTORY = createFactory(MAX_NESTING_DEPTH, MAX_TOKEN_COUNT);
 
   private JsonText() {}
+
+  static JsonFactory createFactory(int maxNestingDepth, long maxTokenCount) {
+    return JsonFactory.builder()
+        .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+        .streamReadConstraints(
+            StreamReadConstraints.builder()
+                .maxNestingDepth(maxNestingDepth)
+                .maxTokenCount(maxTokenCount)
+                .maxNumberLength(Numerics.MAX_TEXT_LENGTH)
+                .maxNameLength(Integer.MAX_VALUE)
+                .build())
+        .build();
+  }
+
+  /** Throws 54000 if the valid JSON {@code text} has more levels or tokens than input may have. */
+  static void checkLimits(String text) {
+    if (text.length() > MAX_TOKEN_COUNT
+        || (text.length() > 2 * MAX_NESTING_DEPTH
+            && text.chars().filter(next -> next == '[' || next == '{').count()
+                > MAX_NESTING_DEPTH)) {
+      JsonSource.validate(text);
+    }
+  }
 
   /** Parses one JSON value. The last of duplicate keys prevails. */
   public static JsonValue parse(String text) {
@@ -55,7 +70,12 @@ public final class JsonText {
 
   /** Applies {@code reader} to {@code text}, which must hold exactly one value. */
   static <T> T readDocument(String text, ValueReader<T> reader) {
+    return readDocument(FACTORY, text, reader);
+  }
+
+  static <T> T readDocument(JsonFactory factory, String text, ValueReader<T> reader) {
     return readPrefix(
+        factory,
         text,
         parser -> {
           T value = reader.readValue(parser);
@@ -68,7 +88,11 @@ public final class JsonText {
 
   /** Applies {@code reader} to the value that {@code text} starts with. It may stop anywhere. */
   static <T> T readPrefix(String text, ValueReader<T> reader) {
-    try (JsonParser parser = FACTORY.createParser(text)) {
+    return readPrefix(FACTORY, text, reader);
+  }
+
+  private static <T> T readPrefix(JsonFactory factory, String text, ValueReader<T> reader) {
+    try (JsonParser parser = factory.createParser(text)) {
       if (parser.nextToken() == null) {
         throw createSyntaxError("The input string ended unexpectedly.");
       }

@@ -102,7 +102,7 @@ public record ModifiedType(SqlType type, int modifier) {
     return switch (value) {
       case String text -> fitString(text, truncates);
       case BigDecimal number -> fitNumeric(number);
-      case Long timestamp -> roundTimestamp(timestamp);
+      case Long timestamp -> roundTimestamp(timestamp, truncates);
       default -> fitElements((List<?>) value, truncates);
     };
   }
@@ -207,12 +207,14 @@ public record ModifiedType(SqlType type, int modifier) {
     return rounded;
   }
 
-  private long roundTimestamp(long timestamp) {
+  /** As in PostgreSQL, an explicit cast can round up to the end of the range. */
+  private long roundTimestamp(long timestamp, boolean isExplicit) {
     if (!DateTimes.isFiniteTimestamp(timestamp)) {
       return timestamp;
     }
     long unitMicros = Math.powExact(10L, MAX_TIMESTAMP_PRECISION - modifier);
-    return Long.signum(timestamp)
-        * ((Math.abs(timestamp) + unitMicros / 2) / unitMicros * unitMicros);
+    long rounded =
+        Long.signum(timestamp) * ((Math.abs(timestamp) + unitMicros / 2) / unitMicros * unitMicros);
+    return isExplicit || rounded == timestamp ? rounded : DateTimes.checkTimestamp(rounded);
   }
 }

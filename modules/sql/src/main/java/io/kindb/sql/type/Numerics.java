@@ -17,6 +17,9 @@ public final class Numerics {
   public static final int MIN_SIGNIFICANT_DIGITS = 16;
   public static final int MAX_COMPUTED_SCALE = 1000;
 
+  /** All digits, a sign and a decimal point. */
+  static final int MAX_TEXT_LENGTH = MAX_INTEGER_DIGITS + MAX_SCALE + 2;
+
   /** PostgreSQL stores base-10000 digits, which shows in the wire format and in result scales. */
   static final int DIGITS_PER_GROUP = 4;
 
@@ -34,7 +37,7 @@ public final class Numerics {
     if (!DECIMAL_SYNTAX.matcher(trimmed).matches()) {
       throw TypeErrors.createInvalidText(SqlType.NUMERIC, text);
     }
-    if (trimmed.length() > MAX_INTEGER_DIGITS + MAX_SCALE) {
+    if (trimmed.length() > MAX_TEXT_LENGTH) {
       throw createOverflowError();
     }
     try {

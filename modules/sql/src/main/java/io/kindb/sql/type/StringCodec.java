@@ -27,6 +27,11 @@ record StringCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec
   }
 
   @Override
+  public TypeCodec withDumpLimits() {
+    return type == SqlType.JSON || type == SqlType.JSONB ? new DumpCodec(type) : this;
+  }
+
+  @Override
   public Object readBinary(ByteReader reader) {
     if (type == SqlType.JSONB && reader.readByte() != JSONB_FORMAT_VERSION) {
       throw TypeErrors.createInvalidBinary(type);

@@ -25,7 +25,9 @@ public interface TypeCodec {
     if (type.findEnumType() == null) {
       return of(type);
     }
-    return type.isArray() ? new ArrayCodec(type, of(SqlType.TEXT)) : of(SqlType.TEXT);
+    return type.isArray()
+        ? new ArrayCodec(type, of(SqlType.TEXT), /* isForDump= */ false)
+        : of(SqlType.TEXT);
   }
 
   Object parseText(String text, ZoneId zone);
@@ -39,6 +41,11 @@ public interface TypeCodec {
 
   /** Returns a codec with the text format of cluster version 3 if {@code isOlder}. */
   default TypeCodec withOlderSemantics(boolean isOlder) {
+    return this;
+  }
+
+  /** Returns a codec that also converts the stored values beyond the limits of ordinary input. */
+  default TypeCodec withDumpLimits() {
     return this;
   }
 

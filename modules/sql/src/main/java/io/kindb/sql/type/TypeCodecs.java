@@ -10,7 +10,7 @@ final class TypeCodecs {
   static TypeCodec createCodec(SqlType type) {
 
     return switch (type.getKind()) {
-      case ARRAY -> new ArrayCodec(type, type.getElementType().getCodec());
+      case ARRAY -> new ArrayCodec(type, type.getElementType().getCodec(), /* isForDump= */ false);
       case ENUM -> new EnumCodec(type);
       case RECORD ->
           new CompositeCodec(
