@@ -18,8 +18,13 @@ final class ComputedKey {
     return getFunction().computeKeyValues(rowValues);
   }
 
+  /** An older index that no longer compiles is outdated too. Only its writers get the error. */
   boolean isOutdated() {
-    return expressions.hasOlderSemantics() && getFunction().isOutdated();
+    try {
+      return expressions.hasOlderSemantics() && getFunction().isOutdated();
+    } catch (SqlException _) {
+      return true;
+    }
   }
 
   private IndexExpressions.KeyFunction getFunction() {

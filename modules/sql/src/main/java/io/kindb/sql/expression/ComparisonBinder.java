@@ -105,7 +105,6 @@ public final class ComparisonBinder {
     types.addFirst(operand.type());
     SqlType commonType = TypeCoercer.findCommonType(types);
     if (commonType == null) {
-      checkCopyCount(operand, candidates.size() - 1);
       return new BoundOr(
           candidates.stream()
               .map(candidate -> bindComparison(ComparisonOperator.EQUAL, operand, candidate))

@@ -158,9 +158,7 @@ public final class ExpressionBinder {
   }
 
   private BoundConstant bindNumeric(String text) {
-    return coercer
-        .getConstantMemory()
-        .countLiteral(text, new BoundConstant(Numerics.parse(text), SqlType.NUMERIC));
+    return coercer.countLiteral(text, new BoundConstant(Numerics.parse(text), SqlType.NUMERIC));
   }
 
   private BoundConstant bindLiteral(Expression.Literal literal) {

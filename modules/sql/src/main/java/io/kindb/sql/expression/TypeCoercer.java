@@ -218,13 +218,17 @@ public final class TypeCoercer {
       return new BoundConstant(null, target);
     }
     TypeCodec codec = TypeCodec.of(target).withOlderSemantics(hasOlderSemantics());
+    codec = hasOlderSemantics() ? codec.withDumpLimits() : codec;
     Object value = codec.parseText(text, ZoneOffset.UTC);
     boolean dependsOnZone =
         Casts.readsSettings(SqlType.UNKNOWN, target)
             && !value.equals(codec.parseText(text, ZoneOffset.ofHours(1)));
-    return dependsOnZone
-        ? null
-        : getConstantMemory().countLiteral(text, new BoundConstant(value, target));
+    return dependsOnZone ? null : countLiteral(text, new BoundConstant(value, target));
+  }
+
+  /** The definitions of cluster version 3 were stored without this limit. */
+  BoundConstant countLiteral(String text, BoundConstant constant) {
+    return hasOlderSemantics() ? constant : getConstantMemory().countLiteral(text, constant);
   }
 
   /** Converts a name or an OID to a {@code reg} type, through the function of the type's name. */
@@ -257,7 +261,7 @@ public final class TypeCoercer {
         target);
   }
 
-  ConstantMemory getConstantMemory() {
+  private ConstantMemory getConstantMemory() {
     return parameterTypes.getConstantMemory();
   }
 

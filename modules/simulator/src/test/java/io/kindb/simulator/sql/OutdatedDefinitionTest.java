@@ -1,0 +1,26 @@
+package io.kindb.simulator.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Conditions that 0.2.0 stored, and that exceed a limit which was added since. */
+class OutdatedDefinitionTest extends TwoSessionTestBase {
+  static Stream<String> listConditions() {
+    return Stream.of(
+        "amount <> ALL ('{" + "1e131071,".repeat(8) + "0}'::numeric[])",
+        "amount < 1e131071 AND ".repeat(44) + "amount > 0");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listConditions")
+  void bindsUnderTheOlderRules(String condition) {
+    client.executeQuery("SET kindb.outdated_expressions = on");
+    client.executeQuery("CREATE TABLE t (amount numeric CHECK (%s))".formatted(condition));
+    client.executeQuery("CREATE INDEX ON t (amount) WHERE " + condition);
+
+    assertThat(other.queryValue("INSERT INTO t VALUES (1) RETURNING amount")).isEqualTo("1");
+  }
+}
