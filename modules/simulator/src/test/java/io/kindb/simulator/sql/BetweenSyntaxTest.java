@@ -3,13 +3,11 @@ package io.kindb.simulator.sql;
 import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 
 import io.kindb.catalog.SqlState;
-import io.kindb.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Forms of BETWEEN that PostgreSQL 15 refuses. */
 class BetweenSyntaxTest extends TwoSessionTestBase {
   @Test
-  @ExpectedFailure("the grammar accepts IN directly after BETWEEN")
   void refusesInAfterTheUpperBound() {
     assertFails(
         SqlState.SYNTAX_ERROR,
@@ -17,7 +15,6 @@ class BetweenSyntaxTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("the grammar accepts IS UNKNOWN in a lower bound")
   void refusesIsUnknownInTheLowerBound() {
     assertFails(
         SqlState.SYNTAX_ERROR,

@@ -64,6 +64,7 @@ import io.kindb.sql.ast.Expression.SubqueryComparison;
 import io.kindb.sql.ast.Expression.UnaryOperation;
 import io.kindb.sql.ast.Query;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -112,12 +113,13 @@ final class ExpressionConverter {
   }
 
   private static Expression convertInfixOperation(SyntaxNode node) {
-    return switch (node.getTokenTypeAt(1)) {
+    return switch (getOperatorType(node)) {
       case AND -> new And(node.readOperatorChain(AND, ExpressionConverter::convertExpression));
       case OR -> new Or(node.readOperatorChain(OR, ExpressionConverter::convertExpression));
       case EQUAL, NOT_EQUAL, LTH, LEQ, GTH, GEQ ->
           convertComparison(node, ExpressionConverter::isComparison);
-      case LIKE, ILIKE, BETWEEN -> convertComparison(node, ExpressionConverter::isPatternOrRange);
+      case LIKE, ILIKE, BETWEEN, IN ->
+          convertComparison(node, ExpressionConverter::isPatternOrRange);
       case IS, ISNULL, NOTNULL -> convertComparison(node, tokenType -> tokenType == IS);
       default -> readOperation(node, readExpression(node));
     };
@@ -133,7 +135,7 @@ final class ExpressionConverter {
         node.readNextRule(
             child ->
                 new LeftOperand(
-                    convertExpression(child), hasSamePrecedence.test(child.getTokenTypeAt(1))));
+                    convertExpression(child), hasSamePrecedence.test(getOperatorType(child))));
     if (left.comparison()
         && (left.expression() instanceof BinaryOperation
             || left.expression() instanceof Between
@@ -141,6 +143,29 @@ final class ExpressionConverter {
       throw node.getNextToken().createSyntaxError();
     }
     return readOperation(node, left.expression());
+  }
+
+  /** Returns the token after the first operand and any NOT. */
+  private static int getOperatorType(SyntaxNode node) {
+    return node.getTokenTypeAt(node.getTokenTypeAt(1) == NOT ? 2 : 1);
+  }
+
+  /** Refuses a right operand whose own operator has the precedence of the one before it. */
+  private static Expression readNonassociativeOperand(
+      SyntaxNode parent, IntPredicate hasSamePrecedence) {
+    return parent.readNextRule(
+        node -> {
+          if (hasSamePrecedence.test(getOperatorType(node))) {
+            readExpression(node);
+            throw node.getNextToken().createSyntaxError();
+          }
+          return convertExpression(node);
+        });
+  }
+
+  private static Expression readPatternOrBound(SyntaxNode parent) {
+    return readNonassociativeOperand(
+        parent, tokenType -> tokenType == IN || isPatternOrRange(tokenType));
   }
 
   private static boolean isPatternOrRange(int tokenType) {
@@ -174,7 +199,8 @@ final class ExpressionConverter {
       case BETWEEN -> readBetweenPredicate(node, left, negated);
       case LIKE, ILIKE -> readLikePredicate(node, left, negated);
       case SIMILAR -> throw node.createUnsupportedError();
-      default -> readRightOperand(node, readOperator(node), left);
+      default ->
+          readRightOperand(node, readOperator(node), left, ExpressionConverter::readExpression);
     };
   }
 
@@ -191,7 +217,10 @@ final class ExpressionConverter {
     boolean negated = node.acceptTokens(NOT);
     if (node.acceptTokens(DISTINCT, FROM)) {
       return new IsDistinct(
-          operand, node.readNextRule(ExpressionConverter::convertDistinctOperand), negated);
+          operand, readNonassociativeOperand(node, tokenType -> tokenType == IS), negated);
+    }
+    if (node.getRule() == RULE_vex_b && node.peekToken() == UNKNOWN) {
+      throw node.getNextToken().createSyntaxError();
     }
     Is.Test test =
         switch (node.readToken().getType()) {
@@ -202,14 +231,6 @@ final class ExpressionConverter {
           default -> throw node.createUnsupportedError();
         };
     return new Is(operand, test, negated);
-  }
-
-  private static Expression convertDistinctOperand(SyntaxNode node) {
-    if (node.getTokenTypeAt(1) == IS) {
-      readExpression(node);
-      throw node.getNextToken().createSyntaxError();
-    }
-    return convertExpression(node);
   }
 
   private static Expression readInPredicate(SyntaxNode node, Expression operand, boolean negated) {
@@ -232,26 +253,31 @@ final class ExpressionConverter {
     node.acceptTokens(ASYMMETRIC);
     Expression low = readExpression(node);
     node.requireTokens(AND);
-    return new Between(operand, low, readExpression(node), negated);
+    return new Between(operand, low, readPatternOrBound(node), negated);
   }
 
   private static Expression readLikePredicate(
       SyntaxNode node, Expression operand, boolean negated) {
     String operator = (negated ? "!" : "") + (node.readToken().getType() == LIKE ? "~~" : "~~*");
-    Expression predicate = readRightOperand(node, operator, operand);
+    Expression predicate =
+        readRightOperand(node, operator, operand, ExpressionConverter::readPatternOrBound);
     if (predicate instanceof BinaryOperation like && node.acceptTokens(ESCAPE)) {
       return new BinaryOperation(
           operator,
           operand,
-          FunctionCall.of("like_escape", List.of(like.right(), readExpression(node))));
+          FunctionCall.of("like_escape", List.of(like.right(), readPatternOrBound(node))));
     }
     return predicate;
   }
 
-  private static Expression readRightOperand(SyntaxNode node, String operator, Expression left) {
+  private static Expression readRightOperand(
+      SyntaxNode node,
+      String operator,
+      Expression left,
+      Function<SyntaxNode, Expression> operandReader) {
     int firstToken = node.getNextToken().getType();
     if (firstToken != ANY && firstToken != SOME && firstToken != ALL) {
-      return new BinaryOperation(operator, left, readExpression(node));
+      return new BinaryOperation(operator, left, operandReader.apply(node));
     }
     if (node.getRule() == RULE_vex_b) {
       throw node.getNextToken().createSyntaxError();
