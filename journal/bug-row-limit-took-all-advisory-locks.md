@@ -8,6 +8,6 @@
 
 **Fix.** A query with advisory lock calls pauses at the row limit too. **Cost:** it pins its snapshot when it pauses.
 
-**Unchanged.** `DECLARE` starts its query, as documented. Without an advisory lock call, `nextval`, `set_config` and errors can still run ahead of a row limit.
+**Unchanged.** `DECLARE` starts its query, as documented. Errors can still run ahead of a row limit. [Other calls](bug-row-limit-made-calls-for-later-rows.md) were fixed later.
 
 **Tests.** `PortalTest.rowLimitTakesOnlyTheAdvisoryLocksOfReturnedRows` and `resumedPortalTakesItsRemainingAdvisoryLocks` failed before the fix.

@@ -54,6 +54,8 @@ class RoleTest {
         "SELECT nextval('tasks_id_seq')",
         "SELECT setval('tasks_id_seq', 1)",
         "EXPLAIN ANALYZE DELETE FROM tasks",
+        "EXPLAIN DELETE FROM tasks",
+        "EXPLAIN SELECT * FROM tasks FOR UPDATE",
         "TRUNCATE tasks",
         "DROP TABLE tasks",
         "CREATE TABLE other (id int)",
@@ -80,6 +82,7 @@ class RoleTest {
   void writerChangesRowsButNotTheSchema() throws SQLException {
     try (Connection app = connect("app", "wrîtes")) {
       execute(app, "INSERT INTO tasks (title) VALUES ('second')");
+      execute(app, "BEGIN READ ONLY; EXPLAIN DELETE FROM tasks; COMMIT");
       assertFails("42501", () -> execute(app, "ALTER TABLE tasks ADD COLUMN due date"));
       assertThat(queryText(app, "SELECT current_user || current_setting('is_superuser')"))
           .isEqualTo("appoff");

@@ -209,12 +209,17 @@ final class QueryProcessor {
     if (describe.isPortal()) {
       PortalDescription portal = session.describePortal(describe.name());
       writer.writeRowDescription(portal.columns(), portal.resultFormats());
-    } else {
-      StatementDescription statement = session.describeStatement(describe.name());
-      writer.writeParameterDescription(statement.parameterTypeOids());
-      writer.writeRowDescription(statement.columns(), FormatCodes.ALL_TEXT);
+      return Promise.done();
     }
-    return Promise.done();
+    StatementDescription statement = session.describeStatement(describe.name());
+    return session
+        .confirmResultColumns(describe.name())
+        .map(
+            unit -> {
+              writer.writeParameterDescription(statement.parameterTypeOids());
+              writer.writeRowDescription(statement.columns(), FormatCodes.ALL_TEXT);
+              return unit;
+            });
   }
 
   private Promise<Unit> closeObject(FrontendMessage.Close close) {

@@ -71,6 +71,11 @@ final class ScriptedSession implements Session {
   }
 
   @Override
+  public Promise<Unit> confirmResultColumns(String statementName) {
+    return Promise.done();
+  }
+
+  @Override
   public void bind(String portalName, String statementName, Object[] values, short[] formats) {
     parameters = values;
     resultFormats = formats;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.List;
@@ -63,15 +65,32 @@ class InsertGroupTest {
   }
 
   @Test
-  void lockTimeoutEndsTheGroup() {
+  void lockTimeoutBelongsToTheWaitingExecutionAndElapsesOnce() {
     var holder = new RecordingClient(simulation, cluster.getSessionFactory(1));
-    holder.executeQuery("BEGIN; INSERT INTO children VALUES (1, 1)");
+    holder.executeQuery("BEGIN; INSERT INTO children VALUES (2, 2)");
     client.executeQuery("SET lock_timeout = '1s'");
+    long startMillis = simulation.getNowMillis();
 
-    assertThatThrownBy(() -> announce("INSERT INTO children VALUES ($1, $1)", 1, 2))
-        .isInstanceOfSatisfying(
-            SqlException.class,
-            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.LOCK_NOT_AVAILABLE));
+    announce("INSERT INTO children VALUES ($1, $1)", 1, 2);
+    client.executePrepared("", false, 1L);
+    assertExecutionFails(SqlState.LOCK_NOT_AVAILABLE, 2);
+
+    assertThat(simulation.getNowMillis() - startMillis).isBetween(1_000L, 1_200L);
+  }
+
+  @Test
+  void deadlockBelongsToTheWaitingExecution() {
+    var holder = new RecordingClient(simulation, cluster.getSessionFactory(1));
+    holder.executeQuery("BEGIN; SET deadlock_timeout = '1min'; INSERT INTO children VALUES (2, 2)");
+    client.executeQuery("BEGIN; INSERT INTO children VALUES (3, 3)");
+    Promise<Unit> blocked = holder.session.executeQuery("INSERT INTO children VALUES (3, 3)");
+    simulation.runFor(100);
+
+    announce("INSERT INTO children VALUES ($1, $1)", 1, 2);
+    client.executePrepared("", false, 1L);
+    assertExecutionFails(SqlState.DEADLOCK_DETECTED, 2);
+
+    simulation.await(blocked);
   }
 
   @Test

@@ -609,7 +609,6 @@ class PortalTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("a projection evaluates a whole batch, whatever the row limit")
   void rowLimitDrawsOnlyTheSequenceValuesOfReturnedRows() {
     client.executeQuery("CREATE SEQUENCE s");
     suspendPortal("SELECT nextval('s') FROM generate_series(1, 3)");
@@ -618,11 +617,34 @@ class PortalTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("a projection evaluates a whole batch, whatever the row limit")
   void rowLimitAppliesOnlyTheSettingsOfReturnedRows() {
     suspendPortal("SELECT set_config('app.job', g::text, false) FROM generate_series(1, 3) g");
 
     assertThat(client.queryValue("SHOW app.job")).isEqualTo("1");
+  }
+
+  @Test
+  void resumedPortalMakesItsRemainingCallsInOrder() {
+    client.executeQuery("CREATE SEQUENCE s");
+    suspendPortal(
+        "SELECT nextval('s') FROM generate_series(1, 4) g WHERE (SELECT set_config('app.job', g::text, false)) <> '3'");
+    assertThat(client.queryValue("SHOW app.job")).isEqualTo("1");
+    assertThat(client.queryValue("SELECT nextval('s')")).isEqualTo("2");
+
+    assertThat(fetchIds("cursor", 0)).containsExactly("3", "4");
+    assertThat(client.queryValue("SHOW app.job")).isEqualTo("4");
+  }
+
+  @Test
+  void callsOfAPortalThatSyncClosesTakeEffect() {
+    client.executeQuery("CREATE SEQUENCE s");
+    client.prepare("", "SELECT nextval('s'), set_config('app.job', 'a', false) FROM t");
+    bindPortal("", "");
+    simulation.await(session.execute("", 1, /* syncFollows= */ true));
+    simulation.await(session.sync());
+
+    assertThat(client.executeQuery("SELECT currval('s'), current_setting('app.job')"))
+        .containsExactly(List.of("1", "a"));
   }
 
   @Test

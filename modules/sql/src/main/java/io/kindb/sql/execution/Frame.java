@@ -11,6 +11,7 @@ import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.CandidateCache;
 import io.kindb.sql.expression.LongCall;
 import io.kindb.sql.role.Privileges;
@@ -66,6 +67,7 @@ public final class Frame extends SessionEvaluation {
   private long reservedBytes;
   private boolean stableOrderRequired;
   private boolean callsOnDemand;
+  private boolean changesSettingsOnDemand;
 
   /** The size of the values that were computed for the current batch. */
   private long computedBytes;
@@ -341,12 +343,24 @@ public final class Frame extends SessionEvaluation {
   /** See {@link Effects#requiresSingleRows}. */
   boolean requiresSingleRows(List<BoundExpression> expressions) {
     Effects effects = Effects.collectEffects(execution.getSlots(), expressions);
-    return effects.requiresSingleRows(execution) || (callsOnDemand && !effects.calls().isEmpty());
+    return effects.requiresSingleRows(execution)
+        || (callsOnDemand && !effects.calls().isEmpty())
+        || (changesSettingsOnDemand && expressions.stream().anyMatch(Frame::mayChangeSettings));
   }
 
-  /** Declares that the consumer of this frame's rows may stop at any of them. */
-  void requireCallsOnDemand() {
+  /** A slot can be a subquery that calls {@code set_config}. */
+  private static boolean mayChangeSettings(BoundExpression expression) {
+    return expression.isVolatile() || expression.containsMatch(BoundSlot.class::isInstance);
+  }
+
+  /**
+   * Declares that the consumer of this frame's rows may stop at any of them.
+   *
+   * @param changesSettings whether the calls may include {@code set_config}
+   */
+  public void requireCallsOnDemand(boolean changesSettings) {
     callsOnDemand = true;
+    changesSettingsOnDemand = changesSettings;
   }
 
   /** Splits {@code items} into chunks whose reads may be in progress together. */

@@ -31,7 +31,7 @@ public record LateralInput(
             Frame child = frame.openChild(frame.evaluateAll(arguments, leftRow));
             children.add(child);
             if (callsOnDemand) {
-              child.requireCallsOnDemand();
+              child.requireCallsOnDemand(/* changesSettings= */ false);
             }
             return openForRow(child, leftRow);
           });

@@ -54,6 +54,9 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
     if (context.getFunctions().isVolatile(name)) {
       context.countEffect();
     }
+    if (name.equals("set_config")) {
+      context.recordSettingChange();
+    }
     if (call.window() != null) {
       if (clause.equals(AGGREGATE_ARGUMENTS)) {
         throw new SqlException(

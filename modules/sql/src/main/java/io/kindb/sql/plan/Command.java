@@ -12,12 +12,14 @@ public enum Command {
   EXPLAIN("", false),
   /** EXPLAIN ANALYZE of a statement that writes or locks. */
   EXPLAIN_WRITE("", true),
+  /** EXPLAIN of such a statement, without ANALYZE. It needs only the privilege. */
+  EXPLAIN_WRITE_PLAN("", false),
   VACUUM("", false),
   ANALYZE("", false);
 
   private final String tagPrefix;
   private final boolean write;
-  private final String operationName = name().replace("_WRITE", "").replace('_', ' ');
+  private final String operationName = name().replaceFirst("_WRITE.*", "").replace('_', ' ');
 
   /** An empty {@code tagPrefix} means that the tag is the command's name, with no count. */
   Command(String tagPrefix, boolean write) {

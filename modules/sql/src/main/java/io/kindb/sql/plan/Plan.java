@@ -3,7 +3,6 @@ package io.kindb.sql.plan;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.sql.copy.CopyFormat;
-import io.kindb.sql.execution.AdvisoryLockCall;
 import io.kindb.sql.execution.Effects;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
@@ -25,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param prefersLiterals whether a parameter may keep the plan from using a partial or expression
  *     index
  * @param usesTables whether the statement names a stored table
- * @param tables those of them that are no system relations
+ * @param changesSettings whether the statement calls {@code set_config}
+ * @param tables the stored tables that are no system relations
  */
 public record Plan(
     Command command,
@@ -37,6 +37,7 @@ public record Plan(
     List<Slot> slots,
     boolean prefersLiterals,
     boolean usesTables,
+    boolean changesSettings,
     List<TableSchema> tables,
     int lockingClauseCount,
     UnlockedReads unlockedReads) {
@@ -49,15 +50,15 @@ public record Plan(
   }
 
   /**
-   * Returns whether this is a query without row locks that can take advisory locks for each of
-   * several rows.
+   * Returns whether this is a query without row locks that can have an effect for each of several
+   * rows.
    */
-  public boolean takesAdvisoryLocksByRow() {
+  public boolean hasEffectsByRow() {
     Operator input = root instanceof Project project ? project.input() : root;
     return command == Command.SELECT
         && copyFormat == null
         && !(input instanceof Values values && values.rows().size() == 1)
-        && slots.stream().anyMatch(AdvisoryLockCall.class::isInstance);
+        && (hasSideEffects() || changesSettings);
   }
 
   /** Returns whether a run calls a sequence, advisory lock or signal function. */

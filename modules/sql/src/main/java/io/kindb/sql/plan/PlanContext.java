@@ -77,6 +77,7 @@ final class PlanContext {
   private final Set<UnlockedReads.TableColumnId> usedUnlockedColumns = new HashSet<>();
   private boolean readsUnlockedRows;
   private int effectCount;
+  private boolean changesSettings;
   private final Map<List<Integer>, BoundIndex> boundIndexes = new HashMap<>();
   private final Set<TableSchema> resolvedTables = new LinkedHashSet<>();
   private int lockingClauseCount;
@@ -287,6 +288,14 @@ final class PlanContext {
   /** Counts a call or a lock that must not be evaluated more or less often than the query says. */
   void countEffect() {
     effectCount++;
+  }
+
+  void recordSettingChange() {
+    changesSettings = true;
+  }
+
+  boolean changesSettings() {
+    return changesSettings;
   }
 
   int getEffectCount() {

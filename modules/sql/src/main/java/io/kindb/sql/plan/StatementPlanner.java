@@ -206,7 +206,11 @@ final class StatementPlanner {
         description.formatLines(_ -> "").stream()
             .map(line -> List.<BoundExpression>of(new BoundConstant(line, SqlType.TEXT)))
             .toList();
-    return createPlan(Command.EXPLAIN, new Values(rows), columns, null);
+    return createPlan(
+        explained.command().isWrite() ? Command.EXPLAIN_WRITE_PLAN : Command.EXPLAIN,
+        new Values(rows),
+        columns,
+        null);
   }
 
   private Plan createPlan(
@@ -224,6 +228,7 @@ final class StatementPlanner {
         context.getSlots(),
         context.prefersLiterals(),
         context.usesTables(),
+        context.changesSettings(),
         context.listTables(),
         context.getLockingClauseCount(),
         context.getUnlockedReads());

@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps the protocol's operations to statements and transaction boundaries. */
 final class ClientSession implements Session {
-  private record ParsedStatement(StatementCache.Key text, CachedStatement source) {}
+  private record ParsedStatement(String name, StatementCache.Key text, CachedStatement source) {}
 
   private final SqlEngine engine;
   private final SessionState state;
@@ -97,7 +98,8 @@ final class ClientSession implements Session {
                           "cannot insert multiple commands into a prepared statement");
                     }
                     CachedStatement source = statements.isEmpty() ? null : statements.getFirst();
-                    lastParsed = source == null ? null : new ParsedStatement(text, source);
+                    lastParsed =
+                        source == null ? null : new ParsedStatement(statementName, text, source);
                     return engine.prepareStatement(
                         named,
                         text,
@@ -139,18 +141,37 @@ final class ClientSession implements Session {
         || block.findStagedSchema() != null) {
       return Promise.done();
     }
+    return confirmPlan(statement);
+  }
+
+  @Override
+  public Promise<Unit> confirmResultColumns(String statementName) {
+    PreparedStatement statement = abortOnFailure(() -> objects.getStatement(statementName));
+    return (lastParsed != null && lastParsed.name.equals(statementName))
+            || !statement.getProperties().isPlanned()
+            || statement.getDescription().columns() == null
+            || block.getStatus() == TransactionStatus.FAILED
+        ? Promise.done()
+        : confirmPlan(statement);
+  }
+
+  /** Plans {@code statement} under the block's staged catalog, or else under a confirmed one. */
+  private Promise<Unit> confirmPlan(PreparedStatement statement) {
     var interruption = new Interruption();
     StatementSettings settings = state.createStatementSettings(interruption.getCancellation());
+    Schema stagedSchema = block.findStagedSchema();
     Function<CachedStatement, Promise<CachedPlan>> confirmation =
         source ->
-            engine
-                .getServices()
-                .database()
-                .executeAutocommit(
-                    settings,
-                    rows ->
-                        Promise.of(
-                            statement.getPlan(source, state.getNameScope(), rows::getSchema)));
+            stagedSchema != null
+                ? Promise.of(statement.getPlan(source, state.getNameScope(), () -> stagedSchema))
+                : engine
+                    .getServices()
+                    .database()
+                    .executeAutocommit(
+                        settings,
+                        rows ->
+                            Promise.of(
+                                statement.getPlan(source, state.getNameScope(), rows::getSchema)));
     return runOperation(interruption, () -> loadSource(statement, interruption, confirmation))
         .map(_ -> Unit.VALUE);
   }

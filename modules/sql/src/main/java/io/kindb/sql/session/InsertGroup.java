@@ -3,6 +3,7 @@ package io.kindb.sql.session;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.ExecutionServices;
@@ -24,9 +25,8 @@ import org.jspecify.annotations.Nullable;
  * executions run separately, which gives each error to the right one.
  */
 final class InsertGroup {
-  /** Separate executions would wait again, so these errors go to the first execution. */
-  private static final List<SqlState> ENDED_WAIT_STATES =
-      List.of(SqlState.QUERY_CANCELED, SqlState.LOCK_NOT_AVAILABLE, SqlState.DEADLOCK_DETECTED);
+  /** A longer wait belongs to one execution, which then has the session's timeouts. */
+  private static final long LOCK_TIMEOUT_MILLIS = 20;
 
   private final ExecutionServices services;
   private final SessionState state;
@@ -63,11 +63,16 @@ final class InsertGroup {
                             statement.resolvePlan(source, scope, schema, parameters)))
             .toList();
     state.getBlock().beginImplicit();
+    var lockSettings =
+        new LockSettings(
+            state.getProcessId(),
+            LOCK_TIMEOUT_MILLIS,
+            state.getLockSettings().deadlockTimeoutMillis());
     var checkpoint = new SessionCheckpoint(state);
     return state
         .getBlock()
         .executeStatement(
-            state.createStatementSettings(interruption.getCancellation()),
+            state.createStatementSettings(interruption.getCancellation(), lockSettings),
             rows -> {
               checkpoint.beginAttempt();
               return runBodies(
@@ -86,7 +91,7 @@ final class InsertGroup {
               checkpoint.undoAttempt();
               resultBytes = 0;
               return failure instanceof SqlException error
-                      && !ENDED_WAIT_STATES.contains(error.getSqlState())
+                      && error.getSqlState() != SqlState.QUERY_CANCELED
                   ? Promise.done()
                   : Promise.failed(failure);
             });

@@ -160,6 +160,9 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     ResolvedPlan resolved = getResolver().resolvePlan(state.getNameScope(), rows::getSchema);
     Plan plan = resolved.cached.plan();
     state.checkReadable();
+    if (plan.command() == Command.EXPLAIN_WRITE_PLAN) {
+      state.checkWritePrivilege(plan.command().getOperationName());
+    }
     if (plan.command().isWrite()) {
       state.checkWritable(plan.command().getOperationName());
       rows.setUsedColumns(plan.unlockedReads().allColumns());
@@ -201,10 +204,12 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
             && plan.copyFormat() == null;
     LockRows locking = hasRowLimit ? LockRows.findOutermost(plan.root()) : null;
     execution.setLocksSubqueriesOnDemand(hasRowLimit && plan.canLockSubqueriesOnDemand());
-    boolean readsOnDemand =
-        execution.locksSubqueriesOnDemand()
-            || (getResolver().getRequestedRowCount() != Operator.NO_LIMIT
-                && plan.takesAdvisoryLocksByRow());
+    boolean callsOnDemand =
+        getResolver().getRequestedRowCount() != Operator.NO_LIMIT && plan.hasEffectsByRow();
+    if (callsOnDemand) {
+      execution.getRootFrame().requireCallsOnDemand(plan.changesSettings());
+    }
+    boolean readsOnDemand = callsOnDemand || execution.locksSubqueriesOnDemand();
     if (locking != null || readsOnDemand) {
       getResolver().recordLockingOnDemand();
     } else if (plan.command() == Command.SELECT_FOR_UPDATE) {

@@ -34,6 +34,12 @@ public interface Session {
   Promise<Unit> confirmDescription(String statementName);
 
   /**
+   * Fails if the result columns of a statement have changed since its Parse. It precedes the answer
+   * to a Describe message.
+   */
+  Promise<Unit> confirmResultColumns(String statementName);
+
+  /**
    * Creates a portal. That of a query reads a snapshot from before the client's next response.
    *
    * @param parameters one value of the described type for each parameter

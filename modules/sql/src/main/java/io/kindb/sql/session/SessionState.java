@@ -187,11 +187,15 @@ final class SessionState implements SessionContext {
   }
 
   StatementSettings createStatementSettings(Cancellation cancellation) {
+    return createStatementSettings(cancellation, getLockSettings());
+  }
+
+  StatementSettings createStatementSettings(Cancellation cancellation, LockSettings lockSettings) {
     Settings current = settings.getCurrent();
     return new StatementSettings(
         current.getCascadeWaitMillis(),
         current.getMinCatalogVersion(),
-        getLockSettings(),
+        lockSettings,
         advisoryLocks,
         getTimeZone(),
         cancellation,
@@ -252,6 +256,10 @@ final class SessionState implements SessionContext {
   @Override
   public void checkWritable(String operation) {
     checkReadWriteMode(operation);
+    checkWritePrivilege(operation);
+  }
+
+  void checkWritePrivilege(String operation) {
     role.getPrivileges().checkPrivilege(Role.Privilege.WRITE_DATA, operation);
   }
 

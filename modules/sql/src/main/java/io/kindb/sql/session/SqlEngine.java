@@ -268,7 +268,7 @@ public final class SqlEngine implements SessionFactory {
   private static PreparedStatement.Kind selectKind(Plan plan) {
     return switch (plan.command()) {
       case SELECT ->
-          plan.hasSideEffects()
+          plan.hasSideEffects() || plan.changesSettings()
               ? PreparedStatement.Kind.QUERY_WITH_EFFECTS
               : PreparedStatement.Kind.PURE_QUERY;
       case SELECT_FOR_UPDATE -> PreparedStatement.Kind.QUERY_WITH_EFFECTS;

@@ -1,0 +1,43 @@
+package io.kindb.simulator.sql;
+
+import static io.kindb.simulator.sql.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlState;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The Describe message of a named statement, after schema changes. */
+class DescribeTest extends TwoSessionTestBase {
+  @BeforeEach
+  void prepareStatement() {
+    client.executeQuery("CREATE TABLE t (id int)");
+    client.prepare("all", "SELECT * FROM t");
+  }
+
+  @Test
+  void needsNoRoundTripDirectlyAfterParse() {
+    assertThat(client.session.confirmResultColumns("all").isDone()).isTrue();
+  }
+
+  @Test
+  void failsOnlyIfAnotherSessionHasChangedTheColumns() {
+    simulation.await(client.session.sync());
+    other.executeQuery("CREATE INDEX ON t (id)");
+    confirmResultColumns();
+
+    other.executeQuery("ALTER TABLE t ADD title text");
+    assertFails(SqlState.FEATURE_NOT_SUPPORTED, this::confirmResultColumns);
+  }
+
+  @Test
+  void failsIfItsOwnBlockHasChangedTheColumns() {
+    client.executeQuery("BEGIN; ALTER TABLE t ADD title text");
+
+    assertFails(SqlState.FEATURE_NOT_SUPPORTED, this::confirmResultColumns);
+  }
+
+  private void confirmResultColumns() {
+    simulation.await(client.session.confirmResultColumns("all"));
+  }
+}
