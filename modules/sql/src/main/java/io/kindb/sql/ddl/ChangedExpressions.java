@@ -4,8 +4,10 @@ import io.kindb.catalog.Column;
 import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.Expression;
+import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.ExpressionBinder;
 import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.regex.Regex;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCategory;
 import java.util.List;
@@ -52,6 +54,35 @@ record ChangedExpressions(ExpressionBinder binder) {
     } catch (SqlException _) {
       return true; // It is valid only by the older rules.
     }
+  }
+
+  /**
+   * Throws if the current rules refuse a constant pattern of {@code expressions}. Binding compiles
+   * no pattern, and a rebuild does only if some row reaches it.
+   */
+  static void checkPatterns(IndexExpressions expressions) {
+    ExpressionBinder binder =
+        BoundIndex.createBinder(BoundIndex.FUNCTIONS, expressions.columns(), 0);
+    expressions.listComputedTexts().stream()
+        .map(SqlParser::parseExpression)
+        .flatMap(StoredExpressions::streamNodes)
+        .filter(ChangedExpressions::isPatternCall)
+        .forEach(
+            call -> {
+              if (binder.bind(call.getChildren().get(1)) instanceof BoundConstant constant
+                  && constant.value() instanceof String pattern) {
+                Regex.compilePattern(pattern, /* ignoresCase= */ false);
+              }
+            });
+  }
+
+  private static boolean isPatternCall(Expression node) {
+    return switch (node) {
+      case Expression.BinaryOperation operation -> operation.operator().matches("!?~\\*?");
+      case Expression.FunctionCall call ->
+          call.name().name().matches("substring|regexp_match|regexp_replace");
+      default -> false;
+    };
   }
 
   private boolean isChangedNode(Expression node) {

@@ -165,6 +165,7 @@ public final class IndexRebuilder {
   }
 
   private static Index createReplacement(CatalogDraft draft, int tableId, Index index) {
+    ChangedExpressions.checkPatterns(requireNonNull(index.expressions()));
     // Index expressions are immutable, so they never read the clock.
     var expressions =
         new StoredExpressions(

@@ -36,10 +36,10 @@ record DumpCodec(SqlType type) implements TypeCodec {
           && text.equals(formatText(DateTimes.END_TIMESTAMP, zone))) {
         return DateTimes.END_TIMESTAMP;
       }
-      if (error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED && isStoredJson(text)) {
-        return text;
+      if (error.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        throw error;
       }
-      throw error;
+      return parseLargeJson(text);
     }
   }
 
@@ -58,14 +58,15 @@ record DumpCodec(SqlType type) implements TypeCodec {
     type.getCodec().writeBinary(writer, value);
   }
 
-  /** Normalizing needs the value in memory, so {@code jsonb} text must be normalized already. */
-  private boolean isStoredJson(String text) {
+  /** Normalizing needs the value in memory, so it keeps the limits on levels and tokens. */
+  private String parseLargeJson(String text) {
     if (type == SqlType.JSON) {
       JsonText.readDocument(FACTORY, text, JsonParser::skipChildren);
-      return true;
+      return text;
     }
-    return type == SqlType.JSONB
-        && JsonText.readDocument(FACTORY, text, parser -> isNormalized(parser, text));
+    return JsonText.readDocument(FACTORY, text, parser -> isNormalized(parser, text))
+        ? text
+        : JsonText.normalizeForDump(text);
   }
 
   private static boolean isNormalized(JsonParser parser, String text) throws IOException {

@@ -63,6 +63,14 @@ public final class JsonText {
     return readDocument(text, parser -> readValue(parser, new DigitCounter()));
   }
 
+  /** Returns the normalized form of {@code text}, under the limit on digits of a dump. */
+  static String normalizeForDump(String text) {
+    JsonValue value = readDocument(text, parser -> readValue(parser, new DigitCounter(true)));
+    var output = new StringBuilder();
+    appendValue(output, value, 0, new DigitCounter(true));
+    return output.toString();
+  }
+
   /** Reads from a parser that is at the first token of a value, and leaves it at the last. */
   interface ValueReader<T> {
     T readValue(JsonParser parser) throws IOException;
