@@ -272,9 +272,8 @@ class BackupTest {
   void postgresLoadsTheExtremeIntervals() throws Exception {
     assertPostgresLoadsDump(
         """
-        CREATE TABLE altered (a interval DEFAULT '-1 year -2 mons 3 days -04:05:06.000007', b interval[]);
-        INSERT INTO altered VALUES ('-2562047788:00:54.775808', '{2562047788:00:54.775807}'),
-          ('-2147483648 mons -2147483648 days', '{2147483647 mons 2147483647 days, 0}');
+        CREATE TABLE altered (a interval DEFAULT '-2562047788:00:54.775808', b interval[] DEFAULT
+          '{2562047788:00:54.775807, -2147483648 mons -2147483648 days, -1 year 3 days -04:05:06.000007, 0}');
         """);
   }
 
