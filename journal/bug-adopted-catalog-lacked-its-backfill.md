@@ -19,6 +19,5 @@ that were allocated since its last finished job. It refuses those relations, and
 **Rejected.** Refusing the whole partition locks away the intact tables. Repeating a rewrite is impossible once other partitions have deleted its source. Refusing cascade steps too would block the drop of the key, which waits for them.
 
 **Limits.** This left [orphans below an incomplete key](bug-cascade-through-an-incomplete-key-leaves-orphans.md) and [unreadable source rows](bug-source-rows-of-a-lost-rewrite-are-unreadable.md), which were fixed later.
-A partition that has seen no job end since the upgrade to version 4 counts all its relations as incomplete.
 
 **Tests.** `LostBackfillTest`. Three cases failed before the first fix, and `laterChangeExposesNoPartialBackfill` before the second. It expected a repaired index, and now expects the refusal and then a clean rebuild.

@@ -11,6 +11,10 @@ If it returns with the undone change, it sees that from the version's generation
 
 **Rejected.** A timeout: the absent partition may have the change, and may have deleted the source of a rewrite. Writes during the wait: they could depend on a catalog that is then undone.
 
+**Failed attempt.** Accepting writes to the relations from before the lost change let the delete succeed, and lost an acknowledged update. The absent partition can have a later rewrite that no reachable image shows,
+since images are saved once a second. Its catalog is adopted when it returns, and the updated row is then a source row. Comparing the catalogs of the reachable nodes cannot exclude that for any table, so only the operator's decommission ends the wait.
+`pendingAdoptionLosesNoWriteToARewriteThatOnlyTheUnavailablePartitionHas` has that case.
+
 **Cost.** Writes and DDL still wait for the partition or the decommission.
 
 **Tests.** `LostBackfillTest.unavailablePartitionDoesNotBlockTheOthers`, whose delete now follows the decommission, and the two cases of an abandoned partition.

@@ -35,7 +35,6 @@ final class PartitionBroadcast {
   /** Below the router's call timeout, so that a long drain is not mistaken for a failure. */
   private static final long DRAIN_WAIT_MILLIS = 1_000;
 
-  private static final int COMPLETION_CLUSTER_VERSION = 4;
   private static final long RETRY_DELAY_MILLIS = 2;
   private static final long CASCADE_POLL_MILLIS = 20;
 
@@ -189,7 +188,8 @@ final class PartitionBroadcast {
 
   private Fence createFence(long minStepVersion, long version, long completedVersion, int idBound) {
     var fence = new Fence(minStepVersion, version, version);
-    return leadership.getState().image().topology().clusterVersion() >= COMPLETION_CLUSTER_VERSION
+    return leadership.getState().image().topology().clusterVersion()
+            >= Fence.COMPLETION_CLUSTER_VERSION
         ? fence.withCompletion(completedVersion, idBound)
         : fence;
   }

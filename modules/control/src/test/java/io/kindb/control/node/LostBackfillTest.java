@@ -279,6 +279,85 @@ class LostBackfillTest {
         .isTrue();
   }
 
+  /** The reachable nodes are in the same state as in the previous test. */
+  @Test
+  void pendingAdoptionLosesNoWriteToARewriteThatOnlyTheUnavailablePartitionHas() {
+    TestCluster cluster = createUnreplicatedCluster();
+    TestNode absentNode = findNonVoter(cluster);
+    List<TestNode> damagedNodes =
+        cluster.nodes.stream().filter(node -> !node.equals(absentNode)).toList();
+    List<DiskImage> copies = copyDisks(damagedNodes);
+    cluster.await(startIndexBuild(cluster));
+    cluster.simulation.runFor(3_000);
+    byte[] image = absentNode.machine.getDisk().readFile("control/image");
+    cluster.changeSchema(editor -> editor.addPrimaryKey("h", "b"));
+    cluster.simulation.runFor(3_000);
+    // A node saves its image at most once a second, so that file can lack a whole change.
+    damagedNodes.forEach(node -> node.machine.getDisk().replaceFile("control/image", image));
+    restartWithTruncatedLogs(cluster, damagedNodes, copies);
+    absentNode.machine.kill();
+    cluster.simulation.runFor(15_000);
+    long key = findAvailableKey(cluster);
+
+    assertThat(
+            cluster.awaitError(cluster.nodes.getFirst().updateRow("h", key, 1, 7L)).getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+
+    cluster.restartNode(findStoppedNode(cluster));
+    cluster.simulation.runFor(15_000);
+    assertThat(cluster.getSchema().findTable("h").getTable().primaryKeyColumnIds())
+        .containsExactly(2);
+  }
+
+  @Test
+  void lossOfTheFirstChangeAfterAnUpgradeLeavesOlderTablesComplete() {
+    var cluster = new TestCluster(1, 4);
+    restartWithMaxVersion(cluster, 3);
+    cluster.administer(new AdminRequest.Initialize(4, 3, 4));
+    cluster.waitUntilReady();
+    cluster.createParentsAndChildren(10, 100);
+    cluster.administer(new AdminRequest.Configure(1, null, null, null, null));
+    cluster.simulation.runFor(30_000);
+    restartWithMaxVersion(cluster, 4);
+    cluster.simulation.runFor(15_000);
+
+    applyPartialChange(cluster, LostBackfillTest::addIndex);
+
+    assertIncomplete(cluster, readThroughIndex(cluster.selectServingNode()));
+    assertThat(cluster.readRows("t").size()).isEqualTo(100);
+    LongStream.range(10, 30)
+        .forEach(key -> cluster.await(cluster.nodes.getFirst().insertRow("p", key)));
+  }
+
+  @Test
+  void schemaChangeAfterACopyNeedsOnlyAMajorityOfEachPartition() {
+    TestCluster cluster = createCluster(3);
+    TestNode movedNode = cluster.nodes.get(1);
+    movedNode.machine.kill();
+    movedNode.machine.restoreDisk(movedNode.machine.copyDisk());
+    cluster.restartNode(movedNode);
+    cluster.simulation.runFor(15_000);
+    cluster.nodes.getLast().machine.kill();
+
+    cluster.await(startIndexBuild(cluster));
+
+    assertThat(cluster.await(readThroughIndex(cluster.selectServingNode()))).hasSize(100);
+  }
+
+  @Test
+  void schemaChangeWaitsForAnUnavailablePartitionWithoutACopyToo() {
+    TestCluster cluster = createUnreplicatedCluster();
+    findNonVoter(cluster).machine.kill();
+
+    Promise<Unit> change =
+        cluster.selectServingNode().changeSchema(editor -> editor.createTable("new_table", "id"));
+    cluster.simulation.runFor(15_000);
+
+    assertThat(change.isDone()).isFalse();
+    cluster.restartNode(findStoppedNode(cluster));
+    cluster.await(change);
+  }
+
   @Test
   void abandonedPartitionThatHasLostTheSameChangeReturns() {
     TestCluster cluster = createClusterWithPendingAdoption();
@@ -545,6 +624,14 @@ class LostBackfillTest {
 
   private static CatalogEditor addIndex(CatalogEditor editor) {
     return editor.addIndex("t", "t_b", Index.Kind.UNIQUE, "b");
+  }
+
+  private static void restartWithMaxVersion(TestCluster cluster, int maxClusterVersion) {
+    for (TestNode node : List.copyOf(cluster.nodes)) {
+      node.machine.kill();
+      node.machine.setMaxClusterVersion(maxClusterVersion);
+      cluster.restartNode(node);
+    }
   }
 
   private static List<DiskImage> copyDisks(List<TestNode> nodes) {

@@ -1,6 +1,7 @@
 package io.kindb.partition.leader;
 
 import io.kindb.catalog.CascadeReach;
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
@@ -193,6 +194,25 @@ final class FenceKeeper {
     long deadlineMillis = leadership.getMonotonicMillis() + request.drainTimeoutMillis();
     return fenceApplied.then(
         _ -> new Drain(request.fence().minTransactionVersion()).awaitCompletion(deadlineMillis));
+  }
+
+  /**
+   * Records the ids of the jobs that ended before cluster version 4, whose fences have no bound. A
+   * fence has one live version exactly if no job has published a version since the last one ended.
+   */
+  void recordIdBoundAfterUpgrade() {
+    Fence fence = leadership.fence;
+    if (fence.completedIdBound() != 0
+        || fence.minStepVersion() != fence.installedVersion()
+        || leadership.context.runtime().getClusterVersion().getActive()
+            < Fence.COMPLETION_CLUSTER_VERSION) {
+      return;
+    }
+    Schema schema = leadership.context.schemas().findSchema(fence.installedVersion());
+    if (schema != null && schema.getCatalog().nextId() > Catalog.INITIAL.nextId()) {
+      // The version is not recorded, since a rollout from before the activation may still arrive.
+      proposeFence(fence.withCompletion(fence.completedVersion(), schema.getCatalog().nextId()));
+    }
   }
 
   private void proposeFence(Fence requested) {

@@ -121,6 +121,7 @@ public final class PartitionLeader {
     tombstones.handleTick();
     leadership.cascadePermits.handleTick();
     permitTable.pollOverdueHolders(leadership.getMonotonicMillis()).forEach(this::removeIfReleased);
+    fence.recordIdBoundAfterUpgrade();
     sweeper.sweepIfDue();
     staleEntries.forgetIfDue();
     steps.resumePausedTasks();
