@@ -16,6 +16,33 @@ class DelayedLockRequestTest extends RowLockTestBase {
   void lateCopyKeepsNoLockAfterARollback(int id) {
     String query = "SELECT id FROM projects WHERE id = %d FOR UPDATE NOWAIT".formatted(id);
     client.query("BEGIN; " + query);
+    delayNextLockRequest();
+    otherClient.query("BEGIN; SAVEPOINT attempt");
+    assertThat(format(simulation.await(otherClient.execute(query)))).isEqualTo("55P03");
+    otherClient.query("ROLLBACK TO attempt");
+    client.query("COMMIT");
+    simulation.runFor(DELAY_MILLIS);
+
+    assertThat(format(runUnblocked(thirdClient, query))).isEqualTo("[[%d]]", id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"COMMIT", "ROLLBACK", "UPDATE projects SET counter = 1 WHERE id = 2; COMMIT"})
+  void lateCopyKeepsNoLockAfterItsTransaction(String ending) {
+    String query = "SELECT id FROM projects WHERE id = 1 FOR UPDATE SKIP LOCKED";
+    client.query("BEGIN; " + query);
+    delayNextLockRequest();
+    assertThat(format(simulation.await(otherClient.execute("BEGIN; " + query))))
+        .isEqualTo("SELECT 0");
+    client.query("COMMIT");
+    simulation.runFor(DELAY_MILLIS);
+    otherClient.query(ending);
+
+    assertThat(format(runUnblocked(thirdClient, query))).isEqualTo("[[1]]");
+  }
+
+  private void delayNextLockRequest() {
     var requestCount = new AtomicInteger();
     simulation.setCallDelay(
         request ->
@@ -24,12 +51,5 @@ class DelayedLockRequestTest extends RowLockTestBase {
                     && requestCount.incrementAndGet() == 1
                 ? DELAY_MILLIS
                 : 0);
-    otherClient.query("BEGIN; SAVEPOINT attempt");
-    assertThat(format(simulation.await(otherClient.execute(query)))).isEqualTo("55P03");
-    otherClient.query("ROLLBACK TO attempt");
-    client.query("COMMIT");
-    simulation.runFor(DELAY_MILLIS);
-
-    assertThat(format(runUnblocked(thirdClient, query))).isEqualTo("[[%d]]", id);
   }
 }

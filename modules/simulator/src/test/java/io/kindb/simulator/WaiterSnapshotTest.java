@@ -390,4 +390,20 @@ class WaiterSnapshotTest extends RowLockTestBase {
         INSERT INTO new_holds TABLE holds; ALTER TABLE holds RENAME TO old_holds;
         ALTER TABLE new_holds RENAME TO holds; COMMIT""");
   }
+
+  @Test
+  @ExpectedFailure("a read after the wait restarts the query at a new snapshot")
+  void lockingQueryKeepsTheOrderOfItsSnapshot() {
+    client.query(
+        "CREATE TABLE jobs (id int PRIMARY KEY, state int, rank int); CREATE INDEX ON jobs (state, rank)");
+    client.query("INSERT INTO jobs SELECT id, 0, id FROM generate_series(1, 400) id");
+    client.query(
+        "BEGIN; UPDATE jobs SET state = 1 WHERE id <= 36; UPDATE jobs SET rank = -rank WHERE id % 7 = 1");
+    var query =
+        startBlocked(
+            otherClient, "SELECT id FROM jobs WHERE state = 0 ORDER BY rank LIMIT 1 FOR SHARE");
+    client.query("COMMIT");
+
+    assertThat(format(simulation.await(query))).isEqualTo("[[37]]");
+  }
 }

@@ -188,15 +188,16 @@ public final class TransactionLocks {
 
   /** Releases the locks that were requested after {@code mark}. Never fails. */
   public Promise<Unit> releaseLocks(long mark) {
-    return runInTurn(
-        () -> {
-          IntSet heldPartitionIds = held.removeLocks(mark);
-          IntSet otherPartitionIds = removeUngrantedNumbers(mark);
-          otherPartitionIds.removeAll(heldPartitionIds);
-          // Only awaitReleases waits for these, since they almost never hold a lock.
-          var _ = sendReleases(otherPartitionIds, mark, nextNumber);
-          return sendReleases(heldPartitionIds, mark, nextNumber);
-        });
+    return runInTurn(() -> releaseRange(mark, nextNumber));
+  }
+
+  private Promise<Unit> releaseRange(long startNumber, long endNumber) {
+    IntSet heldPartitionIds = held.removeLocks(startNumber);
+    IntSet otherPartitionIds = removeUngrantedNumbers(startNumber);
+    otherPartitionIds.removeAll(heldPartitionIds);
+    // Only awaitReleases waits for these, since they almost never hold a lock.
+    var _ = sendReleases(otherPartitionIds, startNumber, endNumber);
+    return sendReleases(heldPartitionIds, startNumber, endNumber);
   }
 
   /** Removes the ungranted numbers from {@code mark} on, and returns their partitions. */
@@ -220,10 +221,12 @@ public final class TransactionLocks {
     request.requireLocks(held.getTokens(), held.excludesWriters());
   }
 
-  /** Records that a request with {@link #addTokens} has committed, which releases its locks. */
+  /**
+   * Records that a request with {@link #addTokens} has committed, which releases all locks in the
+   * partitions of its tokens.
+   */
   public void recordCommit() {
-    held.removeLocks(0);
-    ungrantedNumbersByPartitionId.clear();
+    ungrantedNumbersByPartitionId.keySet().removeAll(held.removeLocks(0));
   }
 
   /**
@@ -273,7 +276,7 @@ public final class TransactionLocks {
   public Promise<Unit> close() {
     closed = true;
     gateway.lockRegistry().removeTransaction(owner);
-    return sendReleases(held.removeLocks(0), 0, ReleaseLocks.END_OF_TRANSACTION);
+    return releaseRange(0, ReleaseLocks.END_OF_TRANSACTION);
   }
 
   private HeldLockSet.@Nullable Lock findCoveringLock(LockTarget target) {
