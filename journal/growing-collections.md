@@ -32,6 +32,8 @@ A class in backticks is one of the [memory budget](../docs/internals/memory.md).
 | Computed operands of a call, padding of an array | The share of `scans` or 33 MiB; 32 MiB | `OperatorMemoryTest` |
 | Folded casts, literals with exponents | 64 kB; 2 MiB beside the largest. The plan cache counts both | `OperatorMemoryTest` |
 | Copies of a transaction's rows for its scans | `scans` | `OperatorMemoryTest` |
+| The rows of system relations | Computed when they are read; `catalog_rows` | `OperatorMemoryTest` |
+| Parents that an audit reads | Dropped on arrival; `reads` | `WideParentCheckTest` |
 | Notices | One for each statement or named object of a query | Tried on a real node, with 45,000 |
 | Advisory locks | 1,000 for each session | None |
 | Sequence values of a session or node | One entry for each sequence that it has used | None |
@@ -49,16 +51,14 @@ A class in backticks is one of the [memory budget](../docs/internals/memory.md).
 
 ## Bounded only by count
 
-We did not try to end a node with these.
+Each was tried once on nodes of 512 MB. Two others that were in this list ended the node, and are fixed: [system relations](bug-system-relations-exhausted-the-heap.md) and [an audit's parents](bug-check-retained-wide-parents.md).
 
 | Collection | What is missing |
 |---|---|
 | Row locks at a leader | Each gateway counts its own, so many gateways can exceed one leader's memory |
 | Ancestors that a check reads | At most 300,000, but the first 400 bytes of each row are not reserved |
 | The pages and paths of a delete's probe | 16,384 entries in a round, whose rows are not reserved |
-| Parents that a validation or an audit reads by a UNIQUE key | One batch, without a reservation |
 | The shared copy of a transaction's rows | One for each statement and index, of 32 bytes a row and the index keys |
-| The rows of system relations | One copy for each statement and relation, in proportion to the catalog |
 | The catalog version of a paused cursor | One for each cursor |
 
 ## The limits on real nodes

@@ -15,6 +15,8 @@ public enum MemoryClass {
    * The rows of a dump's scan for which {@link #SCANS} has no room. That share limits their size.
    */
   DUMPS(0.0625, true),
+  /** The copies of system relations that statements scan repeatedly. A refusal only slows them. */
+  CATALOG_ROWS(0.125, false),
   /** The rows that statements sort, hash and buffer. */
   SORTS(0.125, false),
   /** The rows of cursors and portals that outlast their statement, and may be idle for ever. */

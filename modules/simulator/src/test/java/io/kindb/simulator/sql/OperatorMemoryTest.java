@@ -336,6 +336,30 @@ class OperatorMemoryTest extends MemoryTestBase {
   }
 
   /** The simulator runs all nodes on the calling thread. */
+  @Test
+  void systemRelationIsNotCopiedForOneScan() {
+    createWideTables();
+
+    assertThat(measureAllocatedBytes("SELECT attname FROM pg_attribute LIMIT 1")).isLessThan(2 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedScansOfASystemRelationAgree(boolean exceedsShare) {
+    if (exceedsShare) {
+      createWideTables();
+    }
+
+    assertThat(client.queryValue("SELECT sum((SELECT count(*) FROM pg_attribute WHERE attnum + g > 0))::int / 3 FROM generate_series(10, 12) g"))
+        .isEqualTo(client.queryValue("SELECT count(*) FROM pg_attribute"));
+  }
+
+  private void createWideTables() {
+    for (int index = 0; index < 30; index++) {
+      client.executeQuery("CREATE TABLE wide%d (%s)".formatted(index, formatList("c%d int", 1_000)));
+    }
+  }
+
   private long measureAllocatedBytes(String sql) {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();

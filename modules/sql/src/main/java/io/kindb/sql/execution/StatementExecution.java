@@ -29,6 +29,7 @@ public final class StatementExecution {
   private @Nullable IdentityHashMap<Object, Promise<?>> sharedResults;
   private @Nullable StatementMemory sortMemory;
   private @Nullable StatementMemory scanMemory;
+  private @Nullable StatementMemory catalogRowMemory;
   private @Nullable CandidateCache candidateCache;
   private Promise<Unit> lastLongCall = Promise.done();
   private @Nullable OperatorProfile profile;
@@ -114,6 +115,9 @@ public final class StatementExecution {
     }
     if (scanMemory != null) {
       scanMemory.close();
+    }
+    if (catalogRowMemory != null) {
+      catalogRowMemory.close();
     }
   }
 
@@ -249,6 +253,15 @@ public final class StatementExecution {
     if (sortMemory != null) {
       sortMemory.addBytes(-byteCount);
     }
+  }
+
+  /** Is separate from {@link #getScanMemory}, so optional rows do not count against its limit. */
+  StatementMemory getCatalogRowMemory() {
+    if (catalogRowMemory == null) {
+      checkRunning();
+      catalogRowMemory = new StatementMemory(services.loop().getMemoryBudget(), MemoryClass.CATALOG_ROWS);
+    }
+    return catalogRowMemory;
   }
 
   StatementMemory getScanMemory() {

@@ -39,6 +39,15 @@ final class StatementMemory {
     byteCount = newByteCount;
   }
 
+  /** Adds {@code extraBytes}, unless that is refused. Does not use the fallback. */
+  boolean tryAddBytes(long extraBytes) {
+    boolean isGranted = reservation.tryResize(byteCount + extraBytes);
+    if (isGranted) {
+      byteCount += extraBytes;
+    }
+    return isGranted;
+  }
+
   long getReservedBytes() {
     return reservation.getSizeBytes() + (fallback == null ? 0 : fallback.getSizeBytes());
   }

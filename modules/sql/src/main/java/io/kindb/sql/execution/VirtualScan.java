@@ -12,6 +12,10 @@ public record VirtualScan(VirtualTable table) implements Operator {
     if (table.isStreamed()) {
       return table.streamRows(frame.getRowAccess(), frame)::get;
     }
+    if (table.isDerivedFromCatalog()) {
+      Promise<CatalogRows> rows = frame.getExecution().computeOnce(table, root -> root.readClusterState(() -> Promise.of(new CatalogRows(table, root))));
+      return RowSource.defer(rows.map(source -> frame.createSource(source.openScan())));
+    }
     Promise<List<@Nullable Object[]>> rows =
         frame
             .getExecution()

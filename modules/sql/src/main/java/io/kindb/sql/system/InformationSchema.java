@@ -224,8 +224,7 @@ final class InformationSchema {
 
   private static <R> RelationDefinition<R> defineView(
       String name, Function<Catalog, Stream<R>> objects) {
-    return RelationDefinition.defineLocal(
-        Namespace.INFORMATION_SCHEMA, name, context -> objects.apply(context.getCatalog()));
+    return RelationDefinition.defineCatalog(Namespace.INFORMATION_SCHEMA, name, objects);
   }
 
   private static <R> RelationDefinition<R> addTableName(

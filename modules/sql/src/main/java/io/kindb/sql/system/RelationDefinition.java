@@ -8,6 +8,7 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.RowAccess;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -31,6 +32,9 @@ final class RelationDefinition<R> {
   non-sealed interface Source<R> extends Origin<R> {
     Promise<List<R>> listObjects(SystemSources sources, EvaluationContext context);
   }
+
+  /** Produces the objects of one scan from its catalog, each time in the same order. */
+  private record CatalogSource<R>(Function<Catalog, Stream<R>> objects) implements Origin<R> {}
 
   private final QualifiedName name;
   private final Origin<R> source;
@@ -62,7 +66,13 @@ final class RelationDefinition<R> {
   /** Starts a pg_catalog relation whose rows derive from the statement's catalog. */
   static <R> RelationDefinition<R> defineCatalog(
       String name, Function<Catalog, Stream<R>> objects) {
-    return defineLocal(Namespace.PG_CATALOG, name, context -> objects.apply(context.getCatalog()));
+    return defineCatalog(Namespace.PG_CATALOG, name, objects);
+  }
+
+  /** The same in any {@code namespace}. */
+  static <R> RelationDefinition<R> defineCatalog(
+      Namespace namespace, String name, Function<Catalog, Stream<R>> objects) {
+    return new RelationDefinition<>(namespace.qualifyName(name), new CatalogSource<>(objects));
   }
 
   /**
@@ -97,6 +107,14 @@ final class RelationDefinition<R> {
 
   boolean isStreamed() {
     return source instanceof StreamedSource;
+  }
+
+  boolean isDerivedFromCatalog() {
+    return source instanceof CatalogSource;
+  }
+
+  Iterator<@Nullable Object[]> iterateRows(EvaluationContext context) {
+    return ((CatalogSource<R>) source).objects.apply(context.getCatalog()).<@Nullable Object[]>map(object -> computeRow(object, context)).iterator();
   }
 
   Promise<List<@Nullable Object[]>> readRows(SystemSources sources, EvaluationContext context) {

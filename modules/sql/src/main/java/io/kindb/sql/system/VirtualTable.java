@@ -4,6 +4,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.transaction.RowAccess;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,16 @@ public final class VirtualTable {
   public Supplier<Promise<List<@Nullable Object[]>>> streamRows(
       RowAccess rows, EvaluationContext context) {
     return definition.streamRows(rows, context);
+  }
+
+  /** Returns whether the rows derive from the statement's catalog, and need {@link #iterateRows}. */
+  public boolean isDerivedFromCatalog() {
+    return definition.isDerivedFromCatalog();
+  }
+
+  /** Returns an iterator that computes each row when it is read. */
+  public Iterator<@Nullable Object[]> iterateRows(EvaluationContext context) {
+    return definition.iterateRows(context);
   }
 
   /** Yields all rows, with values in the order of {@link #getColumns}. */

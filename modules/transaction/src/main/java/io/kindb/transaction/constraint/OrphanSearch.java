@@ -3,7 +3,11 @@ package io.kindb.transaction.constraint;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
+import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
+import io.kindb.runtime.Bytes;
+import java.util.BitSet;
+import java.util.TreeMap;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.constraint.AncestorGraph.Node;
 import java.util.ArrayList;
@@ -74,25 +78,28 @@ public final class OrphanSearch {
 
   private static Promise<List<Row>> selectByParent(
       WriteScope scope, Edge edge, List<Row> children, Predicate<Node> condition) {
-    var graph = new AncestorGraph(scope, _ -> false);
-    var parents = new ArrayList<@Nullable Node>(children.size());
-    for (Row child : children) {
-      byte[] parentKey = Edges.computeParentKey(edge, child);
-      parents.add(parentKey == null ? null : graph.addKey(edge, parentKey, false));
+    var childIndexesByKey = new TreeMap<byte[], List<Integer>>(Bytes.ORDER);
+    for (int index = 0; index < children.size(); index++) {
+      byte[] parentKey = Edges.computeParentKey(edge, children.get(index));
+      if (parentKey != null) {
+        childIndexesByKey.computeIfAbsent(parentKey, _ -> new ArrayList<>()).add(index);
+      }
     }
-    return graph
-        .load()
-        .map(
-            _ -> {
-              var selected = new ArrayList<Row>();
-              for (int index = 0; index < children.size(); index++) {
-                Node parent = parents.get(index);
-                if (parent != null && condition.test(parent)) {
-                  selected.add(children.get(index));
+    var selectedIndexes = new BitSet();
+    return Parallel.forEach(
+            List.copyOf(childIndexesByKey.entrySet()),
+            entry -> {
+              // Each parent has its own graph, so its row is dropped when it has been tested.
+              var graph = new AncestorGraph(scope, _ -> false);
+              Node parent = graph.addKey(edge, entry.getKey(), false);
+              return graph.load().map(unit -> {
+                if (condition.test(parent)) {
+                  entry.getValue().forEach(selectedIndexes::set);
                 }
-              }
-              return selected;
-            });
+                return unit;
+              });
+            })
+        .map(_ -> selectedIndexes.stream().mapToObj(children::get).toList());
   }
 
   private Promise<List<Row>> selectUnchanged(Edge edge, List<Row> children) {
