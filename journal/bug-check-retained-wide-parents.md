@@ -12,11 +12,11 @@ A table referenced the UNIQUE column of 1,100 rows of 500 kB. `kindb check` exha
 
 ## Fix
 
-Each parent is tested when it arrives, and dropped.
+Each parent is tested when it arrives, and dropped, with 16 reads in flight. A first version kept the usual window of 256, which still ended the node with rows of 1 MB.
 
 ## Cost
 
-A few more objects for each parent.
+The check of a reference to a UNIQUE key takes up to 16 times as many rounds.
 
 ## Test
 

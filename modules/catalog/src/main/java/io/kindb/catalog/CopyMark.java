@@ -2,9 +2,11 @@ package io.kindb.catalog;
 
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -14,10 +16,18 @@ import java.util.stream.Stream;
  *
  * @param baseVersion the epoch that all tables share before cluster version 4. It concerns only the
  *     tables that its block has locked, according to the {@link TableLockHistory}
+ * @param lockEpochs the epochs of the last committed LOCK TABLE of each table. Row locks end with
+ *     such an epoch
+ * @param exclusiveTableIds the tables under the LOCK TABLE of an unfinished block, which take no
+ *     new references
  */
 @Tag(5)
 @Since(3)
-public record CopyMark(long baseVersion, @Since(4) List<TableEpoch> tableEpochs)
+public record CopyMark(
+    long baseVersion,
+    @Since(4) List<TableEpoch> tableEpochs,
+    @Since(4) List<TableEpoch> lockEpochs,
+    @Since(4) List<Integer> exclusiveTableIds)
     implements CatalogObject {
   /** Reserved, and below every other id. */
   private static final int ID = 1;
@@ -28,11 +38,22 @@ public record CopyMark(long baseVersion, @Since(4) List<TableEpoch> tableEpochs)
   public record TableEpoch(int tableId, long epoch) {}
 
   public static CopyMark getMark(Catalog catalog) {
-    return catalog.streamObjects(CopyMark.class).findAny().orElse(new CopyMark(0, List.of()));
+    return catalog
+        .streamObjects(CopyMark.class)
+        .findAny()
+        .orElse(new CopyMark(0, List.of(), List.of(), List.of()));
   }
 
   public long getEpoch(int tableId) {
-    return tableEpochs.stream()
+    return findEpoch(tableEpochs, tableId);
+  }
+
+  public long getLockEpoch(int tableId) {
+    return findEpoch(lockEpochs, tableId);
+  }
+
+  private static long findEpoch(List<TableEpoch> epochs, int tableId) {
+    return epochs.stream()
         .filter(entry -> entry.tableId == tableId)
         .mapToLong(TableEpoch::epoch)
         .findAny()
@@ -43,19 +64,45 @@ public record CopyMark(long baseVersion, @Since(4) List<TableEpoch> tableEpochs)
    * Returns the mark after a block that began on {@code base}, without the tables that were dropped
    * before.
    */
-  public static CopyMark raiseEpochs(Catalog base, Set<Integer> tableIds, int clusterVersion) {
+  public static CopyMark raiseEpochs(
+      Catalog base, Set<Integer> tableIds, List<Integer> exclusiveTableIds, int clusterVersion) {
     if (clusterVersion < TABLE_EPOCH_CLUSTER_VERSION) {
-      return new CopyMark(base.version(), List.of());
+      return new CopyMark(base.version(), List.of(), List.of(), List.of());
     }
     CopyMark previous = getMark(base);
-    var epochsByTableId = new HashMap<Integer, TableEpoch>();
-    previous.tableEpochs.forEach(entry -> epochsByTableId.put(entry.tableId, entry));
-    tableIds.forEach(id -> epochsByTableId.put(id, new TableEpoch(id, base.version())));
     return new CopyMark(
         previous.baseVersion,
-        base.tables().stream()
-            .flatMap(table -> Stream.ofNullable(epochsByTableId.get(table.id())))
-            .toList());
+        raiseEpochs(previous.tableEpochs, base, tableIds),
+        raiseEpochs(previous.lockEpochs, base, exclusiveTableIds),
+        List.of());
+  }
+
+  private static List<TableEpoch> raiseEpochs(
+      List<TableEpoch> epochs, Catalog base, Collection<Integer> tableIds) {
+    var epochsByTableId = new HashMap<Integer, TableEpoch>();
+    epochs.forEach(entry -> epochsByTableId.put(entry.tableId, entry));
+    tableIds.forEach(id -> epochsByTableId.put(id, new TableEpoch(id, base.version())));
+    return base.tables().stream()
+        .flatMap(table -> Stream.ofNullable(epochsByTableId.get(table.id())))
+        .toList();
+  }
+
+  public CopyMark addExclusiveTables(List<Integer> tableIds) {
+    return new CopyMark(
+        baseVersion,
+        tableEpochs,
+        lockEpochs,
+        Stream.concat(exclusiveTableIds.stream(), tableIds.stream()).distinct().toList());
+  }
+
+  /** Returns the part of this mark that concerns {@code tableIds}. */
+  public CopyMark selectTables(Set<Integer> tableIds) {
+    Predicate<TableEpoch> isSelected = entry -> tableIds.contains(entry.tableId);
+    return new CopyMark(
+        baseVersion,
+        tableEpochs.stream().filter(isSelected).toList(),
+        lockEpochs.stream().filter(isSelected).toList(),
+        exclusiveTableIds.stream().filter(tableIds::contains).toList());
   }
 
   /** Returns {@code catalog} with this mark instead of its earlier one. */

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -26,6 +27,7 @@ public final class Schema {
   private final Map<Integer, Catalog> catalogsByDatabaseId;
   private final Map<Integer, Edge> edgesById;
   private final Set<Integer> unscannedIndexIds;
+  private final List<Integer> exclusiveTableIds;
 
   /** Creates a schema that cannot compute the entries of partial and expression indexes. */
   public Schema(Catalog catalog, int partitionCount) {
@@ -42,6 +44,7 @@ public final class Schema {
       Set<Integer> netEffectTableIds) {
     this.compiler = compiler;
     this.catalog = catalog;
+    exclusiveTableIds = CopyMark.getMark(catalog).exclusiveTableIds();
     this.partitionCount = partitionCount;
     tablesById = new LinkedHashMap<>();
     publicTablesByName = new HashMap<>();
@@ -79,6 +82,7 @@ public final class Schema {
   private Schema(Schema original, Set<Integer> unscannedIndexIds) {
     compiler = original.compiler;
     catalog = original.catalog;
+    exclusiveTableIds = original.exclusiveTableIds;
     partitionCount = original.partitionCount;
     tablesById = original.tablesById;
     publicTablesByName = original.publicTablesByName;
@@ -119,6 +123,11 @@ public final class Schema {
   /** Returns the schema of {@code other}, another catalog of the same cluster. */
   public Schema compileCatalog(Catalog other, Set<Integer> netEffectTableIds) {
     return new Schema(other, partitionCount, compiler, netEffectTableIds);
+  }
+
+  /** See {@link CopyMark#exclusiveTableIds}. */
+  public List<Integer> listExclusiveTableIds() {
+    return exclusiveTableIds;
   }
 
   public Catalog getCatalog() {

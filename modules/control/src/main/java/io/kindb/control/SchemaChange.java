@@ -25,6 +25,8 @@ import java.util.Map;
  * @param conversionsByTableId the new column values of the tables that are rewritten for them
  * @param lockedTableIds the tables that only the statement's transaction block may write from now
  *     on
+ * @param exclusiveTableIds the locked tables that also exclude other sessions' row locks and new
+ *     references
  * @param namedTableIds the existing tables that the statement names, whether or not it changes them
  */
 public record SchemaChange(
@@ -32,9 +34,10 @@ public record SchemaChange(
     List<Integer> truncatedTableIds,
     Map<Integer, RowConversion> conversionsByTableId,
     List<Integer> lockedTableIds,
+    List<Integer> exclusiveTableIds,
     List<Integer> namedTableIds) {
   /** Creates a change that gives no column new values. */
   public SchemaChange(Catalog target, List<Integer> truncatedTableIds) {
-    this(target, truncatedTableIds, Map.of(), List.of(), List.of());
+    this(target, truncatedTableIds, Map.of(), List.of(), List.of(), List.of());
   }
 }

@@ -240,10 +240,13 @@ public final class CommitStage {
     streamReadOnlyTableIds()
         .filter(id -> copySourceIds.contains(id) || writtenTableIds.contains(id))
         .forEach(tableIds::add);
-    return tableIds.isEmpty()
+    List<Integer> exclusiveTableIds = CopyMark.getMark(staged.shared()).exclusiveTableIds();
+    return tableIds.isEmpty() && exclusiveTableIds.isEmpty()
         ? catalogs
         : catalogs.stream()
-            .map(CopyMark.raiseEpochs(staged.base(), tableIds, clusterVersion)::applyTo)
+            .map(
+                CopyMark.raiseEpochs(staged.base(), tableIds, exclusiveTableIds, clusterVersion)
+                    ::applyTo)
             .toList();
   }
 

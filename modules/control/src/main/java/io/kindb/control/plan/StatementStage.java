@@ -6,6 +6,7 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Sequence;
@@ -340,7 +341,21 @@ public final class StatementStage {
         PendingLabels.addLabels(
             Elements.withContents(previous.shared(), change.view().nextId(), tables, keys),
             change.view());
-    return clusterVersion >= 4 ? PendingBounds.addBounds(shared, change.view()) : shared;
+    return clusterVersion >= 4
+        ? markExclusiveTables(PendingBounds.addBounds(shared, change.view()))
+        : shared;
+  }
+
+  /** Other sessions know a table that the block has rewritten by its id in the base. */
+  private Catalog markExclusiveTables(Catalog shared) {
+    List<Integer> tableIds =
+        previous.base().tables().stream()
+            .map(Table::id)
+            .filter(id -> schemaChange.exclusiveTableIds().contains(previous.resolveTableId(id)))
+            .toList();
+    return tableIds.isEmpty()
+        ? shared
+        : CopyMark.getMark(shared).addExclusiveTables(tableIds).applyTo(shared);
   }
 
   private boolean isNew(int id) {

@@ -340,7 +340,8 @@ class OperatorMemoryTest extends MemoryTestBase {
   void systemRelationIsNotCopiedForOneScan() {
     createWideTables();
 
-    assertThat(measureAllocatedBytes("SELECT attname FROM pg_attribute LIMIT 1")).isLessThan(2 << 20);
+    assertThat(measureAllocatedBytes("SELECT attname FROM pg_attribute LIMIT 1"))
+        .isLessThan(2 << 20);
   }
 
   @ParameterizedTest
@@ -350,13 +351,16 @@ class OperatorMemoryTest extends MemoryTestBase {
       createWideTables();
     }
 
-    assertThat(client.queryValue("SELECT sum((SELECT count(*) FROM pg_attribute WHERE attnum + g > 0))::int / 3 FROM generate_series(10, 12) g"))
+    assertThat(
+            client.queryValue(
+                "SELECT sum((SELECT count(*) FROM pg_attribute WHERE attnum + g > 0))::int / 3 FROM generate_series(10, 12) g"))
         .isEqualTo(client.queryValue("SELECT count(*) FROM pg_attribute"));
   }
 
   private void createWideTables() {
     for (int index = 0; index < 30; index++) {
-      client.executeQuery("CREATE TABLE wide%d (%s)".formatted(index, formatList("c%d int", 1_000)));
+      client.executeQuery(
+          "CREATE TABLE wide%d (%s)".formatted(index, formatList("c%d int", 1_000)));
     }
   }
 

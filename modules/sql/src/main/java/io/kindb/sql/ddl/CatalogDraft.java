@@ -43,6 +43,7 @@ final class CatalogDraft {
   private final SortedMap<Integer, CatalogObject> objects = new TreeMap<>();
   private final SortedSet<Integer> truncatedTableIds = new TreeSet<>();
   private final SortedSet<Integer> lockedTableIds = new TreeSet<>();
+  private final SortedSet<Integer> exclusiveTableIds = new TreeSet<>();
   private final SortedSet<Integer> namedTableIds = new TreeSet<>();
   private final SortedMap<Integer, RowConversion> conversionsByTableId = new TreeMap<>();
   private int nextId;
@@ -87,6 +88,7 @@ final class CatalogDraft {
         List.copyOf(truncatedTableIds),
         new TreeMap<>(conversionsByTableId),
         List.copyOf(lockedTableIds),
+        List.copyOf(exclusiveTableIds),
         List.copyOf(namedTableIds));
   }
 
@@ -125,6 +127,11 @@ final class CatalogDraft {
   /** Marks the table for truncation, and returns false if it was marked already. */
   boolean truncateTable(int tableId) {
     return truncatedTableIds.add(tableId);
+  }
+
+  void lockTableExclusively(int tableId) {
+    lockTable(tableId);
+    exclusiveTableIds.add(tableId);
   }
 
   void lockTable(int tableId) {

@@ -211,7 +211,7 @@ public final class DdlExecutor {
       case TypeCommand type -> new EnumCommands(draft, expressions).applyCommand(type, roles);
       case Truncate truncate -> new TruncateCommand(draft).truncateTables(truncate);
       case DdlCommand.LockTable lock ->
-          lock.tables().forEach(name -> draft.lockTable(draft.resolveTable(name).id()));
+          lock.tables().forEach(name -> draft.lockTableExclusively(draft.resolveTable(name).id()));
     }
     if (command instanceof AlterTable || command instanceof Drop) {
       SequenceReferences.lockDetachedTables(draft);

@@ -259,7 +259,8 @@ public final class StatementExecution {
   StatementMemory getCatalogRowMemory() {
     if (catalogRowMemory == null) {
       checkRunning();
-      catalogRowMemory = new StatementMemory(services.loop().getMemoryBudget(), MemoryClass.CATALOG_ROWS);
+      catalogRowMemory =
+          new StatementMemory(services.loop().getMemoryBudget(), MemoryClass.CATALOG_ROWS);
     }
     return catalogRowMemory;
   }

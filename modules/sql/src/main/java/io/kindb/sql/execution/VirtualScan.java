@@ -13,7 +13,12 @@ public record VirtualScan(VirtualTable table) implements Operator {
       return table.streamRows(frame.getRowAccess(), frame)::get;
     }
     if (table.isDerivedFromCatalog()) {
-      Promise<CatalogRows> rows = frame.getExecution().computeOnce(table, root -> root.readClusterState(() -> Promise.of(new CatalogRows(table, root))));
+      Promise<CatalogRows> rows =
+          frame
+              .getExecution()
+              .computeOnce(
+                  table,
+                  root -> root.readClusterState(() -> Promise.of(new CatalogRows(table, root))));
       return RowSource.defer(rows.map(source -> frame.createSource(source.openScan())));
     }
     Promise<List<@Nullable Object[]>> rows =

@@ -114,7 +114,11 @@ final class RelationDefinition<R> {
   }
 
   Iterator<@Nullable Object[]> iterateRows(EvaluationContext context) {
-    return ((CatalogSource<R>) source).objects.apply(context.getCatalog()).<@Nullable Object[]>map(object -> computeRow(object, context)).iterator();
+    return ((CatalogSource<R>) source)
+        .objects
+        .apply(context.getCatalog())
+        .<@Nullable Object[]>map(object -> computeRow(object, context))
+        .iterator();
   }
 
   Promise<List<@Nullable Object[]>> readRows(SystemSources sources, EvaluationContext context) {

@@ -38,7 +38,9 @@ public final class VirtualTable {
     return definition.streamRows(rows, context);
   }
 
-  /** Returns whether the rows derive from the statement's catalog, and need {@link #iterateRows}. */
+  /**
+   * Returns whether the rows derive from the statement's catalog, and need {@link #iterateRows}.
+   */
   public boolean isDerivedFromCatalog() {
     return definition.isDerivedFromCatalog();
   }

@@ -10,8 +10,10 @@ import io.kindb.runtime.Unit;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowChange.Kind;
 import io.kindb.transaction.buffer.RowDelta;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,31 @@ public final class ConstraintChecker {
    */
   public boolean isOptimistic() {
     return request.isOptimistic();
+  }
+
+  /**
+   * Throws a {@link RetryException} while another session's LOCK TABLE excludes a new reference, or
+   * the commit of a transaction that has row locks in one of {@code lockedRelationIds}.
+   */
+  public void checkTableLocks(Supplier<IntSet> lockedRelationIds) {
+    List<Integer> tableIds = scope.schema().listExclusiveTableIds();
+    if (!tableIds.isEmpty()
+        && (deltas.stream().anyMatch(delta -> addsReferenceTo(tableIds, delta))
+            || (request.isCommit()
+                && lockedRelationIds.get().intStream().anyMatch(tableIds::contains)))) {
+      throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
+    }
+  }
+
+  private boolean addsReferenceTo(List<Integer> parentTableIds, RowDelta delta) {
+    Row row = delta.getNewRow();
+    return row != null
+        && delta.table().getParentEdges().stream()
+            .anyMatch(
+                edge ->
+                    parentTableIds.contains(edge.getParent().getId())
+                        && request.checksNewReference(edge, delta)
+                        && Edges.computeParentKey(edge, row) != null);
   }
 
   /** Fails with a violation or a {@link RetryException}. Either way it may leave row locks held. */

@@ -51,7 +51,8 @@ public final class InsertPlan {
 
   public static boolean supportsTable(Schema schema, TableSchema table, ChainMonitor chains) {
     for (Edge edge : table.getParentEdges()) {
-      if (!isCheckedByOneCondition(edge)) {
+      if (!isCheckedByOneCondition(edge)
+          || schema.listExclusiveTableIds().contains(edge.getParent().getId())) {
         return false;
       }
     }

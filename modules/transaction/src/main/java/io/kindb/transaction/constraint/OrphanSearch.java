@@ -6,15 +6,14 @@ import io.kindb.catalog.Row;
 import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.Bytes;
-import java.util.BitSet;
-import java.util.TreeMap;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.constraint.AncestorGraph.Node;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds references whose parent is gone and that no cascade will remove.
@@ -24,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * that it dooms, so a row that still holds its reference at the end was covered by none.
  */
 public final class OrphanSearch {
+  /** Bounds the parent rows that are in flight, which no transaction's size may count. */
+  private static final int MAX_PARENT_READ_COUNT = 16;
+
   private final WriteScope snapshotScope;
   private final WriteScope latestScope;
 
@@ -86,18 +88,22 @@ public final class OrphanSearch {
       }
     }
     var selectedIndexes = new BitSet();
-    return Parallel.forEach(
+    return Parallel.map(
             List.copyOf(childIndexesByKey.entrySet()),
+            MAX_PARENT_READ_COUNT,
             entry -> {
               // Each parent has its own graph, so its row is dropped when it has been tested.
               var graph = new AncestorGraph(scope, _ -> false);
               Node parent = graph.addKey(edge, entry.getKey(), false);
-              return graph.load().map(unit -> {
-                if (condition.test(parent)) {
-                  entry.getValue().forEach(selectedIndexes::set);
-                }
-                return unit;
-              });
+              return graph
+                  .load()
+                  .map(
+                      unit -> {
+                        if (condition.test(parent)) {
+                          entry.getValue().forEach(selectedIndexes::set);
+                        }
+                        return unit;
+                      });
             })
         .map(_ -> selectedIndexes.stream().mapToObj(children::get).toList());
   }

@@ -36,12 +36,7 @@ final class CheckedCatalog {
     addReachableTables(catalog, ForeignKey::parentTableId, ForeignKey::childTableId, tableIds);
     addReachableTables(catalog, ForeignKey::childTableId, ForeignKey::parentTableId, tableIds);
     tableIds.addAll(lockedRelationIds);
-    var mark =
-        new CopyMark(
-            CopyMark.getMark(catalog).baseVersion(),
-            CopyMark.getMark(catalog).tableEpochs().stream()
-                .filter(entry -> tableIds.contains(entry.tableId()))
-                .toList());
+    CopyMark mark = CopyMark.getMark(catalog).selectTables(tableIds);
     return mark.applyTo(
         new Catalog(
             0,

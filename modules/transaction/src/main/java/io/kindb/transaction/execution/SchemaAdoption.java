@@ -187,13 +187,20 @@ final class SchemaAdoption {
 
   /**
    * Throws if a table with locked rows has been dropped, or its name now has other storage, which
-   * has no locks (I17).
+   * has no locks (I17), or if a LOCK TABLE has overridden them.
    */
   static void checkLockedTables(Schema previous, Schema schema, IntSet relationIds) {
     for (int relationId : relationIds) {
       TableSchema table = previous.findTable(relationId);
       if (table != null) {
         requireSameStorage(table, schema);
+        if (CopyMark.getMark(schema.getCatalog()).getLockEpoch(relationId)
+            != CopyMark.getMark(previous.getCatalog()).getLockEpoch(relationId)) {
+          throw new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "another session locked table \"%s\" during the transaction"
+                  .formatted(table.getTable().name()));
+        }
       }
     }
   }

@@ -28,10 +28,12 @@ import io.kindb.transaction.buffer.RowDelta;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.AttemptLocks;
+import io.kindb.transaction.constraint.ConstraintChecker;
 import io.kindb.transaction.constraint.ConstraintErrors;
 import io.kindb.transaction.constraint.ConstraintTiming;
 import io.kindb.transaction.constraint.RepeatableView;
 import io.kindb.transaction.constraint.WriteScope;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -292,6 +294,13 @@ final class TransactionState {
           writtenIds.addAll(buffer.listChangedTableIds());
           return CheckedCatalog.isUnchanged(schema, later, writtenIds, lockedIds);
         });
+  }
+
+  /** A block and the batches of its fills are exempt from its own LOCK TABLE. */
+  void checkTableLocks(ConstraintChecker checker) {
+    if (transactionSchema.followsLatestVersion()) {
+      checker.checkTableLocks(() -> locks == null ? IntSet.of() : locks.listRelationIds());
+    }
   }
 
   AttemptLocks createAttemptLocks(AttemptFence fence, Runnable cancellationCheck) {

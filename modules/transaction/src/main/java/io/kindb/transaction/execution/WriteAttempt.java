@@ -74,6 +74,7 @@ final class WriteAttempt {
               if (body.getKeyReader().isVersionConfirmed()) {
                 scope.keys().getFence().recordConfirmation();
               }
+              state.checkTableLocks(check);
               return check
                   .checkConstraints()
                   .then(
