@@ -35,7 +35,7 @@ A class in backticks is one of the [memory budget](../docs/internals/memory.md).
 | The rows of system relations | Computed when they are read; `catalog_rows` | `OperatorMemoryTest` |
 | Parents that an audit reads | Dropped on arrival; `reads` | `WideParentCheckTest` |
 | Notices | One for each statement or named object of a query | Tried on a real node, with 45,000 |
-| Advisory locks | 1,000 for each session | None |
+| Advisory locks | 1,000 for each session | `AdvisoryLockTest` |
 | Sequence values of a session or node | One entry for each sequence that it has used | None |
 | Writes, decoded rows, index entries, row locks | 300,000 rows; `write_buffers` | `TransactionMemoryTest`, `WriteMemoryTest` |
 | Rows of `ON CONFLICT`, checks and expanded actions | `write_buffers` | `TransactionMemoryTest` |

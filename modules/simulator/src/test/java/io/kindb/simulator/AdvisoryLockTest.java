@@ -366,6 +366,65 @@ class AdvisoryLockTest {
     assertThat(queryFlag(holder, "pg_advisory_unlock(7)")).isTrue();
   }
 
+  @Test
+  void delayedCommitOfARestartedNodeDoesNotFollowTheNextHolder() {
+    cluster.waitUntilLatestVersionIsActive();
+    holder.query("CREATE TABLE t (id int PRIMARY KEY); SELECT pg_advisory_lock(7)");
+    delayCommitRequests(2_000);
+    holder.execute("INSERT INTO t VALUES (3)");
+    cluster.getSimulation().runFor(100);
+    cluster.getSimulation().setCallDelay(_ -> 0);
+    cluster.killNode(3);
+    cluster.startNode(3);
+
+    assertNextHolderSeesNoLateInsert();
+  }
+
+  @Test
+  void commitWithAnUnknownOutcomeDoesNotFollowTheNextHolder() {
+    cluster.waitUntilLatestVersionIsActive();
+    holder.query("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE slow (id int PRIMARY KEY)");
+    holder.query("SELECT pg_advisory_lock(7)");
+    // Late requests make the partitions accept older attempts.
+    delayCommitRequests(3_000);
+    contender.query("INSERT INTO slow SELECT generate_series(1, 50)");
+    delayCommitRequests(26_000);
+    assertThat(holder.awaitResult("INSERT INTO t VALUES (3)").getSqlState())
+        .isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN);
+    cluster.getSimulation().setCallDelay(_ -> 0);
+    holder.query("SELECT pg_advisory_unlock(7)");
+
+    assertNextHolderSeesNoLateInsert();
+  }
+
+  @Test
+  void sessionHoldsAtMost1000Locks() {
+    holder.query("SELECT pg_advisory_lock(g) FROM generate_series(1, 1000) g");
+
+    assertThat(holder.awaitResult("SELECT pg_advisory_lock(0)").getSqlState())
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
+  private void delayCommitRequests(long delayMillis) {
+    cluster
+        .getSimulation()
+        .setCallDelay(
+            call ->
+                call instanceof PartitionRequest.Envelope envelope
+                        && (envelope.request() instanceof PartitionRequest.Prepare
+                            || envelope.request() instanceof PartitionRequest.RecoverVote)
+                    ? delayMillis
+                    : 0);
+  }
+
+  private void assertNextHolderSeesNoLateInsert() {
+    contender.query("SELECT pg_advisory_lock(7)");
+    boolean wasEmpty = queryFlag(contender, "NOT EXISTS (TABLE t)");
+    cluster.getSimulation().runFor(60_000);
+
+    assertThat(queryFlag(contender, "NOT EXISTS (TABLE t)")).isEqualTo(wasEmpty);
+  }
+
   private SqlResult pauseDdlAndTakeLock() {
     boolean[] isSent = {false};
     cluster

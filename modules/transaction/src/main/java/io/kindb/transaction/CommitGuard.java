@@ -23,6 +23,9 @@ public interface CommitGuard {
   /** Returns conditions on distinct keys, which fail if a lock may have been lost. */
   List<Condition> listConditions();
 
+  /** Declares that a commit with these conditions may still take effect. */
+  default void recordUnknownCommit() {}
+
   /** Fails if a lock is lost, and otherwise renews the conditions. */
   Promise<Unit> confirmLocks();
 }

@@ -27,18 +27,20 @@ import org.jspecify.annotations.Nullable;
  * <p>A replicated row names each key's holder, and only the holder's own loop knows whether it
  * still holds the key. Invariant: a stored holder is replaced only after its loop has denied
  * holding the key, or does not answer and its node is dead or removed. Such a node may still be
- * running, so a session calls {@link Lock#confirm} before each statement. Replacing such a holder
- * also changes the row's key stamp, which is a condition of the session's commits. A schema change
- * can outlast its session's process, so the holders of a failed node stay active until that node's
- * change has ended.
+ * running, so a session calls {@link Lock#confirm} before each statement. Replacing such a holder,
+ * or one of an earlier run of its loop, also changes the row's key stamp, which is a condition of
+ * the session's commits. A schema change can outlast its session's process, so the holders of a
+ * failed node stay active until that node's change has ended.
  */
 public final class AdvisoryLocks {
-  private record HolderStatus(boolean active, @Since(4) int processId) {}
+  /** {@code mayCommit}: a commit under the holder may still be in flight. */
+  private record HolderStatus(
+      boolean active, @Since(4) int processId, @Since(4) boolean mayCommit) {}
 
   private enum HolderState {
     ACTIVE,
     ENDED,
-    /** Its node is dead or removed, but may still be running. */
+    /** Its node is dead or removed but may still be running, or a commit of it may be in flight. */
     EXPIRED
   }
 
@@ -62,6 +64,9 @@ public final class AdvisoryLocks {
   public non-sealed interface Lock extends Acquisition {
     /** Takes effect at once: any later attempt at the key finds it free. */
     void release();
+
+    /** Declares that a commit with the lock's condition may still take effect. */
+    void recordUnknownCommit();
 
     /** Yields whether the stored holder is still this one. Fails with SQLSTATE 40001. */
     Promise<Boolean> confirm();
@@ -113,15 +118,18 @@ public final class AdvisoryLocks {
   }
 
   private Promise<HolderStatus> describeHolder(Holder holder) {
-    if (((holder.token() ^ lastToken) & RUN_MASK) != 0) {
-      return mayChangeSchema(holder).map(isActive -> new HolderStatus(isActive, 0));
+    if (((holder.token() ^ lastToken) & RUN_MASK) != 0 && !processIdsByHolder.containsKey(holder)) {
+      return mayChangeSchema(holder)
+          .map(
+              isActive -> new HolderStatus(isActive, 0, gateway.clusterVersion().getActive() >= 4));
     }
     return Promise.of(
         new HolderStatus(
             processIdsByHolder.containsKey(holder),
             gateway.clusterVersion().getActive() >= 4
                 ? processIdsByHolder.getOrDefault(holder, 0)
-                : 0));
+                : 0,
+            false));
   }
 
   /**
@@ -140,6 +148,7 @@ public final class AdvisoryLocks {
     private final Holder holder;
     private final byte[] rowKey;
     private long keyStamp;
+    private boolean hasUnknownCommit;
 
     HeldLock(Holder holder, byte[] rowKey, long keyStamp) {
       this.holder = holder;
@@ -149,7 +158,18 @@ public final class AdvisoryLocks {
 
     @Override
     public void release() {
-      releaseLock(holder);
+      if (hasUnknownCommit) {
+        // As one of an earlier run, the stored holder makes its successor change the key stamp.
+        processIdsByHolder.remove(holder);
+        lastToken = 0;
+      } else {
+        releaseLock(holder);
+      }
+    }
+
+    @Override
+    public void recordUnknownCommit() {
+      hasUnknownCommit = true;
     }
 
     @Override
@@ -261,7 +281,11 @@ public final class AdvisoryLocks {
 
   private Promise<HolderState> fetchState(Holder holder) {
     return queryHolder(holder)
-        .map(status -> status.active ? HolderState.ACTIVE : HolderState.ENDED)
+        .map(
+            status ->
+                status.active
+                    ? HolderState.ACTIVE
+                    : status.mayCommit ? HolderState.EXPIRED : HolderState.ENDED)
         .recover(
             _ ->
                 gateway.cluster().isNodeDeadOrRemoved(holder.nodeId())

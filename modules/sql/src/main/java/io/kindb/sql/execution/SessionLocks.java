@@ -92,6 +92,11 @@ public final class SessionLocks implements CommitGuard {
             });
   }
 
+  @Override
+  public void recordUnknownCommit() {
+    locksByKey.values().forEach(held -> held.lock.recordUnknownCommit());
+  }
+
   public void createCheckpoint() {
     for (HeldLock held : locksByKey.values()) {
       held.savedSessionHoldCount = held.sessionHoldCount;

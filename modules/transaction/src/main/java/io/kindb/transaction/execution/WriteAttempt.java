@@ -173,14 +173,16 @@ final class WriteAttempt {
                 switch (outcome) {
                   case CommitOutcome.Committed result -> finishCommit(deltas, result);
                   case CommitOutcome.Aborted aborted -> Promise.failed(createRetry(aborted));
-                  case CommitOutcome.Unknown _ ->
-                      Promise.failed(
-                          new SqlException(
-                                  SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                                  "the outcome of the transaction is unknown because a partition did not answer")
-                              .withField(
-                                  SqlException.Field.HINT,
-                                  "It either commits entirely or not at all."));
+                  case CommitOutcome.Unknown _ -> {
+                    settings.commitGuard().recordUnknownCommit();
+                    yield Promise.failed(
+                        new SqlException(
+                                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                "the outcome of the transaction is unknown because a partition did not answer")
+                            .withField(
+                                SqlException.Field.HINT,
+                                "It either commits entirely or not at all."));
+                  }
                 });
   }
 
