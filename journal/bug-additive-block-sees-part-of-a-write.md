@@ -22,13 +22,24 @@ A copy that inserts no row counts too.
 Only the last statement for each destination counts, so the batches of one fill, and a fill of the rows that an earlier one missed, are never compared.
 On PostgreSQL 15 the writer waits in all three schedules (two fills, two copies, two tables), so each result there is serial.
 
+## Second fix: replay the fills at one snapshot
+
+The comparison let a row that is inserted between two fills get only the second, and a transaction reach the fill of one table and not that of another. It also omitted earlier batches and lost snapshots,
+and refused blocks that release 0.2.0 documents as online.
+
+The block now keeps the expressions, parameters and settings of each fill that reads only its target row. If those are its only reads of altered tables, it evaluates all of them again, at the last fill's snapshot,
+for the rows that other sessions have written since the first (`FillReplay`). It starts from the columns' initial values, so a fill need not be idempotent. No statement reads an older snapshot, as in the failed attempt below.
+
+The first version gave up if the table had buffered rows. The interleaving test found that a lock wait of 2 s is enough for that, and that such a fill reads the newest version of the awaited row. It now causes a replay at a new snapshot, even as the only fill.
+A replay at `COMMIT` alone would lock its rows for a whole scan if a `UNIQUE` or foreign key had been added since, so it precedes that statement.
+
 ## Still open
 
-No write is lost in these cases, but no serial order gives their result:
+No write is lost in any other block, but no serial order need give its result. The comparison remains for it, with its gaps: inserted rows, other tables, earlier batches, copies by key, a fill beside a copy, a rewritten table, and a lost snapshot.
 
-- A row that is inserted between two fills gets only the second, and a transaction can reach the fill of one table and not that of another. A refusal would fail every such migration under inserts,
-  which release 0.2.0 documents as online, with the missed rows. Repeating the first fill at `COMMIT` was not tried: it is wrong if the fill is not idempotent, or if a later statement has read it.
-- The comparison omits earlier batches, statements by key that have no certain snapshot, a fill beside a copy, a rewritten table, and a snapshot whose node has restarted.
+- After a query or `RETURNING`, the client has values of an earlier snapshot. If a write falls between two such reads, only a wait or a refusal gives a serial order, and 0.2.0 promises that neither happens.
+- A fill with a join or a subquery depends on other rows. Its replay for the written rows alone would be wrong: with `row_number()`, a new row would get the number of an old one. A replay of all rows was not tried.
+- The rows of a copy or of an ordinary `UPDATE` are in the write buffer, where later statements may have changed them. Their replay was not tried, nor that of volatile fills, which would rewrite every such row.
 
 ## Failed attempt: one snapshot for each table
 
@@ -45,11 +56,14 @@ Failing every block that meets a newer row would refuse any two fills under traf
 
 ## Cost
 
-Such a block needs `LOCK TABLE` under traffic, or one statement for its related columns. For each compared pair, one node reads the table twice at `COMMIT`.
+A replay reads the ranges and keys of the fills once more, from one node, and gives 40001 if a concurrently written row cannot be filled. It locks the rows that it cannot store at once. Its time on a large table was not measured.
+
+A block without a replay needs `LOCK TABLE` under traffic, or one statement for its related columns. For each compared pair, one node reads the table twice at `COMMIT`.
 Two copies also fail for a row that their conditions exclude. Statements after a fill still take a certain snapshot, until one has queried the table; that was not timed.
 
 ## Test
 
 `CopyMigrationTest.rowThatTheCopyMissedIsNotMarkedAsCopied`. `orphanCleanupAfterAFillKeepsTheChildOfANewParent` and `laterBatchOfAFillReachesAnInsertedRow` fail with the failed attempt.
 `fillsOfOneBlockReadTheSameValues` and `copiesOfOneBlockReadTheSameRows` cover the comparison.
-`fillsOfOneBlockReachTheSameRows` and `fillsOfTwoTablesSeeAllOrNoneOfATransaction` are expected to fail.
+`fillsOfOneBlockReachTheSameRows`, `fillsOfTwoTablesSeeAllOrNoneOfATransaction`, `FillReplayTest` and `MigrationInterleavingTest.blockWithSeveralFillsHasASerialOrder` cover the replay.
+`fillsWithAJoinReachTheSameRows` and `fillAndCopyReadTheSameValues` are expected to fail.

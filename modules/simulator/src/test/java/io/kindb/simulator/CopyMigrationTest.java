@@ -185,7 +185,6 @@ class CopyMigrationTest {
   }
 
   @Test
-  @ExpectedFailure("a row that is inserted between two fills gets only the second")
   void fillsOfOneBlockReachTheSameRows() {
     migration.query(
         "BEGIN; ALTER TABLE tasks ADD first int, ADD second int; UPDATE tasks SET first = points");
@@ -196,7 +195,6 @@ class CopyMigrationTest {
   }
 
   @Test
-  @ExpectedFailure("each table of an additive block has its own first snapshot")
   void fillsOfTwoTablesSeeAllOrNoneOfATransaction() {
     migration.query("BEGIN; ALTER TABLE projects ADD rank int; UPDATE projects SET rank = id");
     other.query("INSERT INTO projects VALUES (10); INSERT INTO tasks VALUES (0, 10)");
@@ -204,6 +202,29 @@ class CopyMigrationTest {
 
     assertThat(other.query("SELECT rank FROM tasks WHERE id = 0"))
         .isEqualTo(other.query("SELECT rank FROM projects WHERE id = 10"));
+  }
+
+  @Test
+  @ExpectedFailure("a fill with a join is not evaluated again, so the row gets only the second")
+  void fillsWithAJoinReachTheSameRows() {
+    String fill = "UPDATE tasks SET %s = projects.id FROM projects WHERE projects.id = project_id";
+    migration.query(
+        "BEGIN; ALTER TABLE tasks ADD first int, ADD second int; " + fill.formatted("first"));
+    other.query("INSERT INTO tasks VALUES (0, 0, 1)");
+    migration.query(fill.formatted("second") + "; COMMIT");
+
+    assertThat(other.query("SELECT id FROM tasks WHERE first IS DISTINCT FROM second")).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("the copy has read the filled column, so neither is evaluated again or compared")
+  void fillAndCopyReadTheSameValues() {
+    migration.query("BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
+    other.query("UPDATE tasks SET points = 2 WHERE id = 1");
+    migration.query(
+        "CREATE TABLE copies (points int, score int); INSERT INTO copies SELECT points, score FROM tasks; COMMIT");
+
+    assertThat(other.query("SELECT FROM copies WHERE score <> points")).isEmpty();
   }
 
   @Test
@@ -305,10 +326,15 @@ class CopyMigrationTest {
       delimiter = '|',
       textBlock =
           """
-          points = 2     | true                                                                 |
-          points = 2     | true; CREATE INDEX ON tasks (second)                                 |
+          points = 2     | true                                                                 | [[2, 2]]
+          points = 2     | true; CREATE INDEX ON tasks (second)                                 | [[2, 2]]
+          points = 2     | true; SELECT count(*) FROM tasks                                     |
+          points = 2     | project_id IN (SELECT id FROM projects)                              |
+          points = 2     | id > 1; SELECT count(*) FROM tasks                                   | [[1, null]]
+          project_id = 2 | true; SELECT count(*) FROM tasks                                     | [[1, 1]]
+          points = 2     | true; SELECT count(*) FROM tasks; UPDATE tasks SET first = points    | [[2, 2]]
           project_id = 2 | true                                                                 | [[1, 1]]
-          points = 2     | id > 1                                                               | [[1, null]]
+          points = 2     | id > 1                                                               | [[2, null]]
           points = 2     | true; UPDATE tasks SET first = points                                | [[2, 2]]
           points = 2     | true; LOCK TABLE tasks; UPDATE tasks SET first = points WHERE id = 1 | [[2, 2]]
           """)

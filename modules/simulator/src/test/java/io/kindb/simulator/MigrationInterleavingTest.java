@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -32,10 +34,21 @@ class MigrationInterleavingTest {
 
   @Test
   void committedSessionsHaveASerialOrder() {
+    checkSeeds(RandomMigration::generateBlock, RandomMigration::generateWriter);
+  }
+
+  @Test
+  void blockWithSeveralFillsHasASerialOrder() {
+    checkSeeds(RandomMigration::generateFillBlock, RandomMigration::generateTwoTableWriter);
+  }
+
+  private static void checkSeeds(
+      Function<RandomMigration, List<String>> blockGenerator,
+      BiFunction<RandomMigration, Integer, List<String>> writerGenerator) {
     var violations = new ArrayList<String>();
     int concurrentCommitCount = 0;
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
-      var run = new InterleavedRun(seed);
+      var run = new InterleavedRun(seed, blockGenerator, writerGenerator);
       Outcome actual = run.interleaveSessions();
       List<Outcome> expected = run.runSerialOrdersUntil(actual);
       if (!expected.contains(actual)) {
@@ -79,7 +92,10 @@ class MigrationInterleavingTest {
     private final List<SimulatedConnection> connections = new ArrayList<>();
     private final SortedMap<Integer, List<Promise<SqlResult>>> responsesBySession = new TreeMap<>();
 
-    InterleavedRun(long seed) {
+    InterleavedRun(
+        long seed,
+        Function<RandomMigration, List<String>> blockGenerator,
+        BiFunction<RandomMigration, Integer, List<String>> writerGenerator) {
       random = new SplittableRandom(seed);
       SimulatedCluster cluster = SimulatedCluster.startWithOneLoop(seed, 3, 3);
       simulation = cluster.getSimulation();
@@ -87,7 +103,9 @@ class MigrationInterleavingTest {
       int writerCount = random.nextInt(1, 3);
       for (int session = 0; session <= writerCount; session++) {
         scripts.add(
-            session == BLOCK ? migration.generateBlock() : migration.generateWriter(session));
+            session == BLOCK
+                ? blockGenerator.apply(migration)
+                : writerGenerator.apply(migration, session));
         connections.add(cluster.connect(session));
       }
     }

@@ -6,7 +6,8 @@ import java.util.random.RandomGenerator;
 
 /** Generates the statements of a migration block on the table {@code items}, and of its writers. */
 final class RandomMigration {
-  static final List<String> TABLE_NAMES = List.of("items", "renamed", "copies", "retired");
+  static final List<String> TABLE_NAMES =
+      List.of("items", "renamed", "copies", "retired", "labels");
 
   /** {@code copy} leaves the table, which both parts call {@code %s}, under that name. */
   private record Template(String copy, String ending) {}
@@ -74,6 +75,48 @@ final class RandomMigration {
           "DELETE FROM items WHERE id = %1$d",
           "DELETE FROM items WHERE id = %1$d; INSERT INTO items (id, amount, spare) VALUES (%1$d, %1$d, 9)");
 
+  /** Each table has the added columns {@code first} and {@code second}. */
+  private static final List<String> FILL_ASSIGNMENTS =
+      List.of(
+          "first = amount + 1",
+          "first = first + 1",
+          "second = amount * 2",
+          "second = first",
+          "second = 5",
+          "first = coalesce(second, 3), second = first + amount");
+
+  private static final List<String> FILL_CONDITIONS =
+      List.of(
+          "true",
+          "true",
+          "true",
+          "id = 1",
+          "id IN (2, 11, 12)",
+          "id < 2",
+          "id >= 2",
+          "amount > 50",
+          "amount = 1",
+          "second IS NULL");
+
+  /** Steps that keep each later UPDATE a fill. */
+  private static final List<String> STEPS_BETWEEN_FILLS =
+      List.of(
+          "SELECT 1",
+          "CREATE INDEX ON items (amount)",
+          "CREATE INDEX ON items (second)",
+          "ALTER TABLE items ADD CHECK (first >= 0)",
+          "ALTER TABLE items ALTER first TYPE bigint");
+
+  private static final List<String> STEPS_AFTER_FILLS =
+      List.of(
+          "SELECT 1",
+          "SAVEPOINT kept",
+          "LOCK TABLE items",
+          "ALTER TABLE items DROP first",
+          "CREATE UNIQUE INDEX ON items (second, id)",
+          "SAVEPOINT undone; ALTER TABLE items ADD UNIQUE (second, id); ROLLBACK TO undone",
+          "SAVEPOINT undone; ALTER TABLE items ADD third int; UPDATE items SET third = first; ROLLBACK TO undone");
+
   private final RandomGenerator random;
 
   RandomMigration(RandomGenerator random) {
@@ -82,7 +125,9 @@ final class RandomMigration {
 
   /** Returns the query that creates the rows with the ids 0 to {@code writerCount}. */
   static String formatSetup(int writerCount) {
-    return "DROP TABLE IF EXISTS %s; CREATE TABLE items %s; INSERT INTO items SELECT n, n FROM generate_series(0, %d) n"
+    return """
+        DROP TABLE IF EXISTS %1$s; CREATE TABLE items %2$s; CREATE TABLE labels %2$s;
+        INSERT INTO items SELECT n, n FROM generate_series(0, %3$d) n; INSERT INTO labels SELECT * FROM items"""
         .formatted(String.join(", ", TABLE_NAMES), COLUMNS, writerCount);
   }
 
@@ -107,9 +152,43 @@ final class RandomMigration {
             .split("; "));
   }
 
+  /** Returns an additive block with several fills of {@code items} and {@code labels}. */
+  List<String> generateFillBlock() {
+    var steps = new ArrayList<String>();
+    for (int count = random.nextInt(2, 6); count > 0; count--) {
+      steps.add(
+          "UPDATE %s SET %s WHERE %s"
+              .formatted(
+                  drawElement(List.of("items", "items", "labels")),
+                  drawElement(FILL_ASSIGNMENTS),
+                  drawElement(FILL_CONDITIONS)));
+    }
+    steps.add(random.nextInt(steps.size()), drawElement(STEPS_BETWEEN_FILLS));
+    return List.of(
+        String.join(
+                "; ",
+                "BEGIN",
+                "ALTER TABLE items ADD first int DEFAULT 0, ADD second int",
+                "ALTER TABLE labels ADD first int DEFAULT 0, ADD second int",
+                String.join("; ", steps),
+                drawElement(STEPS_AFTER_FILLS),
+                "COMMIT")
+            .split("; "));
+  }
+
   /** {@code writerNumber} starts at 1. */
   List<String> generateWriter(int writerNumber) {
-    String write = drawElement(WRITES).formatted(writerNumber);
+    return generateTransaction(drawElement(WRITES).formatted(writerNumber));
+  }
+
+  /** As {@link #generateWriter}, for a transaction that writes {@code labels} too. */
+  List<String> generateTwoTableWriter(int writerNumber) {
+    return generateTransaction(
+        (drawElement(WRITES) + "; " + drawElement(WRITES).replace("items", "labels"))
+            .formatted(writerNumber));
+  }
+
+  private List<String> generateTransaction(String write) {
     return random.nextBoolean()
         ? List.of(write)
         : List.of(

@@ -88,6 +88,9 @@ public interface RowAccess {
    */
   @Nullable ColumnFill beginFill(TableSchema table, IntPredicate isAssigned, boolean returnsRows);
 
+  /** Lets the commit evaluate the fill again. Must follow {@link #beginFill}, before any read. */
+  void setFillFormula(RowFormula formula);
+
   /** Deletes a row that this attempt read and has not written. */
   void deleteRow(TableSchema table, Row row);
 

@@ -95,6 +95,18 @@ public interface SchemaStaging {
   SortedMap<Integer, SourceChange> describeCopySources();
 
   /**
+   * Gives the fills of an additive block the results of one snapshot, if they can be evaluated
+   * again. Precedes {@link #checkDerivations}, which then has nothing to compare.
+   */
+  Promise<Unit> replayFills(StatementSettings settings);
+
+  /**
+   * Returns whether {@link #replayFills} must precede a change to {@code nextCatalog}, under which
+   * it would have to lock and buffer its rows.
+   */
+  boolean needsReplayBefore(Supplier<Catalog> nextCatalog);
+
+  /**
    * Fails with SQLSTATE 40001 if two fills or two copies have used different values of one table.
    */
   Promise<Unit> checkDerivations(Cancellation cancellation);

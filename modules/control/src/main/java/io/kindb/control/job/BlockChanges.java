@@ -176,6 +176,11 @@ final class BlockChanges implements StagedChanges {
     return staging
         .expandDeletes(stage.listChangedTableIds(), settings.cancellation())
         .then(
+            _ ->
+                staging.needsReplayBefore(() -> planView(change, settings))
+                    ? replayFills(settings)
+                    : Promise.done())
+        .then(
             _ -> {
               StatementStage.Plan plan =
                   stage.planStatement(staging.listWrittenTableIds(), renamer);
@@ -192,6 +197,18 @@ final class BlockChanges implements StagedChanges {
                       _ ->
                           staging.runValidation(() -> runLocalWorks(plan, previousView, settings)));
             });
+  }
+
+  private Catalog planView(SchemaChange change, StatementSettings settings) {
+    return createStage(history.getLast(), change, settings)
+        .planStatement(staging.listWrittenTableIds(), renamer)
+        .staged()
+        .view();
+  }
+
+  /** Any other block fails at its commit if another session has written a filled table. */
+  private Promise<Unit> replayFills(StatementSettings settings) {
+    return history.getLast().additive() ? staging.replayFills(settings) : Promise.done();
   }
 
   private Promise<Unit> runLocalWorks(
@@ -240,6 +257,7 @@ final class BlockChanges implements StagedChanges {
   private Promise<Unit> prepareCommit(BlockJob running, StatementSettings settings) {
     return staging
         .expandDeletes(history.getLast().changedTableIds(), settings.cancellation())
+        .then(_ -> replayFills(settings))
         .then(_ -> staging.checkDerivations(settings.cancellation()))
         .then(_ -> CommitDecision.prepareCommit(jobs.gateway(), running.getId()))
         .then(decision -> runCommitStage(running, decision, settings));

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public interface SessionContext extends SessionInputs {
   String getUserName();
 
+  /** Returns the current settings, with the start times of {@code times}. */
+  SessionInputs copyInputs(SessionInputs times);
+
   /** Returns the id of the session's role in the catalog, or 0 for an administrator. */
   int getRoleId();
 

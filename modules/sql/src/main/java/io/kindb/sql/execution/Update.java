@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ public record Update(
     ColumnFill fill =
         frame.getRowAccess().beginFill(constraints.table(), this::isAssigned, returnsRows);
     if (fill != null) {
+      if (dependsOnlyOnTarget(frame)) {
+        frame.getRowAccess().setFillFormula(createFormula(frame));
+      }
       return input
           .openMeasured(frame, NO_LIMIT)
           .mergeBatches(frame, ColumnFill.ROUND_ROW_COUNT)
@@ -95,6 +99,21 @@ public record Update(
                       return updateRow(
                           frame, row, values != null ? values : computeValues(frame, row));
                     }));
+  }
+
+  /** A join has a {@link Distinct} as its root, and a subquery or a sequence call has a slot. */
+  private boolean dependsOnlyOnTarget(Frame frame) {
+    return !(input instanceof Distinct)
+        && frame.getExecution().getSlots().isEmpty()
+        && !locker.condition().isVolatile()
+        && newValues.stream().noneMatch(BoundExpression::isVolatile);
+  }
+
+  private UpdateFormula createFormula(Frame frame) {
+    List<Integer> columnIds =
+        IntStream.range(0, newValues.size()).filter(this::isAssigned).boxed().toList();
+    return new UpdateFormula(
+        frame, locker.condition(), columnIds, columnIds.stream().map(newValues::get).toList());
   }
 
   private Promise<List<@Nullable Object[]>> fillRows(

@@ -146,8 +146,8 @@ final class SessionState implements SessionContext {
     activity.startQuery(sql, statementStartMicros);
   }
 
-  /** Returns the current settings, with the start times of {@code times}. */
-  SessionInputs copyInputs(SessionInputs times) {
+  @Override
+  public SessionInputs copyInputs(SessionInputs times) {
     Settings current = settings.getCurrent();
     return new FixedInputs(
         this,

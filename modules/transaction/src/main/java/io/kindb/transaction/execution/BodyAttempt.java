@@ -28,6 +28,7 @@ import io.kindb.transaction.ConflictToLock;
 import io.kindb.transaction.DoomedKey;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.RowCursor;
+import io.kindb.transaction.RowFormula;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.ScanRange;
 import io.kindb.transaction.StatementSettings;
@@ -115,6 +116,11 @@ final class BodyAttempt implements RowAccess {
   /** Null unless the statement is a fill, or an INSERT after DDL. */
   private Derivations.@Nullable Destination destination;
 
+  /** Null unless the statement is a fill. */
+  private @Nullable FillScope fillScope;
+
+  private @Nullable RowFormula fillFormula;
+
   BodyAttempt(
       TransactionState state,
       Schema schema,
@@ -177,6 +183,9 @@ final class BodyAttempt implements RowAccess {
       rowKeys.add(
           key == null || key.length > Keys.HEADER_LENGTH + Keys.MAX_COLUMNS_LENGTH ? null : key);
     }
+    if (fillFormula != null) {
+      rowKeys.stream().filter(Objects::nonNull).forEach(requireNonNull(fillScope)::addKey);
+    }
     Promise<List<@Nullable Row>> read = prepareRead(table).then(_ -> lookup.apply(rowKeys));
     return !isCopySource(table)
         ? read
@@ -193,6 +202,9 @@ final class BodyAttempt implements RowAccess {
     TableSchema table = range.table();
     RowCursor cursor =
         RowCursor.defer(prepareRead(table, range.index()).map(_ -> reader.openCursor(range)));
+    if (fillFormula != null) {
+      cursor = requireNonNull(fillScope).addScan(range, cursor);
+    }
     return isCopySource(table) ? cursor.observeRows(row -> recordCopiedRow(table, row)) : cursor;
   }
 
@@ -262,7 +274,7 @@ final class BodyAttempt implements RowAccess {
     }
     writes.addWrite(
         RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom())
-            .withFillStamp(state.getTransactionSchema().getFillStamp()));
+            .withFillStamp(state.getTransactionSchema().selectFillStamp(table, row)));
   }
 
   @Override
@@ -271,11 +283,9 @@ final class BodyAttempt implements RowAccess {
     updatedTableId = returnsRows ? 0 : table.getId();
     if (!state.getTransactionSchema().canFill(table, isAssigned)) {
       if (isCopySource(table)) {
-        state
-            .getTransactionSchema()
-            .getCopySources()
-            .getDerivations()
-            .discardFills(table.getId(), isAssigned);
+        CopySources sources = state.getTransactionSchema().getCopySources();
+        sources.getDerivations().discardFills(table.getId(), isAssigned);
+        sources.getFillHistory().discardFills();
       }
       return null;
     }
@@ -284,7 +294,13 @@ final class BodyAttempt implements RowAccess {
         .filter(isAssigned)
         .forEach(columnIds::set);
     destination = new Derivations.Destination(table.getId(), columnIds);
+    fillScope = new FillScope();
     return new StoredColumnFill(state, this, table, isAssigned, returnsRows, cancellation);
+  }
+
+  @Override
+  public void setFillFormula(RowFormula formula) {
+    fillFormula = formula;
   }
 
   @Override
@@ -664,6 +680,16 @@ final class BodyAttempt implements RowAccess {
         state
             .getTransactionSchema()
             .recordDerivation(destination, source.getId(), usedColumns, snapshot);
+      }
+      if (fillScope != null) {
+        state
+            .getTransactionSchema()
+            .recordFill(
+                destination,
+                fillFormula,
+                fillScope,
+                usedColumns,
+                hasLockRequest() ? null : snapshot);
       }
     }
   }

@@ -33,6 +33,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopySources {
   private final long fillStamp;
+
+  /** Replaces {@code fillStamp} in a row that another session has written since the first read. */
+  private final long concurrentFillStamp;
+
+  private final FillHistory fillHistory = new FillHistory();
   private final Derivations derivations = new Derivations();
   private final SortedMap<Integer, Snapshot> firstSnapshotsByTableId = new TreeMap<>();
   private final Set<Integer> writtenTableIds = new TreeSet<>();
@@ -56,11 +61,13 @@ final class CopySources {
 
   CopySources(long fillStamp) {
     this.fillStamp = fillStamp;
+    // A stamp is odd, so this one is not 0 either.
+    concurrentFillStamp = fillStamp ^ 2;
   }
 
-  /** Returns the {@link Row#fillStamp} of the row versions that the block's fills write. */
-  long getFillStamp() {
-    return fillStamp;
+  /** Returns the {@link Row#fillStamp} of the version with which a fill replaces {@code row}. */
+  long selectFillStamp(int tableId, Row row) {
+    return includesConcurrentWrite(tableId, row) ? concurrentFillStamp : fillStamp;
   }
 
   /**
@@ -125,6 +132,7 @@ final class CopySources {
     firstSnapshotsByTableId.computeIfAbsent(tableId, _ -> snapshot.createCopy());
     if (!isInPlace) {
       exportTimestampsByTableId.computeIfAbsent(tableId, _ -> snapshot.getTimestamp());
+      fillHistory.discardFills();
     }
   }
 
@@ -184,6 +192,16 @@ final class CopySources {
     return derivations;
   }
 
+  FillHistory getFillHistory() {
+    return fillHistory;
+  }
+
+  /** Returns whether the first read of the table had an earlier snapshot than {@code snapshot}. */
+  boolean wasReadBefore(int tableId, Snapshot snapshot) {
+    Snapshot first = firstSnapshotsByTableId.get(tableId);
+    return first != null && first.getTimestamp() < snapshot.getTimestamp();
+  }
+
   /** Returns whether other sessions have been unable to write the table since its first read. */
   boolean isLocked(int viewedId) {
     return lockedTableIds.contains(getBaseId(viewedId));
@@ -191,6 +209,7 @@ final class CopySources {
 
   void close() {
     derivations.discardStatements();
+    fillHistory.discardFills();
     firstSnapshotsByTableId.values().forEach(Snapshot::close);
   }
 
@@ -227,7 +246,13 @@ final class CopySources {
     Snapshot snapshot = firstSnapshotsByTableId.get(tableId);
     return snapshot != null
         && row.version() > snapshot.getTimestamp()
-        && row.fillStamp() != fillStamp;
+        && row.fillStamp() != fillStamp
+        && row.fillStamp() != concurrentFillStamp;
+  }
+
+  /** As {@link #isConcurrentWrite}, but also for a version that a fill has derived from one. */
+  boolean includesConcurrentWrite(int tableId, Row row) {
+    return row.fillStamp() == concurrentFillStamp || isConcurrentWrite(tableId, row);
   }
 
   private static SqlException createError(Table table) {

@@ -9,11 +9,11 @@ import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
-import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
@@ -172,26 +172,20 @@ final class Derivations {
     private Promise<List<Row>> filterRows(
         KeyReader keys, List<Row> rows, BiPredicate<Row, @Nullable Row> condition) {
       var matches = new ArrayList<Row>();
-      List<byte[]> rowKeys = rows.stream().map(Row::key).toList();
-      int[] readCount = {0};
-      return Promise.repeatWhile(
-              () ->
-                  keys.getFirstRows(rowKeys.subList(readCount[0], rows.size()))
-                      .map(
-                          versions -> {
-                            for (StoredRow version : versions) {
-                              Row row = rows.get(readCount[0]++);
-                              byte[] value = version.value();
-                              if (condition.test(
-                                  row,
-                                  value == null
-                                      ? null
-                                      : source.getRowCodec().decodeRow(row.key(), value))) {
-                                matches.add(row);
-                              }
-                            }
-                            return readCount[0] < rows.size();
-                          }))
+      Iterator<Row> remainingRows = rows.iterator();
+      return TableScan.visitVersions(
+              keys,
+              source,
+              rows.stream().map(Row::key).toList(),
+              versions -> {
+                for (Row version : versions) {
+                  Row row = remainingRows.next();
+                  if (condition.test(row, version)) {
+                    matches.add(row);
+                  }
+                }
+                return Promise.done();
+              })
           .map(_ -> matches);
     }
 

@@ -155,9 +155,7 @@ final class StoredColumnFill implements ColumnFill {
    */
   private Promise<List<Assignment>> commitBatch(List<Assignment> batch, boolean parentWasMissing) {
     var batchState = new TransactionState(state.getResources(), IsolationLevel.READ_COMMITTED);
-    batchState
-        .getTransactionSchema()
-        .joinBlock(settings.minCatalogVersion(), getSources().getFillStamp());
+    batchState.getTransactionSchema().joinBlock(settings.minCatalogVersion(), getSources());
     return new StatementRun<>(
             batchState,
             StatementKind.AUTOCOMMIT,

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Scans the stored rows of a table, without the transaction's buffered changes. */
 final class TableScan {
@@ -41,6 +42,34 @@ final class TableScan {
   static Promise<Long> visitBatches(
       KeyReader keys, TableSchema table, Function<List<Row>, Promise<Unit>> visitor) {
     return visitPages(keys, table.getId(), page -> visitItems(keys, table, page, visitor));
+  }
+
+  /**
+   * Passes the rows with {@code rowKeys} to {@code visitor}, in that order and a few at a time. An
+   * absent row is null.
+   */
+  static Promise<Unit> visitVersions(
+      KeyReader keys,
+      TableSchema table,
+      List<byte[]> rowKeys,
+      Function<List<@Nullable Row>, Promise<Unit>> visitor) {
+    int[] readCount = {0};
+    return Promise.repeatWhile(
+        () ->
+            keys.getFirstRows(
+                    rowKeys.subList(
+                        readCount[0],
+                        Math.min(rowKeys.size(), readCount[0] + KeyCursor.MAX_PAGE_SIZE)))
+                .then(
+                    rows -> {
+                      var batch = new ArrayList<@Nullable Row>(rows.size());
+                      for (StoredRow row : rows) {
+                        byte[] key = rowKeys.get(readCount[0]++);
+                        byte[] value = row.value();
+                        batch.add(value == null ? null : table.getRowCodec().decodeRow(key, value));
+                      }
+                      return visitor.apply(batch).map(_ -> readCount[0] < rowKeys.size());
+                    }));
   }
 
   private static Promise<Long> visitPages(

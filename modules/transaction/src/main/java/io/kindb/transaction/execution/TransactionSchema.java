@@ -19,6 +19,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.ReplacedKey;
+import io.kindb.transaction.RowFormula;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.SchemaStaging;
 import io.kindb.transaction.SourceChange;
@@ -88,7 +89,8 @@ final class TransactionSchema implements SchemaStaging {
   /** For a batch of a block's {@link ColumnFill}, that block's version; otherwise 0. */
   private long blockVersion;
 
-  private long fillStamp;
+  /** For such a batch, the sources of that block. */
+  private @Nullable CopySources blockSources;
 
   TransactionSchema(TransactionState state) {
     this.state = state;
@@ -169,14 +171,14 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   /** Makes this transaction a part of the block whose staged elements {@code version} holds. */
-  void joinBlock(long version, long blockFillStamp) {
+  void joinBlock(long version, CopySources sources) {
     blockVersion = version;
-    fillStamp = blockFillStamp;
+    blockSources = sources;
   }
 
-  /** Returns the {@link Row#fillStamp} of this transaction's updates. */
-  long getFillStamp() {
-    return fillStamp;
+  /** Returns the {@link Row#fillStamp} of this transaction's update of {@code row}. */
+  long selectFillStamp(TableSchema table, Row row) {
+    return blockSources == null ? 0 : blockSources.selectFillStamp(table.getId(), row);
   }
 
   /** Returns whether a read of the table belongs in {@link CopySources}. */
@@ -239,25 +241,109 @@ final class TransactionSchema implements SchemaStaging {
         || destination.isCopy() == (sourceId == destination.tableId())) {
       return;
     }
-    var inputIds = new BitSet();
-    IntStream.range(0, source.getTable().columns().size())
-        .filter(id -> usedColumns.contains(new UnlockedReads.TableColumnId(sourceId, id)))
-        .forEach(inputIds::set);
+    BitSet inputIds = collectUsedIds(source, usedColumns);
     source.getTable().primaryKeyColumnIds().forEach(inputIds::clear);
     getCopySources()
         .getDerivations()
         .recordStatement(destination, sourceId, inputIds, snapshot, state.getBuffer().getSize());
   }
 
+  /** See {@link FillHistory#recordFill}. {@code formula} is null if the fill has none. */
+  void recordFill(
+      Derivations.Destination destination,
+      @Nullable RowFormula formula,
+      FillScope scope,
+      Set<UnlockedReads.TableColumnId> usedColumns,
+      @Nullable Snapshot snapshot) {
+    FillHistory history = getCopySources().getFillHistory();
+    if (formula == null) {
+      history.discardFills();
+      return;
+    }
+    TableSchema table = getCurrent().getTable(destination.tableId());
+    history.recordFill(
+        table,
+        requireNonNull(base).getTable(table.getId()),
+        new FillHistory.Fill(formula, destination.columnIds(), collectUsedIds(table, usedColumns)),
+        scope,
+        snapshot);
+  }
+
+  private static BitSet collectUsedIds(
+      TableSchema table, Set<UnlockedReads.TableColumnId> usedColumns) {
+    var columnIds = new BitSet();
+    IntStream.range(0, table.getTable().columns().size())
+        .filter(id -> usedColumns.contains(new UnlockedReads.TableColumnId(table.getId(), id)))
+        .forEach(columnIds::set);
+    return columnIds;
+  }
+
   /** The statements that a ROLLBACK TO has undone must not fail the commit. */
   void recordRollback(int bufferSize) {
     if (copySources != null) {
       copySources.getDerivations().discardCopiesAfter(bufferSize);
+      // The rollback may have undone the buffered rows of a replay.
+      copySources.getFillHistory().setReplayed(false);
     }
   }
 
   @Override
+  public Promise<Unit> replayFills(StatementSettings settings) {
+    FillHistory history = getCopySources().getFillHistory();
+    if (!needsReplay() || !history.isReadableIn(getCurrent()) || hasOverwrittenChangedTable()) {
+      return Promise.done();
+    }
+    return new FillReplay(state, settings, createReaderFactory(settings.cancellation()))
+        .execute()
+        .map(
+            unit -> {
+              history.setReplayed(true);
+              return unit;
+            });
+  }
+
+  @Override
+  public boolean needsReplayBefore(Supplier<Catalog> nextCatalog) {
+    if (!needsReplay()) {
+      return false;
+    }
+    Schema next = compileCatalog(nextCatalog.get(), Set.of());
+    return getCopySources().getFillHistory().listTables().stream()
+        .anyMatch(
+            fills -> {
+              TableSchema table = getCurrent().findTable(fills.tableId);
+              TableSchema nextTable = next.findTable(fills.tableId);
+              return table != null
+                  && nextTable != null
+                  && canStoreColumns(table, fills::assignsColumn)
+                  && !canStoreColumns(nextTable, fills::assignsColumn);
+            });
+  }
+
+  private boolean needsReplay() {
+    FillHistory history = getCopySources().getFillHistory();
+    return !history.isReplayed() && history.hasSeveralSnapshots();
+  }
+
+  /** A cascade of such a write may have cleared a filled value, which a replay would restore. */
+  private boolean hasOverwrittenChangedTable() {
+    return state.getBuffer().listChanges().stream()
+        .filter(change -> getCopySources().isTracked(change.tableId()))
+        .anyMatch(
+            change ->
+                SourceChange.NONE.addChange(getBaseTable(change), change)
+                    == SourceChange.OVERWRITES);
+  }
+
+  private Table getBaseTable(RowChange change) {
+    return requireNonNull(base).getTable(getCopySources().getBaseId(change.tableId())).getTable();
+  }
+
+  @Override
   public Promise<Unit> checkDerivations(Cancellation cancellation) {
+    if (getCopySources().getFillHistory().isReplayed()) {
+      return Promise.done();
+    }
     Derivations derivations = getCopySources().getDerivations();
     return retryReads(
         () -> derivations.checkInputs(getCurrent(), createReaderFactory(cancellation)),
@@ -288,6 +374,12 @@ final class TransactionSchema implements SchemaStaging {
             table.getId(), base.getTable(table.getId()).getTable().columns().size());
     return IntStream.range(0, keptCount).noneMatch(isAssigned)
         && IntStream.range(keptCount, table.getTable().columns().size()).anyMatch(isAssigned)
+        && canStoreColumns(table, isAssigned);
+  }
+
+  /** Returns whether transactions under the published catalog can write and check these columns. */
+  boolean canStoreColumns(TableSchema table, IntPredicate isAssigned) {
+    return isWritableByOthers(table.getId())
         && !RowToLock.hasUniqueColumn(table, isAssigned::test)
         && table.getParentEdges().stream()
             .noneMatch(
@@ -448,8 +540,7 @@ final class TransactionSchema implements SchemaStaging {
     }
     for (RowChange change : state.getBuffer().listChanges()) {
       if (getCopySources().isTracked(change.tableId())) {
-        Table table =
-            requireNonNull(base).getTable(getCopySources().getBaseId(change.tableId())).getTable();
+        Table table = getBaseTable(change);
         changesByTableId.computeIfPresent(
             table.id(), (_, earlier) -> earlier.addChange(table, change));
       }

@@ -1,0 +1,213 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Additive blocks with several fills, between which other sessions write. */
+class FillReplayTest {
+  private static final String BEGIN_BLOCK =
+      "BEGIN; ALTER TABLE tasks ADD first int DEFAULT 0, ADD second int; ";
+  private static final String FIRST_FILL = "UPDATE tasks SET first = points";
+  private static final String SECOND_FILL = "UPDATE tasks SET second = points";
+  private static final String WRITES =
+      "UPDATE tasks SET points = 101 WHERE id = 1; INSERT INTO tasks VALUES (0, 0, 102)";
+
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, 8);
+  private final Simulation simulation = cluster.getSimulation();
+  private final SimulatedConnection migration = cluster.connect(0);
+  private final SimulatedConnection other = cluster.connect(1);
+
+  @BeforeEach
+  void createTables() {
+    migration.query(
+        """
+        CREATE TABLE projects (id int PRIMARY KEY);
+        CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE SET NULL, points int);
+        INSERT INTO projects SELECT generate_series(0, 9);
+        INSERT INTO tasks SELECT n, n % 10, n FROM generate_series(1, 100) n""");
+  }
+
+  @AfterEach
+  void checkAudit() {
+    simulation.runFor(2_000);
+    assertThat(other.query("SELECT * FROM kindb.check")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        SECOND_FILL,
+        "UPDATE tasks SET second = first",
+        "UPDATE tasks SET second = points WHERE id < 50; UPDATE tasks SET second = points WHERE id >= 50",
+        "UPDATE tasks SET second = 0; UPDATE tasks SET second = second + points",
+        "ALTER TABLE tasks ADD third int DEFAULT 2; UPDATE tasks SET third = third * points; UPDATE tasks SET second = third / 2; ALTER TABLE tasks DROP third",
+        SECOND_FILL + "; CREATE INDEX ON tasks (first, second)",
+        SECOND_FILL + "; ALTER TABLE tasks ADD UNIQUE (second)",
+        SECOND_FILL + "; LOCK TABLE tasks",
+        SECOND_FILL + "; SAVEPOINT s; ALTER TABLE tasks ADD UNIQUE (second); ROLLBACK TO s",
+        SECOND_FILL
+            + "; SAVEPOINT s; ALTER TABLE tasks DROP first; ALTER TABLE tasks ADD UNIQUE (second); ROLLBACK TO s",
+        "ALTER TABLE tasks ADD UNIQUE (id, first); " + SECOND_FILL,
+        SECOND_FILL
+            + "; CREATE TABLE scores (id int PRIMARY KEY); INSERT INTO scores SELECT generate_series(0, 200); ALTER TABLE tasks ADD FOREIGN KEY (first) REFERENCES scores",
+        SECOND_FILL
+            + "; SAVEPOINT s; ALTER TABLE tasks ADD third int; UPDATE tasks SET third = 1 / (first - 101); ROLLBACK TO s"
+      })
+  void writeBetweenTwoFillsReachesBoth(String ending) {
+    migration.query(BEGIN_BLOCK + FIRST_FILL);
+    other.query(WRITES);
+    migration.query(ending + "; COMMIT");
+
+    assertAllRowsAreFilled();
+  }
+
+  /** A replay after these constraints would have to lock and buffer its rows. */
+  @ParameterizedTest
+  @ValueSource(strings = {"UNIQUE (first)", "FOREIGN KEY (first) REFERENCES scores"})
+  void replayPrecedesAConstraintOnAFilledColumn(String constraint) {
+    migration.query(
+        BEGIN_BLOCK
+            + "CREATE TABLE scores (id int PRIMARY KEY); INSERT INTO scores SELECT generate_series(1, 200); "
+            + FIRST_FILL);
+    other.query(WRITES + "; INSERT INTO tasks VALUES (101, 0, 103)");
+    migration.query("%s; ALTER TABLE tasks ADD %s".formatted(SECOND_FILL, constraint));
+    other.query("SELECT FROM tasks FOR UPDATE NOWAIT");
+    migration.query("COMMIT");
+
+    assertThat(other.query("SELECT count(*) FROM tasks WHERE first = points AND second = points"))
+        .containsExactly(List.of(102L));
+  }
+
+  @Test
+  void writeAfterTheLastFillReachesNone() {
+    migration.query(BEGIN_BLOCK + FIRST_FILL + "; " + SECOND_FILL);
+    other.query(WRITES);
+    migration.query("COMMIT");
+
+    assertThat(other.query("SELECT points, first, second FROM tasks WHERE id < 2 ORDER BY id"))
+        .hasToString("[[102, 0, null], [101, 1, 1]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"project_id = 1", "id IN (1, 2) AND project_id = 1"})
+  void fillFollowsTheRowsThatEnterAndLeaveItsCondition(String condition) {
+    migration.query(BEGIN_BLOCK + "UPDATE tasks SET first = first + 1 WHERE " + condition);
+    other.query("UPDATE tasks SET project_id = 3 - id WHERE id IN (1, 2)");
+    migration.query("UPDATE tasks SET second = 1 WHERE id = 3; COMMIT");
+
+    assertThat(other.query("SELECT id, first FROM tasks WHERE id < 3 ORDER BY id"))
+        .hasToString("[[1, 0], [2, 1]]");
+  }
+
+  @Test
+  void fillKeepsTheSettingsOfItsStatement() {
+    migration.query(
+        """
+        BEGIN; ALTER TABLE tasks ADD hour int, ADD second int; SET LOCAL TIME ZONE 'Asia/Tokyo';
+        UPDATE tasks SET hour = extract(hour FROM to_timestamp(points)); SET LOCAL TIME ZONE 'UTC'""");
+    other.query(WRITES);
+    migration.query(SECOND_FILL + "; COMMIT");
+
+    assertThat(other.query("SELECT DISTINCT hour FROM tasks")).containsExactly(List.of(9L));
+  }
+
+  @Test
+  void restartOfANodeDoesNotFailTheBlock() {
+    migration.query(BEGIN_BLOCK + FIRST_FILL);
+    other.query(WRITES);
+    migration.query(SECOND_FILL);
+    simulation.runFor(2_000);
+    cluster.crashNode(2);
+    simulation.runFor(5_000);
+    cluster.startNode(2);
+    simulation.runFor(90_000);
+    migration.query("COMMIT");
+
+    assertAllRowsAreFilled();
+  }
+
+  @Test
+  void transactionThatTheLastFillHasAwaitedReachesBoth() {
+    migration.query(BEGIN_BLOCK + FIRST_FILL);
+    runBehindWriter(SECOND_FILL);
+    migration.query("COMMIT");
+
+    assertAllRowsAreFilled();
+  }
+
+  @Test
+  void singleFillSeesAllOrNoneOfAnAwaitedTransaction() {
+    migration.query(BEGIN_BLOCK);
+    runBehindWriter(FIRST_FILL);
+    migration.query("COMMIT");
+
+    assertThat(other.query("SELECT first FROM tasks WHERE id < 2 ORDER BY id").toString())
+        .isIn("[[102], [101]]", "[[0], [1]]");
+  }
+
+  @Test
+  void deletedParentIsNotReferenced() {
+    migration.query(
+        "BEGIN; ALTER TABLE tasks ADD owner_id int REFERENCES projects, ADD second int; UPDATE tasks SET owner_id = project_id");
+    other.query("INSERT INTO projects VALUES (10); INSERT INTO tasks VALUES (0, 10, 0)");
+    migration.query(SECOND_FILL);
+    other.query("DELETE FROM projects WHERE id = 10");
+    migration.query("COMMIT");
+
+    assertThat(other.query("SELECT project_id, owner_id, second FROM tasks WHERE id = 0"))
+        .hasToString("[[null, null, 0]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE tasks SET first = 1 / (points - 102)",
+        FIRST_FILL + "; ALTER TABLE tasks ADD CHECK (first <= 100)"
+      })
+  void rowThatCannotBeFilledFailsTheCommit(String fill) {
+    migration.query(BEGIN_BLOCK + fill);
+    other.query(WRITES);
+    migration.query(SECOND_FILL);
+
+    assertThat(migration.awaitResult("COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(other.query("SELECT * FROM tasks WHERE id < 2 ORDER BY id"))
+        .hasToString("[[0, 0, 102], [1, 1, 101]]");
+  }
+
+  @Test
+  void replayReachesTheRowsOfManyPages() {
+    migration.query(BEGIN_BLOCK + FIRST_FILL);
+    other.query("INSERT INTO tasks SELECT n, 0, n FROM generate_series(101, 3000) n");
+    migration.query(SECOND_FILL + "; COMMIT");
+
+    assertThat(other.query("SELECT count(*) FROM tasks WHERE first = points AND second = points"))
+        .containsExactly(List.of(3_000L));
+  }
+
+  /** The writer holds a row for longer than a batch of {@code fill} waits. */
+  private void runBehindWriter(String fill) {
+    other.query("BEGIN; " + WRITES);
+    Promise<SqlResult> result = migration.execute(fill);
+    simulation.runFor(4_000);
+    other.query("COMMIT");
+    simulation.await(result).requireSuccess();
+  }
+
+  private void assertAllRowsAreFilled() {
+    assertThat(other.query("SELECT count(*) FROM tasks WHERE first = points AND second = points"))
+        .containsExactly(List.of(101L));
+  }
+}
