@@ -5,7 +5,9 @@ import io.kindb.catalog.CatalogVersions;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.placement.PlacementPlanner;
 import io.kindb.control.plan.CatalogDelta;
+import io.kindb.control.plan.RewriteDefinition;
 import io.kindb.runtime.ClusterVersion;
+import io.kindb.runtime.Since;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param previousCatalog the preceding version, which may still be draining (I14)
  * @param foundingVoters by group id, the first Raft configuration, with the first leader first
+ * @param recentRewrites the most recently started rewrites, oldest first
  */
 public record ClusterImage(
     long clusterId,
@@ -24,7 +27,8 @@ public record ClusterImage(
     Topology topology,
     Catalog catalog,
     @Nullable Catalog previousCatalog,
-    List<List<Integer>> foundingVoters) {
+    List<List<Integer>> foundingVoters,
+    @Since(4) List<RewriteDefinition> recentRewrites) {
   /** Exceeds every history of deltas, so that each node replaces its whole image after a merge. */
   private static final long MERGE_REVISION_GAP = 1 << 20;
 
@@ -52,7 +56,7 @@ public record ClusterImage(
             voters.stream().map(Assignment::of).toList(),
             ClusterVersion.OLDEST,
             /* hasVersion1Cascades= */ false);
-    return new ClusterImage(clusterId, 1, topology, Catalog.INITIAL, null, voters);
+    return new ClusterImage(clusterId, 1, topology, Catalog.INITIAL, null, voters, List.of());
   }
 
   /**
@@ -73,7 +77,8 @@ public record ClusterImage(
         order.compare(other.topology, topology) > 0 ? other.topology : topology,
         catalogSource.catalog,
         catalogSource.previousCatalog,
-        foundingVoters);
+        foundingVoters,
+        catalogSource.recentRewrites);
   }
 
   /**
@@ -97,20 +102,22 @@ public record ClusterImage(
         topology,
         delta.applyTo(previous).withTransitional(catalog.transitional()),
         previous,
-        foundingVoters);
+        foundingVoters,
+        recentRewrites);
   }
 
   /** Returns the next revision. */
   public ClusterImage applyDelta(ImageDelta delta) {
     return switch (delta) {
-      case ImageDelta.CatalogChange(CatalogDelta change, boolean transitional) ->
+      case ImageDelta.CatalogChange(CatalogDelta change, boolean transitional, var rewrites) ->
           new ClusterImage(
               clusterId,
               revision + 1,
               topology,
               change.applyTo(catalog).withTransitional(transitional),
               catalog,
-              foundingVoters);
+              foundingVoters,
+              RewriteDefinition.appendRewrites(recentRewrites, rewrites));
       case ImageDelta.TopologyChange change ->
           new ClusterImage(
               clusterId,
@@ -118,7 +125,8 @@ public record ClusterImage(
               topology.applyChange(change),
               catalog,
               previousCatalog,
-              foundingVoters);
+              foundingVoters,
+              recentRewrites);
     };
   }
 }

@@ -3,6 +3,7 @@ package io.kindb.control.image;
 import io.kindb.catalog.Catalog;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.plan.CatalogDelta;
+import io.kindb.control.plan.RewriteDefinition;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.ArrayList;
@@ -16,9 +17,15 @@ public sealed interface ImageDelta {
   /**
    * Publishes the next catalog version, which may be {@linkplain Catalog#transitional
    * transitional}.
+   *
+   * @param rewrites those that run under this version
    */
   @Tag(1)
-  record CatalogChange(CatalogDelta delta, @Since(2) boolean transitional) implements ImageDelta {}
+  record CatalogChange(
+      CatalogDelta delta,
+      @Since(2) boolean transitional,
+      @Since(4) List<RewriteDefinition> rewrites)
+      implements ImageDelta {}
 
   /**
    * Replaces parts of the topology. The collections are filled in before the change is proposed.

@@ -100,7 +100,7 @@ final class RelationRepairer {
       MetadataState state, NavigableMap<Integer, Fence> fences) {
     Set<Integer> neededIds = state.image().catalog().collectRelationIds();
     var works = new ArrayList<Work>();
-    for (RewriteDefinition rewrite : state.recentRewrites().reversed()) {
+    for (RewriteDefinition rewrite : state.image().recentRewrites().reversed()) {
       List<Integer> partitionIds = listPartitionIdsToRepair(fences, rewrite.target().id());
       if (!partitionIds.isEmpty() && neededIds.contains(rewrite.target().id())) {
         neededIds.add(rewrite.source().id());

@@ -22,19 +22,17 @@ import org.jspecify.annotations.Nullable;
  * @param restoreCount the number of signs that a log has lost its end: starts of restored stores,
  *     and adopted images
  * @param resolvedRestoreCount the {@code restoreCount} up to which no lost version can be reused
- * @param recentRewrites the most recently started rewrites, oldest first
  */
 public record MetadataState(
     ClusterImage image,
     @Nullable Job job,
     List<JobResult> recentResults,
     @Since(4) long restoreCount,
-    @Since(4) long resolvedRestoreCount,
-    @Since(4) List<RewriteDefinition> recentRewrites) {
+    @Since(4) long resolvedRestoreCount) {
   private static final int MAX_RESULT_COUNT = 256;
 
   public MetadataState(ClusterImage image, @Nullable Job job, List<JobResult> recentResults) {
-    this(image, job, recentResults, 0, 0, List.of());
+    this(image, job, recentResults, 0, 0);
   }
 
   /** The state after a command, and the change of the image if there is one. */
@@ -85,9 +83,7 @@ public record MetadataState(
           adoptImage(other, generation);
       case MetadataCommand.RecordRestore _ -> recordRestore(image);
       case MetadataCommand.ResolveRestores(long count) ->
-          new Transition(
-              new MetadataState(image, job, recentResults, restoreCount, count, recentRewrites),
-              null);
+          new Transition(new MetadataState(image, job, recentResults, restoreCount, count), null);
       case MetadataCommand.ChangeTopology(var change) -> applyDelta(change, job);
       case MetadataCommand.StartJob(JobHeader header, List<Step> steps) ->
           job == null && header.jobId() == getCatalogVersion() + 1
@@ -126,13 +122,7 @@ public record MetadataState(
   private Transition recordRestore(ClusterImage newImage) {
     Job newJob = job == null ? null : job.withProgress(WorkProgress.INITIAL);
     return new Transition(
-        new MetadataState(
-            newImage,
-            newJob,
-            recentResults,
-            restoreCount + 1,
-            resolvedRestoreCount,
-            recentRewrites),
+        new MetadataState(newImage, newJob, recentResults, restoreCount + 1, resolvedRestoreCount),
         null);
   }
 
@@ -174,46 +164,28 @@ public record MetadataState(
       results.removeFirst();
     }
     return new Transition(
-        new MetadataState(image, null, results, restoreCount, resolvedRestoreCount, recentRewrites),
-        null);
+        new MetadataState(image, null, results, restoreCount, resolvedRestoreCount), null);
   }
 
   private Transition publishStep(Job newJob) {
-    Transition transition =
-        applyDelta(
-            new ImageDelta.CatalogChange(newJob.getStep().delta(), newJob.isTransitional()),
-            newJob);
-    return image.topology().clusterVersion() >= 4
-        ? new Transition(transition.state().recordRewrites(newJob.getStep()), transition.delta())
-        : transition;
-  }
-
-  private MetadataState recordRewrites(Step step) {
-    return new MetadataState(
-        image,
-        job,
-        recentResults,
-        restoreCount,
-        resolvedRestoreCount,
-        RewriteDefinition.appendRewrites(recentRewrites, step, image.catalog()));
+    Step step = newJob.getStep();
+    List<RewriteDefinition> rewrites =
+        image.topology().clusterVersion() >= 4
+            ? RewriteDefinition.listRewrites(step, image.catalog())
+            : List.of();
+    return applyDelta(
+        new ImageDelta.CatalogChange(step.delta(), newJob.isTransitional(), rewrites), newJob);
   }
 
   private Transition applyDelta(ImageDelta delta, @Nullable Job newJob) {
     return new Transition(
         new MetadataState(
-            image.applyDelta(delta),
-            newJob,
-            recentResults,
-            restoreCount,
-            resolvedRestoreCount,
-            recentRewrites),
+            image.applyDelta(delta), newJob, recentResults, restoreCount, resolvedRestoreCount),
         delta);
   }
 
   private Transition replaceJob(Job newJob) {
     return new Transition(
-        new MetadataState(
-            image, newJob, recentResults, restoreCount, resolvedRestoreCount, recentRewrites),
-        null);
+        new MetadataState(image, newJob, recentResults, restoreCount, resolvedRestoreCount), null);
   }
 }

@@ -15,18 +15,18 @@ import java.util.Map;
  */
 public record RewriteDefinition(Table source, Table target, Work.CopyRows copy) {
   private static final Codec<RewriteDefinition> CODEC = RecordCodec.create(RewriteDefinition.class);
-  private static final int MAX_HISTORY_BYTES = 256 << 10;
+  private static final int MAX_HISTORY_BYTES = 64 << 10;
 
   /**
-   * Returns the end of {@code history} and the rewrites of {@code step}, whose version is {@code
-   * catalog}. One with a volatile key is omitted: nothing tells which of its rows have a copy.
+   * Returns the rewrites of {@code step}, which follows {@code previous}. One with a volatile key
+   * is omitted, since a second conversion would duplicate the rows that have a copy.
    */
-  public static List<RewriteDefinition> appendRewrites(
-      List<RewriteDefinition> history, Step step, Catalog catalog) {
-    var rewrites = new ArrayList<>(history);
+  public static List<RewriteDefinition> listRewrites(Step step, Catalog previous) {
+    var rewrites = new ArrayList<RewriteDefinition>();
     for (Work work : step.works()) {
       if (work instanceof Work.CopyRows copy && copy.scratchRelationId() == 0) {
-        Map<Integer, Table> tables = Elements.mapById(catalog.tables(), Table::id);
+        Map<Integer, Table> tables =
+            Elements.mapById(step.delta().applyTo(previous).tables(), Table::id);
         Table source = tables.get(copy.sourceTableId());
         Table target = tables.get(copy.targetTableId());
         if (source != null && target != null) {
@@ -38,7 +38,29 @@ public record RewriteDefinition(Table source, Table target, Work.CopyRows copy) 
         }
       }
     }
-    return rewrites.size() == history.size() ? history : trimHistory(rewrites);
+    return rewrites;
+  }
+
+  /** Returns {@code history} followed by {@code rewrites}, without the oldest beyond the limit. */
+  public static List<RewriteDefinition> appendRewrites(
+      List<RewriteDefinition> history, List<RewriteDefinition> rewrites) {
+    if (rewrites.isEmpty()) {
+      return history;
+    }
+    var retained = new ArrayList<>(rewrites);
+    long sizeBytes = computeEncodedBytes(rewrites);
+    for (RewriteDefinition rewrite : history.reversed()) {
+      sizeBytes += CODEC.encode(rewrite).length;
+      if (sizeBytes > MAX_HISTORY_BYTES) {
+        break;
+      }
+      retained.addFirst(rewrite);
+    }
+    return List.copyOf(retained);
+  }
+
+  public static long computeEncodedBytes(List<RewriteDefinition> rewrites) {
+    return rewrites.stream().mapToLong(rewrite -> CODEC.encode(rewrite).length).sum();
   }
 
   /** Returns a schema of the two tables, with the version and partitions of {@code current}. */
@@ -52,13 +74,5 @@ public record RewriteDefinition(Table source, Table target, Work.CopyRows copy) 
             List.of(),
             List.of());
     return new Schema(catalog, current.getPartitionCount());
-  }
-
-  private static List<RewriteDefinition> trimHistory(List<RewriteDefinition> rewrites) {
-    int startIndex = rewrites.size();
-    for (long sizeBytes = 0; startIndex > 0 && sizeBytes < MAX_HISTORY_BYTES; ) {
-      sizeBytes += CODEC.encode(rewrites.get(--startIndex)).length;
-    }
-    return List.copyOf(rewrites.subList(startIndex, rewrites.size()));
   }
 }

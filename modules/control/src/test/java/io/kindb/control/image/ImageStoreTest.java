@@ -103,7 +103,9 @@ class ImageStoreTest {
   private void createTable(String name) {
     ClusterImage image = source.getImage();
     Catalog target = new CatalogEditor(image.catalog()).createTable(name, "id").toChange().target();
-    var delta = new ImageDelta.CatalogChange(CatalogDelta.compute(image.catalog(), target), false);
+    var delta =
+        new ImageDelta.CatalogChange(
+            CatalogDelta.compute(image.catalog(), target), false, List.of());
     source.applyUpdate(new ImageUpdate.Deltas(image.revision(), List.of(delta)));
   }
 }

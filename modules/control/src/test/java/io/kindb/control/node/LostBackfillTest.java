@@ -243,6 +243,21 @@ class LostBackfillTest {
   }
 
   @Test
+  void sourceRowsOfARewriteThatTheMetadataLogHasLostTooAreReadable() {
+    TestCluster cluster = createUnreplicatedCluster();
+    TestNode intactNode = findNonVoter(cluster);
+    List<TestNode> damagedNodes =
+        cluster.nodes.stream().filter(node -> !node.equals(intactNode)).toList();
+    List<DiskImage> copies = copyDisks(damagedNodes);
+    cluster.changeSchema(editor -> editor.addPrimaryKey("h", "b"));
+    truncateLogs(cluster, damagedNodes, copies);
+
+    cluster.changeSchema(editor -> editor.renameTable("h", "incomplete_h"));
+
+    assertThat(cluster.readRows("incomplete_h").size()).isEqualTo(100);
+  }
+
+  @Test
   void nodeThatJoinsBeforeTheAdoptionIsNotRemoved() {
     TestCluster cluster = createClusterWithPendingAdoption();
     TestNode joinedNode = cluster.addNode();
