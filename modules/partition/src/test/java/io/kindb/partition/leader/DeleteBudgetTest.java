@@ -3,9 +3,11 @@ package io.kindb.partition.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.testing.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,6 +22,29 @@ class DeleteBudgetTest {
 
     assertThat(budget.resizeShare(1, id, heapBytes / 4)).isNull();
     assertThat(budget.resizeShare(1, id, heapBytes / 2)).isEqualTo(AbortReason.DELETE_TOO_LARGE);
+  }
+
+  @Test
+  @ExpectedFailure("a limit that admits them lets changes of leader exhaust a heap")
+  void admitsTheRootsThatRelease3CouldDelete() {
+    var budget = new DeleteBudget(new MemoryBudget(282 << 20));
+    TransactionId id = TransactionId.create(1, 1, 0);
+    var range = new Tombstone.ChildRange(1, new byte[16]);
+    var root =
+        new Tombstone(
+            new byte[16],
+            1,
+            id,
+            0,
+            new byte[0],
+            new byte[0],
+            List.of(range, range),
+            List.of(),
+            1,
+            List.of(),
+            null);
+
+    assertThat(budget.resizeShare(1, id, 150_000 * DeleteBudget.estimateBytes(root))).isNull();
   }
 
   @Test
