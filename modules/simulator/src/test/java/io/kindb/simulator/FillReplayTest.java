@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Additive blocks with several fills, between which other sessions write. */
@@ -121,6 +122,30 @@ class FillReplayTest {
     migration.query(SECOND_FILL + "; COMMIT");
 
     assertThat(other.query("SELECT DISTINCT hour FROM tasks")).containsExactly(List.of(9L));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          level                     | (CASE WHEN points > 100 THEN 'high' ELSE 'low' END)::level
+          jsonb DEFAULT '{}'        | jsonb_build_object('points', points)
+          int[]                     | ARRAY[points, id]
+          numeric(6, 2) DEFAULT 1   | round(points / 7.0, 2)
+          timestamptz DEFAULT now() | to_timestamp(points)
+          text                      | regexp_replace(points::text, '1(.)', 'x')
+          """)
+  void replayStoresValuesOfEachKind(String definition, String expression) {
+    migration.query(
+        "CREATE TYPE level AS ENUM ('low', 'high'); %s ALTER TABLE tasks ADD value %s; UPDATE tasks SET value = %s"
+            .formatted(BEGIN_BLOCK, definition, expression));
+    other.query(WRITES);
+    migration.query(SECOND_FILL + "; COMMIT");
+
+    assertThat(other.query("SELECT count(*) FROM tasks WHERE value = " + expression))
+        .containsExactly(List.of(101L));
   }
 
   @Test
