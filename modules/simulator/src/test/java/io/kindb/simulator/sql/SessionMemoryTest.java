@@ -186,6 +186,18 @@ class SessionMemoryTest extends MemoryTestBase {
         "BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT repeat('x', 10000) || g FROM generate_series(1, 300) g; COMMIT; CLOSE c");
   }
 
+  @Test
+  @ExpectedFailure("the write buffer retains and counts every replaced version of a row")
+  void repeatedUpdatesOfOneRowCountOnce() {
+    client.executeQuery("CREATE TABLE projects (id int PRIMARY KEY, task_count int, body text)");
+    client.executeQuery("INSERT INTO projects VALUES (1, 0, repeat('x', 100000))");
+    String updates = "UPDATE projects SET task_count = task_count + 1 WHERE id = 1;".repeat(100);
+
+    assertThatCode(() -> client.executeQuery("BEGIN;" + updates + "COMMIT"))
+        .doesNotThrowAnyException();
+    assertThat(client.queryValue("SELECT task_count FROM projects")).isEqualTo("100");
+  }
+
   private void verifySuccessBesideIdleCursors(String query) {
     for (String name : List.of("a", "b")) {
       client.executeQuery(
