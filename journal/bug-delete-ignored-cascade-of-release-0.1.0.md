@@ -6,10 +6,10 @@ was acknowledged without a NOTICE while 39,977 descendants were readable.
 **Cause.** A delete finds other cascades through the entries that their tombstones keep under their parents. Release 0.1.0 removed those entries with the row, and the row's
 parents are recorded nowhere else.
 
-**Fix.** A topology that was read from format version 1 says that such cascades may be running, and the activation of version 4 keeps that as a flag. Meanwhile every delete
-in a table with cascade steps waits. The metadata leader clears the flag when no partition lists a root of that format.
+**Fix.** A topology that was read from format version 1 says that such cascades may be running. Meanwhile every delete
+in a table with cascade steps waits. The metadata leader clears that mark when no partition lists a root of that format, and [only then](bug-upgrade-from-0.1.0-never-activated.md) activates version 4.
 
-**Cost.** Two fields in cluster version 4. After an upgrade from 0.1.0, cascading deletes also wait for unrelated old cascades, and for every partition to answer once.
+**Cost.** After an upgrade from 0.1.0, cascading deletes also wait for unrelated old cascades, and for every partition to answer once.
 A cluster that passed through 0.2.0 during such a cascade has lost the mark.
 
-**Test.** `CascadeRaceTest.deleteWithoutEntriesWaitsForTheCascadesOfFormatVersion1`; `ReleasedDataTest` deletes after the upgrade, so the flag has to end.
+**Test.** `CascadeRaceTest.deleteWithoutEntriesWaitsForTheCascadesOfFormatVersion1`; `ReleasedDataTest` deletes after the upgrade, so the mark has to end.

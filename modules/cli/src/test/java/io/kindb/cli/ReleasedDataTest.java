@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -69,6 +70,25 @@ class ReleasedDataTest {
       cluster.assertClean();
       cluster.execute("SET cascade_wait = '60s'; DELETE FROM projects WHERE id = 1");
       assertThat(runQuery(cluster, "SELECT count(*) FROM tasks")).isEqualTo("4500");
+    } finally {
+      cluster.stop();
+    }
+  }
+
+  /** scripts/create-cascade-fixture has the rows and the delete. */
+  @Test
+  void activatesTheLatestVersionAfterALongCascadeOfFormatVersion1() throws Exception {
+    var cluster = new TestCluster(directory);
+    extractFixture("format-1-cascade", cluster.getAddress(0).port());
+    try {
+      cluster.runClusterCommand("start");
+
+      cluster.execute("SET cascade_wait = '60s'; DELETE FROM comments WHERE id = -1");
+
+      assertThat(runQuery(cluster, "SELECT count(*) FROM comments")).isEqualTo("0");
+      Path logPath = directory.resolve("node0.log");
+      TestCluster.waitUntil(() -> Files.readString(logPath).contains("activating it"));
+      assertThat(logPath).content().doesNotContain("internal error");
     } finally {
       cluster.stop();
     }

@@ -54,8 +54,7 @@ public record ClusterImage(
             members.size() + 1,
             members,
             voters.stream().map(Assignment::of).toList(),
-            ClusterVersion.OLDEST,
-            /* hasVersion1Cascades= */ false);
+            ClusterVersion.OLDEST);
     return new ClusterImage(clusterId, 1, topology, Catalog.INITIAL, null, voters, List.of());
   }
 

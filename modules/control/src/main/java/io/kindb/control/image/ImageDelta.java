@@ -40,18 +40,15 @@ public sealed interface ImageDelta {
       List<Member> members,
       List<Integer> removedNodeIds,
       SortedMap<Integer, Assignment> assignments,
-      @Since(2) int clusterVersion,
-      @Since(4) boolean hasVersion1Cascades)
+      @Since(2) int clusterVersion)
       implements ImageDelta {
     /** Returns an empty change, or one that only replaces the settings. */
     public static TopologyChange create(@Nullable ClusterSettings settings) {
-      return new TopologyChange(
-          settings, new ArrayList<>(), new ArrayList<>(), new TreeMap<>(), 0, false);
+      return new TopologyChange(settings, new ArrayList<>(), new ArrayList<>(), new TreeMap<>(), 0);
     }
 
-    public static TopologyChange createUpgrade(int clusterVersion, boolean hasVersion1Cascades) {
-      return new TopologyChange(
-          null, List.of(), List.of(), new TreeMap<>(), clusterVersion, hasVersion1Cascades);
+    public static TopologyChange createUpgrade(int clusterVersion) {
+      return new TopologyChange(null, List.of(), List.of(), new TreeMap<>(), clusterVersion);
     }
 
     public boolean isEmpty() {

@@ -16,17 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param nextNodeId the id of the next node that joins; ids are not reused
  * @param assignments by group id: the metadata group, then the partitions
  * @param clusterVersion the format version that every member supports and may write; 0 in a
- *     topology from format version 1
- * @param hasVersion1Cascades whether {@code clusterVersion} was activated while {@link
- *     #mayHaveVersion1Cascades}
+ *     topology from format version 1, until the cascades of that format have ended
  */
 public record Topology(
     ClusterSettings settings,
     int nextNodeId,
     SortedMap<Integer, Member> members,
     List<Assignment> assignments,
-    @Since(2) int clusterVersion,
-    @Since(4) boolean hasVersion1Cascades) {
+    @Since(2) int clusterVersion) {
 
   public int getActiveVersion() {
     return Math.max(clusterVersion, ClusterVersion.OLDEST);
@@ -34,7 +31,7 @@ public record Topology(
 
   /** Returns whether cascades that began in format version 1 may be running. */
   public boolean mayHaveVersion1Cascades() {
-    return clusterVersion == 0 || hasVersion1Cascades;
+    return clusterVersion == 0;
   }
 
   public int getPartitionCount() {
@@ -79,8 +76,7 @@ public record Topology(
         Math.max(nextNodeId, newMembers.lastKey() + 1),
         newMembers,
         newAssignments,
-        Math.max(clusterVersion, change.clusterVersion()),
-        change.clusterVersion() == 0 ? hasVersion1Cascades : change.hasVersion1Cascades());
+        Math.max(clusterVersion, change.clusterVersion()));
   }
 
   /** Returns the newest cluster version that every member supports, dead ones included. */

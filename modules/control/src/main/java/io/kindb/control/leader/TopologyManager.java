@@ -48,10 +48,7 @@ final class TopologyManager {
 
   /** Records that the cascades of format version 1 are complete. */
   Promise<Unit> clearVersion1Cascades() {
-    return changeTopology(
-        topology ->
-            TopologyChange.createUpgrade(
-                topology.getActiveVersion(), /* hasVersion1Cascades= */ false));
+    return changeTopology(topology -> TopologyChange.createUpgrade(topology.getActiveVersion()));
   }
 
   void recordHeartbeat(
@@ -170,9 +167,9 @@ final class TopologyManager {
   /** Moves wait while members change, so that none is started towards a member being removed. */
   private TopologyChange computePeriodicChange(Topology topology) {
     int supportedVersion = topology.computeSupportedVersion();
-    if (supportedVersion > topology.getActiveVersion()) {
+    if (supportedVersion > topology.getActiveVersion() && !topology.mayHaveVersion1Cascades()) {
       LOGGER.info("Every node supports cluster version {}; activating it", supportedVersion);
-      return TopologyChange.createUpgrade(supportedVersion, topology.mayHaveVersion1Cascades());
+      return TopologyChange.createUpgrade(supportedVersion);
     }
     var change = TopologyChange.create(null);
     monitor.collectChanges(topology, change);

@@ -57,7 +57,7 @@ class NodeMonitorTest {
     var members = new TreeMap<>(Map.of(REPLACED.nodeId(), REPLACED, SUCCESSOR.nodeId(), SUCCESSOR));
     var change = ImageDelta.TopologyChange.create(null);
     monitor.collectChanges(
-        new Topology(ClusterSettings.DEFAULT, 3, members, List.of(), ClusterVersion.LATEST, false),
+        new Topology(ClusterSettings.DEFAULT, 3, members, List.of(), ClusterVersion.LATEST),
         change);
     return change.members();
   }
