@@ -20,4 +20,4 @@ The check of a reference to a UNIQUE key takes up to 16 times as many rounds.
 
 ## Test
 
-`WideParentCheckTest`.
+`WideParentTest`.

@@ -33,7 +33,7 @@ A class in backticks is one of the [memory budget](../docs/internals/memory.md).
 | Folded casts, literals with exponents | 64 kB; 2 MiB beside the largest. The plan cache counts both | `OperatorMemoryTest` |
 | Copies of a transaction's rows for its scans | `scans` | `OperatorMemoryTest` |
 | The rows of system relations | Computed when they are read; `catalog_rows` | `OperatorMemoryTest` |
-| Parents that an audit reads | Dropped on arrival; `reads` | `WideParentCheckTest` |
+| Parents that an audit reads | Dropped on arrival; `reads` | `WideParentTest` |
 | Notices | One for each statement or named object of a query | Tried on a real node, with 45,000 |
 | Advisory locks | 1,000 for each session | `AdvisoryLockTest` |
 | Sequence values of a session or node | One entry for each sequence that it has used | None |

@@ -286,7 +286,8 @@ public final class TransactionLocks {
   private <T> Promise<T> runInTurn(Supplier<Promise<T>> operation) {
     var result = new Promise<T>();
     Promise<?> previous = lastOperation;
-    lastOperation = result;
+    // The result may have whole rows, which an idle transaction must not retain.
+    lastOperation = result.handle(_ -> Promise.done(), _ -> Promise.done());
     previous.onComplete((_, _) -> Promise.start(operation).forwardTo(result));
     return result;
   }

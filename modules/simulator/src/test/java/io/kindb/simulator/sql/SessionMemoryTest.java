@@ -161,6 +161,20 @@ class SessionMemoryTest extends MemoryTestBase {
   }
 
   @Test
+  void suspendedLockingPortalReservesItsCandidates() {
+    client.executeQuery("CREATE TABLE parents (id int PRIMARY KEY, body text)");
+    client.executeQuery(
+        "INSERT INTO parents SELECT g, repeat('x', 30000) FROM generate_series(1, 100) g");
+    client.executeQuery("BEGIN");
+    client.prepare("", "SELECT id FROM parents FOR SHARE");
+    client.session.bind("", "", new Object[0], new short[0]);
+
+    simulation.await(client.session.execute("", 10, /* syncFollows= */ false));
+
+    assertThat(getReservedBytes()).isGreaterThan(90 * 30_000);
+  }
+
+  @Test
   void pausedCursorReservesTheConstantsOfItsPlan() {
     String sql =
         "BEGIN; DECLARE c CURSOR FOR SELECT g FROM generate_series(1, 100000) g WHERE g > 0 OR g IN (%s)";

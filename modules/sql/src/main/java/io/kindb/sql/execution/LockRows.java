@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundExpression;
@@ -118,21 +119,17 @@ public record LockRows(
             frame,
             readsMore
                 ? source
-                : RowSource.defer(
-                    source
-                        .readAll(frame)
-                        .map(
-                            rows ->
-                                frame
-                                    .createSource(rows.iterator())
-                                    .mapRows(
-                                        row -> {
-                                          frame.releaseRow(row);
-                                          return row;
-                                        }))),
+                : RowSource.defer(source.readAll(frame).map(rows -> holdCandidates(frame, rows))),
             rowLimit,
             () -> demand == null ? Promise.of(NO_LIMIT) : demand.awaitDemand(readsMore));
     return new ConcatenatedSource(run::lockNextRows);
+  }
+
+  /** Moves the reservation of {@code rows} to that of scans, where it lasts until their end. */
+  private static RowSource holdCandidates(Frame frame, List<@Nullable Object[]> rows) {
+    rows.forEach(frame::releaseRow);
+    return frame.holdUntilEnd(
+        frame.createSource(rows.iterator()), null, HeapSizes.estimateBatchBytes(rows));
   }
 
   private RowSource openInput(Frame frame, long rowLimit) {
