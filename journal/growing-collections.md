@@ -55,7 +55,7 @@ Each was tried once on nodes of 512 MB. Two others that were in this list ended 
 
 | Collection | What is missing |
 |---|---|
-| Row locks at a leader | Each gateway counts its own, so many gateways can exceed one leader's memory |
+| Row locks at a leader | [Each partition has a limit](bug-row-locks-exhausted-a-leader.md), but a node's partitions share none |
 | Ancestors that a check reads | At most 300,000, but the first 400 bytes of each row are not reserved |
 | The pages and paths of a delete's probe | 16,384 entries in a round, whose rows are not reserved |
 | The shared copy of a transaction's rows | One for each statement and index, of 32 bytes a row and the index keys |

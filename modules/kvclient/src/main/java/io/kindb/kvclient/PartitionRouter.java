@@ -95,9 +95,9 @@ public final class PartitionRouter {
   }
 
   /**
-   * Yields the leader's response, which is never {@code NotLeader} or {@code Overloaded}. Fails
-   * with {@link UnreachableException} at {@code deadlineMillis}, a value of the loop's monotonic
-   * clock.
+   * Yields the leader's response, which is never {@code NotLeader}, nor {@code Overloaded} for a
+   * read. Fails with {@link UnreachableException} at {@code deadlineMillis}, a value of the loop's
+   * monotonic clock.
    */
   public Promise<PartitionResponse> send(
       int partitionId, PartitionRequest request, long deadlineMillis) {

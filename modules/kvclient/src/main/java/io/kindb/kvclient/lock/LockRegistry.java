@@ -1,6 +1,8 @@
 package io.kindb.kvclient.lock;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.AttemptFence;
 import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.Parallel;
@@ -89,6 +91,12 @@ public final class LockRegistry {
                   response -> {
                     RetryException.throwIfFenced(response);
                     fence.recordConfirmation();
+                    if (response instanceof PartitionResponse.Overloaded) {
+                      throw new SqlException(
+                          SqlState.SERIALIZATION_FAILURE,
+                          "other transactions hold too many row locks in partition %d"
+                              .formatted(partitionId));
+                    }
                     return (PartitionResponse.Locks) response;
                   });
         });

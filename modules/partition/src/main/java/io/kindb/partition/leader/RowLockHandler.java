@@ -19,6 +19,7 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.NonBlockingReader;
@@ -48,6 +49,11 @@ final class RowLockHandler {
   private static final int RESPONSE_BYTES = 32 << 10;
 
   private static final int MIN_ROW_LIMIT_BYTES = 2 << 10;
+
+  private static final long HEAP_BYTES_PER_CLAIM = 300;
+
+  /** A transaction with at most this many locks in a partition is never refused for memory. */
+  private static final int MAX_UNREFUSED_CLAIM_COUNT = 2_048;
 
   private final Leadership leadership;
   private final FenceKeeper fence;
@@ -92,6 +98,9 @@ final class RowLockHandler {
         && request.locks().stream().map(LockRequest::key).anyMatch(leadership::isClosed)) {
       return getLoop().sleep(CLOSED_RANGE_POLL_MILLIS).then(_ -> acquireLocks(request));
     }
+    if (exceedsClaimLimit(request)) {
+      return Promise.of(new PartitionResponse.Overloaded());
+    }
     Promise<Boolean> confirmation =
         handoverConsumed.then(
             _ ->
@@ -102,6 +111,21 @@ final class RowLockHandler {
         .then(
             response ->
                 confirmation.map(confirmed -> confirmed ? response : leadership.createNotLeader()));
+  }
+
+  /** Each gateway bounds only its own locks. A partition takes twice as many as one can hold. */
+  private boolean exceedsClaimLimit(AcquireLocks request) {
+    RowLockHolder holder = table.findHolder(request.owner());
+    return holder != null
+        && holder.getClaimCount() > MAX_UNREFUSED_CLAIM_COUNT
+        && !request.probes()
+        && !request.tag().cascadeStep()
+        && leadership.context.runtime().getClusterVersion().getActive() >= 4
+        && table.getHolders().stream().mapToLong(RowLockHolder::getClaimCount).sum()
+                * HEAP_BYTES_PER_CLAIM
+            > 2
+                * MemoryClass.WRITE_BUFFERS.computeShareBytes(
+                    getLoop().getMemoryBudget().getCapacityBytes());
   }
 
   private Promise<PartitionResponse> probeLocks(AcquireLocks request) {

@@ -33,6 +33,10 @@ public final class RowLockHolder {
     return token;
   }
 
+  public int getClaimCount() {
+    return claimsByNumber.size();
+  }
+
   public void recordStagedSchema() {
     stagesSchema = true;
   }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * A request to a partition. Besides the responses named here, any request may get {@code
  * NotLeader}, and a tagged request other than {@code Prepare} may get {@code PartitionBehind} or
  * {@code SenderBehind}. A read may also get {@code Uncertain}, {@code SnapshotUnavailable} or
- * {@code Overloaded}.
+ * {@code Overloaded}, and {@code AcquireLocks} the last.
  */
 public sealed interface PartitionRequest {
   /** The service that carries requests. Its shard is the partition id. */
