@@ -113,7 +113,11 @@ class CatalogFunctionsTest {
       }
       VirtualTable table =
           requireNonNull(new SystemRelations(sources).findTable(definition.getName()));
-      for (@Nullable Object[] row : table.readRows(fixture.getContext()).getValue()) {
+      Iterable<@Nullable Object[]> rows =
+          table.isDerivedFromCatalog()
+              ? () -> table.iterateRows(fixture.getContext())
+              : table.readRows(fixture.getContext()).getValue();
+      for (@Nullable Object[] row : rows) {
         for (int index = 0; index < row.length; index++) {
           valueCount +=
               formatValue(table.getColumns().get(index).type(), row[index]) == null ? 0 : 1;
