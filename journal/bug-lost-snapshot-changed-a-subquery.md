@@ -25,20 +25,14 @@ selected before, or if a changed target would be joined to a row again. Plain st
 
 **Rejected.** Refusing only if an original target is missing. A statement can wait before it has found all targets or evaluated its assignments.
 
-**Cost.** Such a waiter gets 40001 even if its inputs are unchanged, as in one case of `WaiterSnapshotTest.waiterUsesNoValueThatAMigrationHasFilled`.
+**Cost.** Such a waiter gets 40001 even if its inputs are unchanged, as in two cases of `WaiterSnapshotTest.waiterUsesNoValueThatAMigrationHasFilled`.
 During a rolling upgrade, the delete of an awaited row is enough to lose the snapshot.
 
 **Test.** `LostWaiterSnapshotTest.subqueryKeepsItsResultAfterANodeHasStopped` and `waiterUsesNoInputOfTheNewSnapshot` failed before the fix.
 
-## A new column under `*`
+**Open.** An independent model tester (fixes of waiters) noted that this refusal also follows an added and filled column, which 0.2.0 promised that a transaction survives.
+`WaiterSnapshotTest.waiterWithAJoinSurvivesAFilledColumn` is expected to fail.
 
-**Found by** an independent model tester (fixes of waiters).
-
-**Symptom.** That refusal also followed an added column of a joined table, which 0.2.0 promised that a transaction survives.
-
-**Cause.** The new plan expanded `*` to that column, whose fill the first snapshot lacks.
-
-**Fix.** That attempt is planned without the new columns of the tables that it does not lock, and keeps its snapshot. It returns the columns that the statement began with, where 0.2.0 added the new one.
-A table that has also lost or renamed a column is exempt, since the statement may name the new one.
-
-**Test.** `WaiterSnapshotTest.waiterWithAJoinSurvivesAFilledColumn` failed before the fix.
+**Failed attempt.** 3952562e planned such a waiter without the new columns of the tables that it does not lock. Its target kept them, so one statement had two schemas.
+An independent model tester (check of the fills) showed that `DELETE FROM t USING u WHERE u.id = t.id AND to_jsonb(u) <> to_jsonb(t)` then deleted every row, once both tables had gained a column.
+It was undone, since 40001 loses nothing. Hiding the target's new columns too was not tried. `WaiterSnapshotTest.waiterComparesWholeRowsUnderOneSchema` fails with that attempt.

@@ -27,10 +27,6 @@ public final class Schema {
   private final Map<Integer, Catalog> catalogsByDatabaseId;
   private final Map<Integer, Edge> edgesById;
   private final Set<Integer> unscannedIndexIds;
-
-  /** By table id, the columns that a plan reads only from rows that it locks. */
-  private final Map<Integer, Set<Integer>> newColumnIdsByTableId;
-
   private final List<Integer> exclusiveTableIds;
 
   /** Creates a schema that cannot compute the entries of partial and expression indexes. */
@@ -55,7 +51,6 @@ public final class Schema {
     catalogsByDatabaseId = new HashMap<>();
     edgesById = new HashMap<>();
     unscannedIndexIds = Set.of();
-    newColumnIdsByTableId = Map.of();
     catalog
         .streamDatabases()
         .forEach(
@@ -84,10 +79,7 @@ public final class Schema {
     }
   }
 
-  private Schema(
-      Schema original,
-      Set<Integer> unscannedIndexIds,
-      Map<Integer, Set<Integer>> newColumnIdsByTableId) {
+  private Schema(Schema original, Set<Integer> unscannedIndexIds) {
     compiler = original.compiler;
     catalog = original.catalog;
     exclusiveTableIds = original.exclusiveTableIds;
@@ -97,52 +89,23 @@ public final class Schema {
     catalogsByDatabaseId = original.catalogsByDatabaseId;
     edgesById = original.edgesById;
     this.unscannedIndexIds = unscannedIndexIds;
-    this.newColumnIdsByTableId = newColumnIdsByTableId;
   }
 
   /**
    * Returns this schema for a plan that scans only the indexes that are public in {@code earlier}.
    * A table that has lost one of those is exempt, since its plan could become a full scan.
-   * Likewise, the plan reads no new column without a lock, unless its table has lost or renamed a
-   * column.
    */
   public Schema restrictScansTo(Schema earlier) {
     var newIndexIds = new HashSet<Integer>();
-    var newColumnIds = new HashMap<Integer, Set<Integer>>();
     for (TableSchema table : getTables()) {
-      TableSchema earlierTable = earlier.tablesById.getOrDefault(table.getId(), table);
-      Set<Integer> addedIds = collectAddedColumnIds(earlierTable.getTable(), table.getTable());
-      if (!addedIds.isEmpty()) {
-        newColumnIds.put(table.getId(), addedIds);
-      }
       Set<Integer> indexIds = collectPublicIndexIds(table);
-      Set<Integer> earlierIds = collectPublicIndexIds(earlierTable);
+      Set<Integer> earlierIds =
+          collectPublicIndexIds(earlier.tablesById.getOrDefault(table.getId(), table));
       if (indexIds.containsAll(earlierIds)) {
         indexIds.stream().filter(id -> !earlierIds.contains(id)).forEach(newIndexIds::add);
       }
     }
-    return newIndexIds.isEmpty() && newColumnIds.isEmpty()
-        ? this
-        : new Schema(this, newIndexIds, newColumnIds);
-  }
-
-  /** Returns no id unless {@code table} has each column of {@code earlier} under the same name. */
-  private static Set<Integer> collectAddedColumnIds(Table earlier, Table table) {
-    var namesById = new HashMap<Integer, String>();
-    table.columns().stream()
-        .filter(Column::isVisible)
-        .forEach(column -> namesById.put(column.id(), column.name()));
-    for (Column column : earlier.columns()) {
-      if (column.isVisible() && !namesById.remove(column.id(), column.name())) {
-        return Set.of();
-      }
-    }
-    return namesById.keySet();
-  }
-
-  /** Returns whether a plan may read a visible column from rows that it does not lock. */
-  public boolean canReadUnlocked(int tableId, int columnId) {
-    return !newColumnIdsByTableId.getOrDefault(tableId, Set.of()).contains(columnId);
+    return newIndexIds.isEmpty() ? this : new Schema(this, newIndexIds);
   }
 
   private static Set<Integer> collectPublicIndexIds(TableSchema table) {

@@ -172,12 +172,6 @@ final class FromBinder {
     if (source.includesHandle()) {
       lockedTables.put(alias.name(), tree);
     } else {
-      columns =
-          columns.stream()
-              .filter(
-                  column ->
-                      context.getSchema().canReadUnlocked(table.id(), column.columnNumber() - 1))
-              .toList();
       context.recordUnlockedRead(columns);
     }
     return createItems(

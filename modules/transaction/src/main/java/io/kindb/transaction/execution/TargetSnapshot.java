@@ -116,8 +116,8 @@ final class TargetSnapshot {
   }
 
   /**
-   * Returns the schema that plans an attempt. A read of a new index or column would lose the fixed
-   * snapshot, which matters unless all targets are known.
+   * Returns the schema that plans an attempt. A scan of a new index would lose the fixed snapshot,
+   * which matters unless all targets are known.
    */
   Schema selectPlanSchema(Schema attemptSchema, long attemptTimestamp) {
     return isFixedAt(attemptTimestamp) && precedesVersion(attemptSchema) && !targets.isComplete()
