@@ -8,6 +8,7 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +61,11 @@ class FillReplayTest {
         SECOND_FILL + "; SAVEPOINT s; ALTER TABLE tasks ADD UNIQUE (second); ROLLBACK TO s",
         SECOND_FILL
             + "; SAVEPOINT s; ALTER TABLE tasks DROP first; ALTER TABLE tasks ADD UNIQUE (second); ROLLBACK TO s",
+        SECOND_FILL + " WHERE project_id IN (0, 1); " + SECOND_FILL,
+        SECOND_FILL + "; ALTER TABLE tasks ADD CHECK (second <= first)",
+        SECOND_FILL + "; ALTER TABLE tasks ADD CHECK (id > 5) NOT VALID",
+        SECOND_FILL + "; ALTER TABLE tasks ADD FOREIGN KEY (first) REFERENCES projects NOT VALID",
+        SECOND_FILL + "; LOCK TABLE tasks; " + FIRST_FILL + " WHERE first = 0",
         "ALTER TABLE tasks ADD UNIQUE (id, first); " + SECOND_FILL,
         SECOND_FILL
             + "; CREATE TABLE scores (id int PRIMARY KEY); INSERT INTO scores SELECT generate_series(0, 200); ALTER TABLE tasks ADD FOREIGN KEY (first) REFERENCES scores",
@@ -220,6 +226,137 @@ class FillReplayTest {
 
     assertThat(other.query("SELECT count(*) FROM tasks WHERE first = points AND second = points"))
         .containsExactly(List.of(3_000L));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE scores SET id = 500 WHERE id = 1                                  | [[500]]
+          DELETE FROM scores WHERE id = 1                                          | [[null]]
+          DELETE FROM scores WHERE id = 1; ALTER TABLE tasks DROP CONSTRAINT score | [[null]]
+          """)
+  void replayKeepsTheResultOfAReferentialAction(String parentWrite, String expectedRows) {
+    migration.query(BEGIN_BLOCK + FIRST_FILL);
+    other.query("UPDATE tasks SET project_id = 2 WHERE id = 1");
+    migration.query(
+        """
+        CREATE TABLE scores (id int PRIMARY KEY); INSERT INTO scores SELECT generate_series(0, 200);
+        ALTER TABLE tasks ADD CONSTRAINT score FOREIGN KEY (first) REFERENCES scores ON UPDATE CASCADE ON DELETE SET NULL;
+        %s; INSERT INTO scores VALUES (1); %s; COMMIT"""
+            .formatted(parentWrite, SECOND_FILL));
+
+    assertThat(other.query("SELECT first FROM tasks WHERE id = 1")).hasToString(expectedRows);
+  }
+
+  @Test
+  void replayRunsNoReferentialAction() {
+    migration.query("CREATE TABLE awards (points int); INSERT INTO awards VALUES (1)");
+    migration.query(
+        BEGIN_BLOCK
+            + SECOND_FILL
+            + "; ALTER TABLE tasks ADD UNIQUE (second); ALTER TABLE awards ADD FOREIGN KEY (points) REFERENCES tasks (second) ON UPDATE SET NULL");
+    other.query("UPDATE tasks SET points = 101 WHERE id = 1");
+    migration.query("UPDATE tasks SET first = id; COMMIT");
+
+    assertThat(other.query("SELECT points FROM awards")).hasToString("[[1]]");
+  }
+
+  /** Each block is serial only if the write follows it, so {@code first} must keep its value. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE tasks ADD CONSTRAINT low CHECK (first <= 100) | 101  | ALTER TABLE tasks DROP CONSTRAINT low
+          ALTER TABLE tasks ALTER first SET NOT NULL                | NULL | ALTER TABLE tasks ALTER first DROP NOT NULL
+          SELECT 1                                                  | 101  | ALTER TABLE tasks ADD CHECK (first <= 100) NOT VALID
+          SELECT count(*) FROM projects                             | 101  | SELECT 1
+          """)
+  void writeThatCannotPrecedeTheBlockReachesNoFill(
+      String beforeFills, String points, String betweenFills) {
+    migration.query(BEGIN_BLOCK + beforeFills + "; " + FIRST_FILL);
+    other.query(
+        "INSERT INTO projects VALUES (10); UPDATE tasks SET points = %s WHERE id = 1"
+            .formatted(points));
+    migration.query(betweenFills + "; UPDATE tasks SET second = id; COMMIT");
+
+    assertThat(other.query("SELECT first FROM tasks WHERE id = 1")).hasToString("[[1]]");
+  }
+
+  @Test
+  void fillKeepsTheCatalogOfItsStatement() {
+    migration.query(
+        BEGIN_BLOCK
+            + "UPDATE tasks SET first = points WHERE to_regclass(left('z' || id, 1)) IS NULL");
+    other.query(WRITES);
+    migration.query("CREATE TABLE z (id int); " + SECOND_FILL + "; COMMIT");
+
+    assertAllRowsAreFilled();
+  }
+
+  @Test
+  void replayPrecedesTheDropOfACheck() {
+    migration.query(
+        BEGIN_BLOCK + "ALTER TABLE tasks ADD CONSTRAINT low CHECK (first <= 100); " + FIRST_FILL);
+    other.query(WRITES);
+    migration.query(SECOND_FILL);
+
+    assertThat(migration.awaitResult("ALTER TABLE tasks DROP CONSTRAINT low; COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    migration.query("ROLLBACK");
+  }
+
+  /** The replay omits the dropped column, and the query excludes another replay. */
+  @Test
+  void incompleteReplayFailsTheCommit() {
+    migration.query(
+        BEGIN_BLOCK + "ALTER TABLE tasks ADD third int; " + FIRST_FILL + ", third = points");
+    other.query("UPDATE tasks SET points = 101 WHERE id = 1");
+    migration.query(
+        """
+        UPDATE tasks SET second = id; SAVEPOINT s; ALTER TABLE tasks DROP first;
+        ALTER TABLE tasks ADD UNIQUE (third); ROLLBACK TO s; SELECT count(*) FROM tasks""");
+
+    assertThat(migration.awaitResult("COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  @ExpectedFailure("a foreign key on an added column excludes the replay")
+  void fillsOfAReferenceReachTheSameRows() {
+    migration.query(
+        "BEGIN; ALTER TABLE tasks ADD owner_id int REFERENCES projects, ADD second int; UPDATE tasks SET owner_id = project_id");
+    other.query(WRITES);
+    migration.query(SECOND_FILL + "; COMMIT");
+
+    assertThat(other.query("SELECT FROM tasks WHERE (owner_id IS NULL) <> (second IS NULL)"))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("the second fill is validated before the replay corrects the first")
+  void checkThatPrecedesTheFillsAcceptsAnInsertedRow() {
+    migration.query(BEGIN_BLOCK + "ALTER TABLE tasks ADD CHECK (second <= first); " + FIRST_FILL);
+    other.query(WRITES);
+    SqlResult result = migration.awaitResult(SECOND_FILL + "; COMMIT");
+    migration.query("ROLLBACK");
+
+    assertThat(result.getSqlState()).isNotEqualTo(SqlState.CHECK_VIOLATION);
+  }
+
+  @Test
+  @ExpectedFailure("the replay must write the locked row")
+  void commitDoesNotWaitForARowThatIsLockedAfterTheFills() {
+    migration.query(BEGIN_BLOCK + "SET LOCAL lock_timeout = '3s'; " + FIRST_FILL);
+    other.query(WRITES);
+    migration.query(SECOND_FILL);
+    other.query("BEGIN; UPDATE tasks SET points = 3 WHERE id = 1");
+    SqlResult result = migration.awaitResult("COMMIT");
+    other.query("ROLLBACK");
+
+    assertThat(result.getSqlState()).isNotEqualTo(SqlState.LOCK_NOT_AVAILABLE);
   }
 
   /** The writer holds a row for longer than a batch of {@code fill} waits. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The condition and assignments of an UPDATE that depends on nothing but its target row, with the
- * parameters and settings that its statement had.
+ * parameters, settings and catalog that its statement had.
  */
 public interface RowFormula {
   /**

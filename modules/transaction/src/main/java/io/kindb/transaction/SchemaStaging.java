@@ -100,11 +100,14 @@ public interface SchemaStaging {
    */
   Promise<Unit> replayFills(StatementSettings settings);
 
+  /** Returns whether the fills have read several snapshots, and can safely be evaluated again. */
+  boolean needsReplay();
+
   /**
-   * Returns whether {@link #replayFills} must precede a change to {@code nextCatalog}, under which
-   * it would have to lock and buffer its rows.
+   * Returns whether {@link #replayFills} must precede a change that locks a filled table, changes
+   * its constraints or excludes a later replay. Requires {@link #needsReplay}.
    */
-  boolean needsReplayBefore(Supplier<Catalog> nextCatalog);
+  boolean needsReplayBefore(Catalog nextCatalog, List<Integer> lockedTableIds);
 
   /**
    * Fails with SQLSTATE 40001 if two fills or two copies have used different values of one table.

@@ -175,11 +175,7 @@ final class BlockChanges implements StagedChanges {
     var stage = createStage(history.getLast(), change, settings);
     return staging
         .expandDeletes(stage.listChangedTableIds(), settings.cancellation())
-        .then(
-            _ ->
-                staging.needsReplayBefore(() -> planView(change, settings))
-                    ? replayFills(settings)
-                    : Promise.done())
+        .then(_ -> needsReplayBefore(change, settings) ? replayFills(settings) : Promise.done())
         .then(
             _ -> {
               StatementStage.Plan plan =
@@ -199,11 +195,15 @@ final class BlockChanges implements StagedChanges {
             });
   }
 
-  private Catalog planView(SchemaChange change, StatementSettings settings) {
-    return createStage(history.getLast(), change, settings)
-        .planStatement(staging.listWrittenTableIds(), renamer)
-        .staged()
-        .view();
+  private boolean needsReplayBefore(SchemaChange change, StatementSettings settings) {
+    if (!staging.needsReplay()) {
+      return false;
+    }
+    StagedCatalog next =
+        createStage(history.getLast(), change, settings)
+            .planStatement(staging.listWrittenTableIds(), renamer)
+            .staged();
+    return next.additive() && staging.needsReplayBefore(next.view(), change.lockedTableIds());
   }
 
   /** Any other block fails at its commit if another session has written a filled table. */

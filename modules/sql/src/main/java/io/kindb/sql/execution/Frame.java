@@ -598,6 +598,9 @@ public final class Frame extends SessionEvaluation {
 
   @Override
   public Catalog getCatalog() {
-    return getRowAccess().getSchema().getCatalog(getNameScope().databaseId());
+    Catalog fixedCatalog = execution.findFixedCatalog();
+    return fixedCatalog != null
+        ? fixedCatalog
+        : getRowAccess().getSchema().getCatalog(getNameScope().databaseId());
   }
 }

@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryClass;
@@ -25,6 +26,7 @@ public final class StatementExecution {
   private final List<Slot> slots;
   private final Frame rootFrame;
   private SessionInputs inputs;
+  private @Nullable Catalog fixedCatalog;
   private @Nullable Boolean readsOwnSequenceValues;
   private @Nullable IdentityHashMap<Object, Promise<?>> sharedResults;
   private @Nullable StatementMemory sortMemory;
@@ -57,6 +59,15 @@ public final class StatementExecution {
   /** Detaches the remaining evaluations from the session's current times and settings. */
   public void setInputs(SessionInputs inputs) {
     this.inputs = inputs;
+  }
+
+  /** Makes expressions read {@code catalog} instead of that of the running statement. */
+  void setFixedCatalog(@Nullable Catalog catalog) {
+    fixedCatalog = catalog;
+  }
+
+  @Nullable Catalog findFixedCatalog() {
+    return fixedCatalog;
   }
 
   /** Makes {@code operator} lock no more rows than {@code demand} allows. */

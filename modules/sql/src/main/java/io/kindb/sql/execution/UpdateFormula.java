@@ -1,10 +1,12 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.ImmutableExpressions;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.RowFormula;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class UpdateFormula implements RowFormula {
   private static final int NODE_BYTES = 64;
 
+  /** Catalog versions share their unchanged elements, so an earlier one retains references. */
+  private static final int CATALOG_BYTES_PER_TABLE = 16;
+
   private final ExecutionServices services;
   private final SessionContext session;
   private final SessionInputs inputs;
@@ -23,6 +28,9 @@ final class UpdateFormula implements RowFormula {
   private final BoundExpression condition;
   private final List<Integer> columnIds;
   private final List<BoundExpression> assignedValues;
+
+  /** Null if all expressions are immutable. */
+  private final @Nullable Catalog catalog;
 
   /** {@code assignedValues} has an expression for each of {@code columnIds}. None reads a slot. */
   UpdateFormula(
@@ -39,6 +47,10 @@ final class UpdateFormula implements RowFormula {
     this.condition = condition;
     this.columnIds = columnIds;
     this.assignedValues = assignedValues;
+    boolean isImmutable =
+        ImmutableExpressions.isImmutable(condition)
+            && assignedValues.stream().allMatch(ImmutableExpressions::isImmutable);
+    catalog = isImmutable ? null : frame.getCatalog();
   }
 
   @Override
@@ -50,6 +62,7 @@ final class UpdateFormula implements RowFormula {
             new Invocation(session, statement, parameters, cancellation, copyInput),
             List.of());
     execution.setInputs(inputs);
+    execution.setFixedCatalog(catalog);
     Frame frame = execution.getRootFrame();
     return Promise.start(() -> frame.evaluateRows(rowValues, row -> assignValues(frame, row)))
         .then(_ -> execution.awaitNextTurn())
@@ -69,6 +82,7 @@ final class UpdateFormula implements RowFormula {
   @Override
   public long estimateBytes() {
     return HeapSizes.estimateRowBytes(parameters)
+        + (catalog == null ? 0 : (long) CATALOG_BYTES_PER_TABLE * catalog.tables().size())
         + estimateExpressionBytes(condition)
         + assignedValues.stream().mapToLong(UpdateFormula::estimateExpressionBytes).sum();
   }

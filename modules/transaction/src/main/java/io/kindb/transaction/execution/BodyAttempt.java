@@ -108,7 +108,7 @@ final class BodyAttempt implements RowAccess {
 
   private Set<UnlockedReads.TableColumnId> unlockedColumns = Set.of();
 
-  /** The table that the statement updates without RETURNING, until its first read. Otherwise 0. */
+  /** The table that the statement updates without RETURNING, while it reads targets, or 0. */
   private int updatedTableId;
 
   private Set<UnlockedReads.TableColumnId> usedColumns = Set.of();
@@ -755,8 +755,11 @@ final class BodyAttempt implements RowAccess {
     }
     if (isCopySource(table)) {
       boolean isInPlace = table.getId() == updatedTableId;
-      updatedTableId = isInPlace ? 0 : updatedTableId;
+      // A fill with a formula reads only its targets, possibly in several ranges.
+      updatedTableId = isInPlace && fillFormula == null ? 0 : updatedTableId;
       state.getTransactionSchema().getCopySources().recordRead(table.getId(), snapshot, isInPlace);
+    } else {
+      state.getTransactionSchema().recordOtherRead(table.getId());
     }
     if (!expandedTableIds.contains(table.getId())) {
       return state.prepareRead(schema, table, cancellation);

@@ -125,7 +125,7 @@ final class CopySources {
   /**
    * {@code snapshot} must be certain. That of a table's first read stays pinned.
    *
-   * @param isInPlace whether this is the one read with which an UPDATE finds its rows
+   * @param isInPlace whether this is a read with which an UPDATE finds its rows
    */
   void recordRead(int viewedId, Snapshot snapshot, boolean isInPlace) {
     int tableId = getBaseId(viewedId);

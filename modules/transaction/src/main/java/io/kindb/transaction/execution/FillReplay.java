@@ -64,10 +64,22 @@ final class FillReplay {
   private Promise<Unit> runAttempt(int attemptNumber) {
     return new StatementRun<>(state, StatementKind.IN_BLOCK, settings, this::replayTables)
         .execute()
+        .map(
+            unit -> {
+              sources.getFillHistory().recordReplayEnd();
+              return unit;
+            })
         .recover(
             failure -> {
               if (!(failure instanceof SqlException error) || !dependsOnSnapshot(error)) {
                 return Promise.failed(failure);
+              }
+              if (!sources.getFillHistory().hasReplaySnapshot()) {
+                // Without its snapshot the block is compared instead, and fails if rows were
+                // written.
+                return error.getSqlState() == SqlState.SERIALIZATION_FAILURE
+                    ? Promise.done()
+                    : Promise.failed(convertError(error));
               }
               return attemptNumber < MAX_ATTEMPT_COUNT
                   ? runAttempt(attemptNumber + 1)
@@ -213,6 +225,7 @@ final class FillReplay {
     }
 
     private Promise<Unit> writeRows(List<Row> rows, List<@Nullable Object[]> values) {
+      sources.getFillHistory().recordReplayWrite();
       if (!state.getTransactionSchema().canStoreColumns(table, columnIds::get)) {
         return bufferRows(rows, values, IntStream.range(0, rows.size()).boxed().toList());
       }

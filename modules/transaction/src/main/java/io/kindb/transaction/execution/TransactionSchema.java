@@ -8,6 +8,7 @@ import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
@@ -186,6 +187,13 @@ final class TransactionSchema implements SchemaStaging {
     return copySources != null && !validating && copySources.isTracked(tableId);
   }
 
+  /** Notes a statement's read of a table for which {@link #isCopySource} is false. */
+  void recordOtherRead(int tableId) {
+    if (base != null && !validating && base.findTable(tableId) != null) {
+      getCopySources().getFillHistory().recordOtherRead();
+    }
+  }
+
   /** Returns whether the next statement needs a certain snapshot, for {@link CopySources}. */
   boolean hasUnexportedCopySource() {
     return copySources != null && copySources.hasUnexportedTable();
@@ -282,57 +290,52 @@ final class TransactionSchema implements SchemaStaging {
   void recordRollback(int bufferSize) {
     if (copySources != null) {
       copySources.getDerivations().discardCopiesAfter(bufferSize);
-      // The rollback may have undone the buffered rows of a replay.
-      copySources.getFillHistory().setReplayed(false);
+      copySources.getFillHistory().recordRollback();
     }
   }
 
   @Override
   public Promise<Unit> replayFills(StatementSettings settings) {
-    FillHistory history = getCopySources().getFillHistory();
-    if (!needsReplay() || !history.isReadableIn(getCurrent()) || hasOverwrittenChangedTable()) {
-      return Promise.done();
-    }
-    return new FillReplay(state, settings, createReaderFactory(settings.cancellation()))
-        .execute()
-        .map(
-            unit -> {
-              history.setReplayed(true);
-              return unit;
+    return needsReplay()
+        ? new FillReplay(state, settings, createReaderFactory(settings.cancellation())).execute()
+        : Promise.done();
+  }
+
+  @Override
+  public boolean needsReplayBefore(Catalog nextCatalog, List<Integer> lockedTableIds) {
+    Schema next = compileCatalog(nextCatalog, Set.of());
+    return getCopySources().getFillHistory().listTables().stream()
+        .anyMatch(
+            fills -> {
+              TableSchema table = getCurrent().getTable(fills.tableId);
+              TableSchema nextTable = next.findTable(fills.tableId);
+              return lockedTableIds.contains(fills.tableId)
+                  || nextTable == null
+                  || !fills.canReplayIn(next)
+                  || !FillHistory.haveEqualConstraints(table.getTable(), nextTable.getTable())
+                  || (canStoreColumns(table, fills::assignsColumn)
+                      && !canStoreColumns(nextTable, fills::assignsColumn));
             });
   }
 
   @Override
-  public boolean needsReplayBefore(Supplier<Catalog> nextCatalog) {
-    if (!needsReplay()) {
-      return false;
-    }
-    Schema next = compileCatalog(nextCatalog.get(), Set.of());
-    return getCopySources().getFillHistory().listTables().stream()
-        .anyMatch(
-            fills -> {
-              TableSchema table = getCurrent().findTable(fills.tableId);
-              TableSchema nextTable = next.findTable(fills.tableId);
-              return table != null
-                  && nextTable != null
-                  && canStoreColumns(table, fills::assignsColumn)
-                  && !canStoreColumns(nextTable, fills::assignsColumn);
-            });
-  }
-
-  private boolean needsReplay() {
+  public boolean needsReplay() {
     FillHistory history = getCopySources().getFillHistory();
-    return !history.isReplayed() && history.hasSeveralSnapshots();
+    return !history.isReplayed()
+        && history.hasSeveralSnapshots()
+        && history.hasReplaySnapshot()
+        && history.listTables().stream()
+            .allMatch(fills -> isWritableByOthers(fills.tableId) && fills.canReplayIn(getCurrent()))
+        && writesOnlyAddedColumns();
   }
 
-  /** A cascade of such a write may have cleared a filled value, which a replay would restore. */
-  private boolean hasOverwrittenChangedTable() {
+  /** Returns whether no buffered write of an altered table, direct or by a cascade, does more. */
+  private boolean writesOnlyAddedColumns() {
     return state.getBuffer().listChanges().stream()
         .filter(change -> getCopySources().isTracked(change.tableId()))
-        .anyMatch(
+        .allMatch(
             change ->
-                SourceChange.NONE.addChange(getBaseTable(change), change)
-                    == SourceChange.OVERWRITES);
+                SourceChange.NONE.addChange(getBaseTable(change), change) == SourceChange.NONE);
   }
 
   private Table getBaseTable(RowChange change) {
@@ -341,7 +344,14 @@ final class TransactionSchema implements SchemaStaging {
 
   @Override
   public Promise<Unit> checkDerivations(Cancellation cancellation) {
-    if (getCopySources().getFillHistory().isReplayed()) {
+    FillHistory history = getCopySources().getFillHistory();
+    if (history.isReplayIncomplete()) {
+      return Promise.failed(
+          new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "could not fill all rows that other sessions wrote during this transaction"));
+    }
+    if (history.isReplayed()) {
       return Promise.done();
     }
     Derivations derivations = getCopySources().getDerivations();
@@ -462,6 +472,10 @@ final class TransactionSchema implements SchemaStaging {
     stagedCatalog = catalog;
     changedTableIds = tableIds;
     getCopySources().setTables(baseIdsByTableId, this::isWritableByOthers, hasRepeatableSnapshot());
+    FillHistory history = getCopySources().getFillHistory();
+    if (!history.listTables().isEmpty()) {
+      history.recordCatalog(getCurrent());
+    }
     if (previous == null) {
       return;
     }
