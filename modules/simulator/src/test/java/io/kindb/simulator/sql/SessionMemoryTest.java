@@ -47,6 +47,33 @@ class SessionMemoryTest extends MemoryTestBase {
   }
 
   @Test
+  void unnamedStatementsOfIdleSessionsLeaveMemoryForOthers() {
+    String sql = "SELECT length('%s')".formatted(LARGE_TEXT.repeat(8));
+    client.prepare("", sql);
+    simulation.await(client.session.sync());
+    other.executeQuery("BEGIN");
+    other.prepare("", sql);
+    other.executePrepared("", true);
+
+    var pool = new ArrayList<RecordingClient>();
+    while (pool.size() < 40) {
+      pool.add(new RecordingClient(simulation, cluster.getSessionFactory(0)));
+      pool.getLast().prepare("", sql);
+      pool.getLast().executePrepared("", true);
+    }
+
+    assertThat(getReservedBytes()).isLessThanOrEqualTo(8L << 20);
+    assertFails(
+        SqlState.INVALID_SQL_STATEMENT_NAME, () -> pool.getFirst().executePrepared("", true));
+    for (RecordingClient connection : List.of(client, other, pool.getLast())) {
+      connection.clearResults("");
+      connection.executePrepared("", true);
+      assertThat(connection.rows).containsExactly(List.of("800000"));
+    }
+    pool.forEach(connection -> connection.session.close());
+  }
+
+  @Test
   void executionsOfAnUncachedStatementWaitForMemory() {
     String sql = "SELECT 5 = ANY ('{%s}'::int[])".formatted(formatList("%d", 60_000));
     var pool = new ArrayList<RecordingClient>();

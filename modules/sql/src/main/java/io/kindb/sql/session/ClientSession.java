@@ -42,7 +42,9 @@ final class ClientSession implements Session {
     this.state = state;
     block = state.getBlock();
     insertGroup = new InsertGroup(engine.getServices(), state);
-    objects = new NamedObjects(engine.getSharedStatements(), state.getMemory());
+    objects =
+        new NamedObjects(
+            engine.getSharedStatements(), engine.getIdleStatements(), state.getMemory());
     state.getResultMemory().addHolder(objects::measurePortalBytes);
     state.getResultMemory().addHolder(insertGroup::getResultBytes);
     dispatcher = new StatementDispatcher(engine, state, objects, insertGroup);
@@ -186,6 +188,9 @@ final class ClientSession implements Session {
         () -> {
           PreparedStatement statement = getStatement(statementName);
           dispatcher.checkAllowed(statement.getProperties());
+          if (statementName.isEmpty()) {
+            objects.recordUnnamedStatementUse();
+          }
           var portal = new Portal(statement, parameters, resultFormats, state.getNameScope());
           portal.setSavepointNumber(block.getLastSavepointNumber());
           objects.addPortal(portalName, portal);
@@ -292,6 +297,7 @@ final class ClientSession implements Session {
       return flush();
     }
     lastParsed = null;
+    objects.allowUnnamedStatementEviction();
     var interruption = new Interruption();
     return block.isAutocommit()
         ? dispatcher.commitImplicit(interruption)
@@ -421,6 +427,7 @@ final class ClientSession implements Session {
   @Override
   public void abortTransaction() {
     insertGroup.discardResults();
+    objects.recordUnnamedStatementUse();
     objects.closePortalsStartedAfter(block.getInnermostSavepointNumber());
     state.getCursors().closeDeclaredAfter(block.getInnermostSavepointNumber());
     lastParsed = null;
@@ -500,6 +507,7 @@ final class ClientSession implements Session {
       block.rollback();
       state.getAdvisoryLocks().unlockAll();
       objects.removeNamedStatements();
+      objects.removeStatement("");
       state.getMemory().close();
       state.getResultMemory().close();
     }

@@ -3,6 +3,7 @@ package io.kindb.sql.session;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.Batches;
@@ -22,10 +23,16 @@ final class NamedObjects {
   private final Map<String, Portal> portals = new LinkedHashMap<>();
 
   private final SharedStatements sharedStatements;
+  private final IdleStatements idleStatements;
   private final SessionMemory memory;
 
-  NamedObjects(SharedStatements sharedStatements, SessionMemory memory) {
+  /** Whether a Bind or an error has followed the Parse of the unnamed statement. */
+  private boolean isUnnamedStatementUsed;
+
+  NamedObjects(
+      SharedStatements sharedStatements, IdleStatements idleStatements, SessionMemory memory) {
     this.sharedStatements = sharedStatements;
+    this.idleStatements = idleStatements;
     this.memory = memory;
   }
 
@@ -36,7 +43,9 @@ final class NamedObjects {
           "prepared statement \"" + name + "\" already exists");
     }
     checkCount(statements.size(), MAX_STATEMENT_COUNT, "prepared statements");
+    idleStatements.evictStatements();
     if (name.isEmpty()) {
+      isUnnamedStatementUsed = false;
       memory.resizePart(SessionMemory.Part.UNNAMED_STATEMENT, statement.estimateBytes());
       statements.put(name, statement);
     } else {
@@ -61,9 +70,26 @@ final class NamedObjects {
     }
     portals.values().forEach(portal -> portal.recordClosedStatement(statement));
     if (name.isEmpty()) {
+      idleStatements.removeHolder(this);
       memory.forcePart(SessionMemory.Part.UNNAMED_STATEMENT, 0);
     } else {
       sharedStatements.releaseStatement(name, statement, memory);
+    }
+  }
+
+  /** Called for a Bind of the unnamed statement, and for an error, which may be that of a Bind. */
+  void recordUnnamedStatementUse() {
+    isUnnamedStatementUsed = true;
+    idleStatements.removeHolder(this);
+  }
+
+  /** Called for a Sync outside a transaction block, which closes all portals. */
+  void allowUnnamedStatementEviction() {
+    PreparedStatement statement = statements.get("");
+    if (statement != null
+        && isUnnamedStatementUsed
+        && statement.estimateBytes() > MemoryReservation.UNRESERVED_BYTES) {
+      idleStatements.addHolder(this);
     }
   }
 

@@ -42,6 +42,7 @@ public final class SqlEngine implements SessionFactory {
   private final SchemaRegistry schemas;
   private final StatementCache cache;
   private final SharedStatements sharedStatements = new SharedStatements();
+  private final IdleStatements idleStatements;
   private final DdlExecutor ddlExecutor;
   private final Supplier<SessionDefaults> defaults;
   private final ActivityMonitor monitor;
@@ -65,6 +66,7 @@ public final class SqlEngine implements SessionFactory {
     this.schemas = schemas;
     this.ddlExecutor = ddlExecutor;
     cache = new StatementCache(services.loop(), loopCount, planner, schemas);
+    idleStatements = new IdleStatements(services.loop().getMemoryBudget());
   }
 
   public static List<String> listSettingNames() {
@@ -187,6 +189,10 @@ public final class SqlEngine implements SessionFactory {
 
   ExecutionServices getServices() {
     return services;
+  }
+
+  IdleStatements getIdleStatements() {
+    return idleStatements;
   }
 
   SharedStatements getSharedStatements() {
