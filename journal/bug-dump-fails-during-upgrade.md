@@ -6,4 +6,4 @@
 - **Fix:** The dump takes another snapshot after that refusal, and its message names the remedies.
 - **Cost:** Until the upgrade ends, a dump still fails if the cascade outlasts 60 snapshots. With dangling rows it now fails only after those 60.
 - **Test:** `DumpTest.takesAnotherSnapshotIfTheDoomedKeysAreUnavailable`.
-- **Open:** `DumpTest.dumpsDanglingRowsIfTheDoomedKeysAreUnavailable` shows the remaining failure. It provokes the same refusal with `retain_catalog = off`. No further fix was attempted: a node of 0.2.0 keeps no tombstones for a snapshot, and comparisons with later snapshots [have failed twice](bug-deleted-orphans-fail-dump.md), because a key can be created and deleted between them.
+- **Open:** `DumpTest.dumpsDanglingRowsIfTheDoomedKeysAreUnavailable` shows the remaining failure. It provokes the same refusal with `retain_catalog = off`. No further fix was attempted: a node of 0.2.0 keeps no tombstones for a snapshot, and comparisons with later snapshots [have failed twice](bug-deleted-orphans-fail-dump.md), because a key can be created and deleted between them. Locking the orphans `FOR SHARE` under an earlier REPEATABLE READ snapshot would prove that no cascade has touched them. That was not built: a backup would then block writers, and need write privileges.

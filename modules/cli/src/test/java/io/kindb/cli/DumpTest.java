@@ -10,6 +10,7 @@ import java.io.StringReader;
 import java.io.StringWriter;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -195,6 +196,25 @@ class DumpTest {
         "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c'");
   }
 
+  /** A node of 0.2.0 ignores kindb.dumping, and has no kindb.doomed_keys. */
+  @Test
+  void restoresOutdatedDefinitionsThatTheNodeDoesNotMark() throws Exception {
+    runSql(
+        """
+        SET kindb.outdated_expressions = on;
+        CREATE TABLE t (a text CHECK (length(decode(a, 'base64')) > 0),
+          b bytea DEFAULT decode('YQ', 'base64'), c bpchar[] DEFAULT '{de}');
+        CREATE INDEX ON t (decode(a, 'base64'));
+        INSERT INTO t (a) VALUES ('YQ')""");
+    var output = new StringWriter();
+    Dump.writeDump(() -> emulateRelease3(Connection.class, cluster.connect(0)), output, _ -> {});
+
+    restoreDump(output.toString());
+
+    assertThat(queryValue("INSERT INTO t (a) SELECT a FROM t RETURNING concat(a, b, c)"))
+        .isEqualTo("YQ\\x61{de}");
+  }
+
   /** Without retain_catalog, the server refuses kindb.doomed_keys as it does during an upgrade. */
   @Test
   void takesAnotherSnapshotIfTheDoomedKeysAreUnavailable() throws Exception {
@@ -235,6 +255,20 @@ class DumpTest {
     runSql("INSERT INTO a VALUES ('other');\nALTER TABLE p RENAME TO q");
     assertSameAfterRestore(
         "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c'");
+  }
+
+  /** Release 0.2.0 stored no schema in such a constant, even if the relation existed. */
+  @Test
+  void restoresCheckThatNamesARelationWithoutItsSchema() throws Exception {
+    runSql(
+        """
+        CREATE TABLE t (a text CHECK (a <> 'p'::regclass::text));
+        CREATE SCHEMA other;
+        CREATE TABLE other.p (id integer);
+        SET search_path = public, other;
+        INSERT INTO t VALUES ('a');
+        DROP SCHEMA other CASCADE""");
+    assertSameAfterRestore("SELECT a || conname FROM t, pg_constraint WHERE contype = 'c'");
   }
 
   @Test
@@ -563,16 +597,45 @@ class DumpTest {
                 (Statement) target, (String) arguments[0], snapshotCount.incrementAndGet());
             return false;
           }
-          Object result;
-          try {
-            result = method.invoke(target, arguments);
-          } catch (InvocationTargetException exception) {
-            throw exception.getCause();
-          }
+          Object result = invokeMethod(target, method, arguments);
           return result instanceof Statement statement
               ? interceptStatements(Statement.class, statement, prefix, interceptor, snapshotCount)
               : result;
         };
+    return createProxy(type, handler);
+  }
+
+  /** Returns a proxy of a JDBC object whose catalog queries have the results of release 0.2.0. */
+  private static <T> T emulateRelease3(Class<T> type, T target) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().startsWith("execute")) {
+            arguments[0] =
+                arguments[0]
+                    .toString()
+                    .replaceAll("kindb\\.(dumping|doomed_keys)", "kindb.unknown");
+          }
+          return switch (invokeMethod(target, method, arguments)) {
+            case Statement statement -> emulateRelease3(Statement.class, statement);
+            case ResultSet rows -> emulateRelease3(ResultSet.class, rows);
+            case String text -> text.replace("bpchar[]", "character[]");
+            case Object other -> other;
+            case null -> null;
+          };
+        };
+    return createProxy(type, handler);
+  }
+
+  private static Object invokeMethod(Object target, Method method, Object[] arguments)
+      throws Throwable {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException exception) {
+      throw exception.getCause();
+    }
+  }
+
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
     return type.cast(
         Proxy.newProxyInstance(DumpTest.class.getClassLoader(), new Class<?>[] {type}, handler));
   }
@@ -585,12 +648,16 @@ class DumpTest {
 
   private void assertSameAfterRestore(String query) throws Exception {
     String expected = queryValue(query);
-    Path file = Files.writeString(directory.resolve("dump.sql"), createDump());
+    restoreDump(createDump());
+    assertThat(queryValue(query)).isEqualTo(expected);
+  }
+
+  private void restoreDump(String dump) throws Exception {
+    Path file = Files.writeString(directory.resolve("dump.sql"), dump);
     dropTables();
     TestCluster.Result result =
         TestCluster.runCommand("restore", "--host", cluster.getAddress(0), "--file", file);
     assertThat(result.exitStatus()).as(result.output()).isZero();
-    assertThat(queryValue(query)).isEqualTo(expected);
   }
 
   private static String queryValue(String query) throws SQLException {

@@ -18,6 +18,7 @@ import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -55,6 +56,12 @@ final class SchemaReader {
         concat_ws(' ', conrelid, conkey, confrelid, confkey) AS edge
       FROM pg_catalog.pg_constraint WHERE contype = 'f'""";
 
+  private static final String RELEASE_3_QUERY =
+      "SELECT 1 WHERE to_regclass('kindb.doomed_keys') IS NULL";
+
+  private static final Pattern UNQUALIFIED_REGCLASS =
+      Pattern.compile("('(\\w+|\"[^\"']+\")')::regclass", Pattern.UNICODE_CHARACTER_CLASS);
+
   private record TableConstraint(
       long oid, long tableOid, long indexOid, String type, boolean validated, String definition) {
     boolean precedesRows() {
@@ -76,6 +83,14 @@ final class SchemaReader {
   private record ForeignKey(String edge, String action, DumpReference reference) {}
 
   private final SnapshotReader snapshot;
+
+  /**
+   * Whether the node runs release 0.2.0. All its definitions have the rules of cluster version 3,
+   * but it marks none as outdated. It also prints {@code bpchar[]} as {@code character[]}, which
+   * means {@code character(1)[]}.
+   */
+  private final boolean isRelease3;
+
   private final SequenceDefinitions sequences;
   private final Map<ColumnId, String> defaultsByColumn;
   private final List<TableConstraint> constraints;
@@ -83,12 +98,13 @@ final class SchemaReader {
 
   SchemaReader(SnapshotReader snapshot) throws SQLException {
     this.snapshot = snapshot;
+    isRelease3 = !snapshot.queryStrings(RELEASE_3_QUERY).isEmpty();
     sequences = new SequenceDefinitions(snapshot);
     defaultsByColumn =
         snapshot.queryMap(
             "SELECT adrelid, adnum, adbin FROM pg_catalog.pg_attrdef",
             ColumnId::readFrom,
-            row -> row.getString(3));
+            row -> correctArrayType(row.getString(3)));
     List<String> indexConstants = snapshot.queryStrings(INDEX_CONSTANTS_QUERY);
     constraints = snapshot.queryRows(CONSTRAINTS_QUERY, row -> readConstraint(row, indexConstants));
     constraints.sort(Comparator.comparingLong(TableConstraint::oid));
@@ -146,6 +162,9 @@ final class SchemaReader {
   /** Includes the primary keys, because they decide where KinDB stores a row. */
   List<String> listStatementsBeforeRows() throws SQLException {
     var statements = new ArrayList<>(formatSchemas());
+    if (isRelease3) {
+      statements.addFirst("SET " + OutdatedDefinitions.SETTING + " = on");
+    }
     statements.addAll(formatEnums());
     statements.addAll(sequences.formatCreations());
     Map<Long, List<TableConstraint>> constraintsByOid =
@@ -187,7 +206,15 @@ final class SchemaReader {
         formatDefault(table, column, SchemaReader::isSetLast).ifPresent(statements::add);
       }
     }
+    if (isRelease3) {
+      statements.add("RESET " + OutdatedDefinitions.SETTING);
+    }
     return statements;
+  }
+
+  /** {@code text} is a column's type or default. */
+  private String correctArrayType(String text) {
+    return isRelease3 ? text.replaceFirst("^(|('[^']*+')++::)character\\[]$", "$1bpchar[]") : text;
   }
 
   /** Each database starts with the schema {@code public}. */
@@ -293,7 +320,7 @@ final class SchemaReader {
 
   private DumpTable.DumpColumn readColumn(ResultSet row) throws SQLException {
     ColumnId id = ColumnId.readFrom(row);
-    String type = row.getString("type");
+    String type = correctArrayType(row.getString("type"));
     String identity = row.getString("attidentity");
     String expression = defaultsByColumn.get(id);
     String clauses = row.getBoolean("attnotnull") ? " NOT NULL" : "";
@@ -310,14 +337,20 @@ final class SchemaReader {
     return new DumpTable.DumpColumn(id.number(), row.getString("name"), type, clauses);
   }
 
-  /** A check that names an index follows that index, and so the rows, and becomes NOT VALID. */
+  /**
+   * A check that names an index follows that index, and so the rows, and becomes NOT VALID. So does
+   * one that names a relation without its schema, which only the writer's search path resolves.
+   */
   private static TableConstraint readConstraint(ResultSet row, List<String> indexConstants)
       throws SQLException {
-    String definition = row.getString(6);
+    String storedDefinition = row.getString(6);
+    String definition =
+        UNQUALIFIED_REGCLASS.matcher(storedDefinition).replaceAll("$1::text::regclass");
     boolean validated = row.getBoolean(5) && !definition.endsWith(OutdatedDefinitions.MARKER);
     if (validated
         && namesRelation(definition)
-        && indexConstants.stream().anyMatch(definition::contains)) {
+        && (!definition.equals(storedDefinition)
+            || indexConstants.stream().anyMatch(definition::contains))) {
       validated = false;
       definition += " NOT VALID";
     }
