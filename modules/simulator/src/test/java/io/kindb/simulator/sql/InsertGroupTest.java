@@ -94,6 +94,30 @@ class InsertGroupTest {
   }
 
   @Test
+  void waitingExecutionHoldsNoKeyOfALaterOne() {
+    var holder = new RecordingClient(simulation, cluster.getSessionFactory(1));
+    holder.executeQuery("BEGIN; SELECT FROM parents WHERE id = 1 FOR UPDATE");
+    client.prepare("", "INSERT INTO children VALUES ($1, $1)");
+    Object[] firstRow = {1L};
+    Promise<Boolean> firstExecution =
+        client
+            .session
+            .executeAhead("", List.of(firstRow, new Object[] {2L}))
+            .then(
+                _ -> {
+                  client.session.bind("", "", firstRow, new short[0]);
+                  return client.session.execute("", 0, /* syncFollows= */ false);
+                });
+    simulation.runFor(200);
+
+    holder.executeQuery("INSERT INTO children VALUES (2, 2); ROLLBACK");
+
+    simulation.await(firstExecution);
+    client.executePrepared("", true, 2L);
+    assertThat(client.queryValue("SELECT count(*) FROM children")).isEqualTo("2");
+  }
+
+  @Test
   void rowCannotReferenceLaterExecution() {
     announce("INSERT INTO parents VALUES ($1, 5)", 4, 5);
     assertExecutionFails(SqlState.FOREIGN_KEY_VIOLATION, 4);
