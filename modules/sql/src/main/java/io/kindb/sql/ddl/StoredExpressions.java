@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Validates defaults and CHECK conditions, and formats the text in which the catalog stores them.
  */
-final class StoredExpressions {
+public final class StoredExpressions {
   /** Stands for a call of nextval, which only the executor can evaluate. */
   private static final BoundSlot NEXT_VALUE = new BoundSlot(0, SqlType.BIGINT, -1);
 
@@ -69,7 +69,7 @@ final class StoredExpressions {
   }
 
   /** Returns {@code expression} and all its subexpressions. */
-  static Stream<Expression> streamNodes(Expression expression) {
+  public static Stream<Expression> streamNodes(Expression expression) {
     List<Expression> nodes = new ArrayList<>(List.of(expression));
     for (int index = 0; index < nodes.size(); index++) {
       nodes.addAll(nodes.get(index).getChildren());

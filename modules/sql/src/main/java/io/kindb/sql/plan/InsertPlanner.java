@@ -127,12 +127,14 @@ final class InsertPlanner {
   private List<BoundExpression> bindValuesRow(ClauseBinder binder, List<Expression> row) {
     checkValueCount(row.size());
     var values = new ArrayList<BoundExpression>(row.size());
+    var parameters = new AssignedParameters();
     for (Expression value : row) {
       Column column = columns.get(values.size());
       values.add(
           value instanceof Expression.Default
               ? target.bindDefault(column)
-              : assignValue(column, binder.bindExpression(value)));
+              : assignValue(
+                  column, parameters.checkValue(column, value, binder.bindExpression(value))));
     }
     return values;
   }
@@ -202,8 +204,10 @@ final class InsertPlanner {
         scope.append(
             Scope.createForRelation(
                 environment, "excluded", OutputColumn.listColumns(table, table.columns().size())));
+    // As in PostgreSQL, SET precedes WHERE in deciding the types of parameters.
+    List<BoundExpression> newValues = target.bindAssignments(clause.assignments(), combined);
     return new Upsert.Action(
         BoundAnd.combine(new ClauseBinder(combined, "WHERE").bindConjuncts(clause.where())),
-        target.bindAssignments(clause.assignments(), combined));
+        newValues);
   }
 }

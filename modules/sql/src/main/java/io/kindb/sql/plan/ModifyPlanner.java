@@ -73,6 +73,10 @@ final class ModifyPlanner {
                         environment.context(), from.tree(), conjuncts));
   }
 
+  Scope getScope() {
+    return scope;
+  }
+
   private static List<BoundColumn> listKeyColumns(Table table) {
     return table.primaryKeyColumnIds().stream()
         .map(id -> OutputColumn.bindColumn(table.columns().get(id), 0))

@@ -81,12 +81,13 @@ final class StatementPlanner {
       case DmlStatement.Insert insert ->
           planReturning(
               Command.INSERT, statement, new InsertPlanner(environment, insert).planInsert());
-      case DmlStatement.Update update ->
-          planReturning(
-              Command.UPDATE,
-              statement,
-              new ModifyPlanner(environment, update, update.from(), update.where())
-                  .planUpdate(update.assignments(), !update.returning().isEmpty()));
+      case DmlStatement.Update update -> {
+        var planner = new ModifyPlanner(environment, update, update.from(), update.where());
+        // As in PostgreSQL, RETURNING precedes SET in deciding the types of parameters.
+        List<OutputColumn> outputs = bindReturning(statement, planner.getScope());
+        WritePlan write = planner.planUpdate(update.assignments(), !update.returning().isEmpty());
+        yield planReturning(Command.UPDATE, statement, write, outputs);
+      }
       case DmlStatement.Delete delete ->
           planReturning(
               Command.DELETE,
@@ -96,12 +97,19 @@ final class StatementPlanner {
     };
   }
 
+  private static List<OutputColumn> bindReturning(DmlStatement statement, Scope scope) {
+    return new ClauseBinder(scope, "RETURNING").bindItems(statement.returning());
+  }
+
   private Plan planReturning(Command command, DmlStatement statement, WritePlan write) {
+    return planReturning(command, statement, write, bindReturning(statement, write.scope()));
+  }
+
+  private Plan planReturning(
+      Command command, DmlStatement statement, WritePlan write, List<OutputColumn> outputs) {
     if (statement.returning().isEmpty()) {
       return createPlan(command, write.operator(), null, null);
     }
-    List<OutputColumn> outputs =
-        new ClauseBinder(write.scope(), "RETURNING").bindItems(statement.returning());
     QueryPlan plan = QueryPlan.project(write.operator(), outputs).resolveUnknownTypes(context);
     return createPlan(command, plan.operator(), plan.columns(), null);
   }

@@ -111,6 +111,7 @@ final class TargetTable {
               : OutputColumn.bindColumn(column, 0));
     }
     var assignedIds = new BitSet();
+    var parameters = new AssignedParameters();
     for (DmlStatement.Assignment assignment : assignments) {
       List<Optional<BoundExpression>> row = bindRow(assignment.values(), binder);
       if (row.size() != assignment.columnNames().size()) {
@@ -119,6 +120,10 @@ final class TargetTable {
       }
       for (int index = 0; index < row.size(); index++) {
         Column column = resolveAssignedColumn(assignment.columnNames().get(index), assignedIds);
+        if (row.size() == assignment.values().size() && row.get(index).isPresent()) {
+          parameters.checkValue(
+              column, assignment.values().get(index), row.get(index).orElseThrow());
+        }
         values.set(
             column.id(),
             row.get(index)

@@ -1,0 +1,18 @@
+# A repeated parameter took another type than in PostgreSQL
+
+**Found by** an independent model tester (clients).
+
+**Symptom.** `INSERT INTO reminders SELECT id, $1::timestamp FROM tasks WHERE due_on <= $1` stored midnight instead of 15:30. So did `ON CONFLICT DO UPDATE SET sent_at = $1 WHERE due_on <= $1`,
+and `VALUES ($1, $1)` for a date and a timestamp, which PostgreSQL refuses.
+
+**Cause.** The first use of an untyped parameter decides its type, and the planner bound the clauses in another order than PostgreSQL.
+
+**Fix.** The select list precedes `WHERE`, and `HAVING` precedes `ORDER BY`. `RETURNING` precedes the `SET` of an `UPDATE`, and the `SET` of `ON CONFLICT` precedes its `WHERE`.
+PostgreSQL binds `OVER` clauses last, so a query with a parameter in one still binds `WHERE` first.
+A `VALUES` row or `SET` clause that assigns one parameter as two types gives 42P08, unless the first is an integer, `numeric` or a string.
+
+**Cost.** A statement that only the old order could type, and that PostgreSQL refuses, now needs a cast.
+
+**Open.** Inside an expression, as in `(due_on, sent_at) > ($1, $1)`, the first type wins where PostgreSQL gives 42P08. Raising it in `ParameterTypes.inferType` was rejected: it would also refuse harmless statements that 0.2.0 accepted.
+
+**Tests.** `ParameterOrderTest`.
