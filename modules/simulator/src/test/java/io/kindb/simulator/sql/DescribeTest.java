@@ -37,6 +37,17 @@ class DescribeTest extends TwoSessionTestBase {
     assertFails(SqlState.FEATURE_NOT_SUPPORTED, this::confirmResultColumns);
   }
 
+  @Test
+  void failsIfATypeModifierHasChanged() {
+    client.executeQuery("ALTER TABLE t ADD amount numeric(8, 2)");
+    client.prepare("amount", "SELECT amount FROM t");
+    client.executePrepared("amount", true);
+
+    other.executeQuery("ALTER TABLE t ALTER amount TYPE numeric(10, 4)");
+
+    assertFails(SqlState.FEATURE_NOT_SUPPORTED, () -> client.executePrepared("amount", true));
+  }
+
   private void confirmResultColumns() {
     simulation.await(client.session.confirmResultColumns("all"));
   }

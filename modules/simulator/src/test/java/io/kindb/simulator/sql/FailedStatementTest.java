@@ -24,6 +24,19 @@ class FailedStatementTest extends TwoSessionTestBase {
     other.executeQuery("SET lock_timeout = '10s'; SELECT pg_advisory_xact_lock(7)");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SET %s = 1000; COMMIT; BEGIN", "BEGIN; SET LOCAL %s = 1000; SAVEPOINT s"})
+  void failedBlockRevertsItsSettingsAtOnce(String format) {
+    String name = "idle_in_transaction_session_timeout";
+    client.executeQuery(format.formatted(name) + "; SET LOCAL " + name + " = 0");
+
+    assertFails(SqlState.DIVISION_BY_ZERO, () -> client.executeQuery("SELECT 1 / 0"));
+
+    assertThat(client.session.getConnectionSettings().idleInTransactionTimeoutMillis())
+        .isEqualTo(1_000);
+  }
+
   @Test
   void failedBlockReleasesItsAdvisoryLock() {
     assertFails(

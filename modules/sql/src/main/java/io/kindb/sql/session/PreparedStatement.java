@@ -139,9 +139,13 @@ final class PreparedStatement {
             && listNamesAndTypes(described).equals(listNamesAndTypes(columns)));
   }
 
-  private static List<List<Object>> listNamesAndTypes(List<ResultColumn> columns) {
+  /** An outdated type modifier changes no value, so the unnamed statement does not fail for it. */
+  private List<List<Object>> listNamesAndTypes(List<ResultColumn> columns) {
     return columns.stream()
-        .map(column -> List.<Object>of(column.name(), column.typeOid()))
+        .map(
+            column ->
+                List.<Object>of(
+                    column.name(), column.typeOid(), definition.named ? column.typeModifier() : -1))
         .toList();
   }
 

@@ -51,8 +51,13 @@ final class SimpleQueryRun {
 
   private Promise<Unit> executeInTurn(List<CachedStatement> statements) {
     if (statements.isEmpty()) {
-      state.getClient().completeEmptyQuery();
-      return Promise.done();
+      return dispatcher
+          .commitImplicit(interruption)
+          .map(
+              unit -> {
+                state.getClient().completeEmptyQuery();
+                return unit;
+              });
     }
     ListIterator<CachedStatement> remaining = statements.listIterator();
     return Promise.repeatWhile(

@@ -165,7 +165,8 @@ final class TransactionBlock {
   }
 
   <T> Promise<T> executeStatement(StatementSettings statementSettings, StatementBody<T> body) {
-    recordQuery();
+    // The end of an autocommit statement resets this too.
+    hasFixedModes = true;
     return mode == Mode.NONE
         ? database.executeAutocommit(statementSettings, body)
         : getTransaction().executeStatement(statementSettings, body);
@@ -248,7 +249,7 @@ final class TransactionBlock {
 
   /**
    * Reacts to an error: an explicit block fails, and any other is rolled back. As in PostgreSQL, a
-   * failed block at once releases the row locks that no ROLLBACK TO can keep.
+   * failed block at once gives up the row locks and settings that no ROLLBACK TO can keep.
    */
   void abort() {
     if (getStatus() == TransactionStatus.IDLE) {
@@ -258,8 +259,10 @@ final class TransactionBlock {
     mode = Mode.FAILED;
     if (savepoints.isEmpty()) {
       rollbackTransaction();
+      settings.endTransaction(/* commit= */ false);
       advisoryLocks.endTransaction();
     } else if (transaction != null) {
+      settings.rollbackToSavepoint(savepoints.getLast().settings);
       addReversal(transaction.rollbackToSavepoint(savepoints.getLast().writeMarker));
     }
   }

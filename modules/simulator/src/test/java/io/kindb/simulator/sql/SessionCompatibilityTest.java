@@ -1,0 +1,88 @@
+package io.kindb.simulator.sql;
+
+import static io.kindb.simulator.sql.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.testing.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Unusual sequences of a session's messages give PostgreSQL's results. */
+class SessionCompatibilityTest extends TwoSessionTestBase {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "-- ping", ";"})
+  void emptyQueryCommitsAPipeline(String sql) {
+    client.executeQuery("CREATE TABLE t (id int)");
+    client.prepare("", "INSERT INTO t VALUES (1)");
+    client.executePrepared("", /* syncFollows= */ false);
+
+    client.executeQuery(sql);
+
+    assertThat(other.queryValue("SELECT count(*) FROM t")).isEqualTo("1");
+  }
+
+  @Test
+  void autocommitQueryCannotLeaveReadOnlyMode() {
+    client.executeQuery("SET default_transaction_read_only = on");
+
+    assertFails(
+        SqlState.ACTIVE_SQL_TRANSACTION,
+        () -> client.executeQuery("SELECT set_config('transaction_read_only', 'off', false)"));
+
+    client.executeQuery("SELECT 1");
+    client.executeQuery("BEGIN READ WRITE");
+  }
+
+  @Test
+  @ExpectedFailure("a portal computes its rows in batches, and an error discards the batch")
+  void rowLimitPostponesTheErrorOfALaterRow() {
+    assertThatCode(() -> executeWithLimit("SELECT 1 / (3 - g) FROM generate_series(1, 5) g", 1))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedFailure("a FETCH moves its cursor only as its rows are read")
+  void fetchWithARowLimitMovesByItsWholeCount() {
+    client.executeQuery("BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 10)");
+
+    executeWithLimit("FETCH 5 c", 2);
+
+    assertThat(client.queryValue("FETCH 1 c")).isEqualTo("6");
+  }
+
+  @Test
+  @ExpectedFailure("sessions share plans, so each execution reads the literal in its own zone")
+  void preparedLiteralKeepsTheTimeZoneOfItsParse() {
+    client.prepare("epoch", "SELECT extract(epoch FROM timestamptz '1970-01-01')::int");
+    client.executeQuery("SET TimeZone = 'Asia/Tokyo'");
+
+    client.executePrepared("epoch", /* syncFollows= */ true);
+
+    assertThat(client.rows).containsExactly(List.of("0"));
+  }
+
+  @Test
+  @ExpectedFailure("the reference of a row with a new primary key counts as new")
+  void primaryKeyUpdateDoesNotLockTheParent() {
+    client.executeQuery(
+        """
+        CREATE TABLE projects (id int PRIMARY KEY);
+        CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects);
+        INSERT INTO projects VALUES (1); INSERT INTO tasks VALUES (1, 1)""");
+
+    client.executeQuery("BEGIN; UPDATE tasks SET id = 2");
+
+    assertThat(other.executeQuery("SELECT id FROM projects FOR UPDATE SKIP LOCKED")).hasSize(1);
+  }
+
+  private void executeWithLimit(String sql, int rowLimit) {
+    client.prepare("", sql);
+    client.session.bind("", "", new Object[0], new short[0]);
+    simulation.await(client.session.execute("", rowLimit, /* syncFollows= */ true));
+    simulation.await(client.session.sync());
+  }
+}
