@@ -16,7 +16,7 @@ A class in backticks is one of the [memory budget](../docs/internals/memory.md).
 | The constants of a paused cursor's plan | `scans` | `SessionMemoryTest` |
 | Syntax trees and plans | 4 to 32 MiB on each loop, and two catalogs; evicts | `SessionMemoryTest` |
 | Rows of `VALUES` | The limit on tokens | `ValueMemoryTest`, `LimitsTest` |
-| The parser's predictions | 600,000 configurations; is replaced | None |
+| The parser's predictions | 600,000 configurations; is replaced | `PredictionCacheTest` |
 | Compiled patterns | 100,000 states; evicts | `RegexLimitsTest`, for one pattern |
 | Elements and digits of an array or JSON value | 64 MiB; `DigitCounter` | `ValueMemoryTest` |
 | The line of a COPY | `scans` | `ValueMemoryTest` |
@@ -36,7 +36,7 @@ A class in backticks is one of the [memory budget](../docs/internals/memory.md).
 | Parents that an audit reads | Dropped on arrival; `reads` | `WideParentTest` |
 | Notices | One for each statement or named object of a query | Tried on a real node, with 45,000 |
 | Advisory locks | 1,000 for each session | `AdvisoryLockTest` |
-| Sequence values of a session or node | One entry for each sequence that it has used | None |
+| Sequence values of a session or node | One entry for each sequence that it has used, even if that was dropped | None |
 | Writes, decoded rows, index entries, row locks | 300,000 rows; `write_buffers` | `TransactionMemoryTest`, `WriteMemoryTest` |
 | Rows of `ON CONFLICT`, checks and expanded actions | `write_buffers` | `TransactionMemoryTest` |
 | Keys that a probe has visited | 2,000,000; `write_buffers` | `TransactionMemoryTest` |

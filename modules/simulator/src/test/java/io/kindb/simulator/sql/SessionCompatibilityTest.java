@@ -79,6 +79,14 @@ class SessionCompatibilityTest extends TwoSessionTestBase {
     assertThat(other.executeQuery("SELECT id FROM projects FOR UPDATE SKIP LOCKED")).hasSize(1);
   }
 
+  @Test
+  @ExpectedFailure("ANY casts its whole array to the type of the comparison")
+  void comparesATimestampWithAnArrayOfLaterDates() {
+    assertThatCode(
+            () -> client.executeQuery("SELECT localtimestamp = ANY (ARRAY[date '5000000-01-01'])"))
+        .doesNotThrowAnyException();
+  }
+
   private void executeWithLimit(String sql, int rowLimit) {
     client.prepare("", sql);
     client.session.bind("", "", new Object[0], new short[0]);
