@@ -95,13 +95,14 @@ final class FenceKeeper {
         schema == null || leadership.fence.incompleteIds().isEmpty()
             ? null
             : getIncompleteRelations(schema);
+    boolean isLossCommitted = isLossCommitted();
     return read -> {
       if (unprovenIds != null && containsAnyKey(unprovenIds, read.streamKeys())) {
         return new PartitionResponse.PartitionBehind();
       }
       return relations == null
           ? null
-          : relations.findRefusal(read.streamKeys(), /* isWrite= */ false);
+          : relations.findRefusal(read.streamKeys(), /* isWrite= */ false, isLossCommitted);
     };
   }
 
@@ -140,10 +141,22 @@ final class FenceKeeper {
     if (schema == null) {
       return new PartitionResponse.SenderBehind(tag.version() + 1);
     }
-    return getIncompleteRelations(schema).findRefusal(keys.get(), isWrite);
+    return getIncompleteRelations(schema).findRefusal(keys.get(), isWrite, isLossCommitted());
+  }
+
+  /** A deposed leader has missed versions too, but cannot commit the fence that records that. */
+  private boolean isLossCommitted() {
+    return leadership
+        .state
+        .getFence()
+        .incompleteIds()
+        .containsAll(leadership.fence.incompleteIds());
   }
 
   private IncompleteRelations getIncompleteRelations(Schema schema) {
+    if (!isLossCommitted()) {
+      return new IncompleteRelations(schema.getCatalog(), leadership.fence.incompleteIds());
+    }
     if (incompleteRelations == null
         || !incompleteRelations.matchesInputs(
             schema.getVersion(), leadership.fence.incompleteIds())) {

@@ -43,11 +43,16 @@ final class IncompleteRelations {
   }
 
   /** Returns null unless an access to {@code keys} depends on an incomplete relation. */
-  @Nullable PartitionResponse findRefusal(Stream<byte[]> keys, boolean isWrite) {
+  @Nullable PartitionResponse findRefusal(
+      Stream<byte[]> keys, boolean isWrite, boolean isLossCommitted) {
     Map<Integer, String> causesById = isWrite ? writeCausesById : readCausesById;
     return keys.flatMap(key -> Stream.ofNullable(causesById.get(Keys.getRelationId(key))))
         .findFirst()
-        .map(PartitionResponse.IncompleteRelation::new)
+        .<PartitionResponse>map(
+            cause ->
+                isLossCommitted
+                    ? new PartitionResponse.IncompleteRelation(cause)
+                    : new PartitionResponse.PartitionBehind())
         .orElse(null);
   }
 

@@ -1,0 +1,33 @@
+package io.kindb.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.partition.protocol.Fence;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class IncompleteRelationTest extends PartitionTestBase {
+  /** A deposed leader has missed versions too, but its entries never commit. */
+  @Test
+  void lossIsReportedOnlyAfterItsEntryHasCommitted() {
+    partition
+        .simulation
+        .getNodes()
+        .getFirst()
+        .getProcess()
+        .getClusterVersion()
+        .observeVersion(4, "the test");
+    var read = new PartitionRequest.GetRows(TAG, ReadTime.LATEST, List.of(getParentKey(1)));
+    var lostIds = new Fence.IdRange(TestPartition.PARENTS, TestPartition.PARENTS + 1);
+
+    partition.send(new PartitionRequest.AdvanceFence(Fence.INITIAL.withIncompleteIds(lostIds), 0));
+    assertThat(partition.send(read).getValue())
+        .isInstanceOf(PartitionResponse.PartitionBehind.class);
+
+    partition.applyLog();
+    assertThat(partition.call(read)).isInstanceOf(PartitionResponse.IncompleteRelation.class);
+  }
+}
