@@ -131,6 +131,20 @@ class TableLockTest {
         .containsExactly(List.of(expectedUsed));
   }
 
+  @ParameterizedTest
+  @CsvSource({"COMMIT, false", "ROLLBACK, true"})
+  void commitWithoutWritesWaitsForTheLock(String end, boolean commits) {
+    other.query("BEGIN; SELECT FROM projects WHERE id = 1 FOR UPDATE");
+    locker.query("BEGIN; LOCK TABLE projects");
+    Promise<SqlResult> commit = other.execute("COMMIT");
+    simulation.runFor(1_000);
+    assertThat(commit.isDone()).isFalse();
+
+    locker.query(end);
+
+    assertThat(simulation.await(commit).error() == null).isEqualTo(commits);
+  }
+
   @Test
   void deleteOfEmptyParentsRemovesNoAcknowledgedChild() {
     other.query("BEGIN; INSERT INTO tasks VALUES (1, 1)");

@@ -3,6 +3,7 @@ package io.kindb.transaction.constraint;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.Promise;
@@ -68,9 +69,18 @@ public final class ConstraintChecker {
   public void checkTableLocks(Supplier<IntSet> lockedRelationIds) {
     List<Integer> tableIds = scope.schema().listExclusiveTableIds();
     if (!tableIds.isEmpty()
-        && (deltas.stream().anyMatch(delta -> addsReferenceTo(tableIds, delta))
-            || (request.isCommit()
-                && lockedRelationIds.get().intStream().anyMatch(tableIds::contains)))) {
+        && deltas.stream().anyMatch(delta -> addsReferenceTo(tableIds, delta))) {
+      throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
+    }
+    if (request.isCommit()) {
+      checkRowLocksCanCommit(scope.schema(), lockedRelationIds);
+    }
+  }
+
+  /** Throws a {@link RetryException} while a LOCK TABLE covers one of {@code lockedRelationIds}. */
+  public static void checkRowLocksCanCommit(Schema schema, Supplier<IntSet> lockedRelationIds) {
+    List<Integer> tableIds = schema.listExclusiveTableIds();
+    if (!tableIds.isEmpty() && lockedRelationIds.get().intStream().anyMatch(tableIds::contains)) {
       throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
     }
   }

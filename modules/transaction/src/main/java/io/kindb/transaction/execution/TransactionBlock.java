@@ -10,6 +10,7 @@ import io.kindb.transaction.SchemaStaging;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
+import io.kindb.transaction.constraint.ConstraintChecker;
 import io.kindb.transaction.constraint.ConstraintTiming;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,7 +136,8 @@ final class TransactionBlock implements Transaction {
   private Promise<Unit> verifyLocks(StatementSettings settings) {
     StatementBody<Unit> body =
         rows -> {
-          rows.getSchema();
+          ConstraintChecker.checkRowLocksCanCommit(
+              rows.getSchema(), state.getLocks()::listRelationIds);
           return state.verifyLocks(false);
         };
     return state.holdsLocks()
