@@ -474,6 +474,18 @@ class RowLockRecheckTest extends RowLockTestBase {
     assertThat(format(awaitUnblocked(consumer))).isEqualTo("[[70]]");
   }
 
+  @Test
+  void waiterDeletesNoReplacementOfATargetAfterARewrite() {
+    client.query("BEGIN; SELECT FROM projects WHERE id = 1 FOR UPDATE");
+    var waiter = startBlocked(otherClient, "DELETE FROM projects WHERE counter = 0");
+    thirdClient.query("DELETE FROM projects WHERE id = 3; INSERT INTO projects VALUES (3, 31, 0)");
+    thirdClient.query("ALTER TABLE projects ALTER counter TYPE numeric");
+    client.query("ROLLBACK");
+
+    assertThat(format(awaitUnblocked(waiter))).isEqualTo("40001");
+    assertThat(client.query("SELECT FROM projects WHERE code = 31")).hasSize(1);
+  }
+
   /** Returns the result of {@code statement}, during whose wait a column is added. */
   private String runBehindHolder(String holderWrite, String statement) {
     client.query("BEGIN; SELECT FROM projects WHERE id = 3 FOR UPDATE; " + holderWrite);

@@ -143,7 +143,11 @@ final class RowCopier implements PageProcessor {
       byte[] key = page.keys().get(index);
       Row row = source.getRowCodec().decodeRow(key, requireNonNull(page.values().get(index)));
       try {
-        copies.add(createCopy(key, converter.convertRow(row.values(), sequenceValues.get(index))));
+        copies.add(
+            createCopy(
+                key,
+                row.creationStamp(),
+                converter.convertRow(row.values(), sequenceValues.get(index))));
         sizeBytes += copies.getLast().key().length + copies.getLast().payload().length;
       } catch (SqlException violation) {
         handleViolation(violation);
@@ -162,14 +166,18 @@ final class RowCopier implements PageProcessor {
         violation.getMessage());
   }
 
-  private PutRow createCopy(byte[] sourceKey, @Nullable Object[] values) {
+  private PutRow createCopy(byte[] sourceKey, long sourceStamp, @Nullable Object[] values) {
     for (int columnId : target.getTable().primaryKeyColumnIds()) {
       if (values[columnId] == null) {
         throw violations.createNullValueError(columnId, values);
       }
     }
     Row row = target.createRow(values, Row.deriveStamp(sourceKey));
-    return new PutRow(row.key(), target.getRowCodec().encodePayload(row));
+    // By the key stamp, a waiting statement tells its target from a later row with the same key.
+    // Only a row with column stamps stores it apart from the creation stamp.
+    var copy =
+        new Row(row.key(), 0, sourceStamp, row.creationStamp(), new long[values.length], values);
+    return new PutRow(copy.key(), target.getRowCodec().encodePayload(copy));
   }
 
   /** Replaces each copy with the one that an earlier attempt has stored, if there is one. */
@@ -190,7 +198,8 @@ final class RowCopier implements PageProcessor {
             (scratchRow, storedValue) -> {
               int index = requireNonNull(indexesByKey.get(scratchRow.key()));
               Row first = target.getRowCodec().decodeRow(scratchRow.key(), storedValue);
-              copies.set(index, createCopy(page.keys().get(index), first.values()));
+              copies.set(
+                  index, createCopy(page.keys().get(index), first.keyStamp(), first.values()));
             })
         .map(_ -> copies);
   }

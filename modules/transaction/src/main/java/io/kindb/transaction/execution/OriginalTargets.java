@@ -12,19 +12,13 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  */
 final class OriginalTargets {
   private final LongSet creationStamps = new LongOpenHashSet(1);
-
-  /** The creation stamps that a table rewrite gives the targets. */
-  private final LongSet rewrittenStamps = new LongOpenHashSet(1);
-
   private final LongSet lineages = new LongOpenHashSet(0);
   private int tableId;
   private boolean complete;
 
   void addRow(TableSchema table, Row row) {
     tableId = table.getId();
-    if (creationStamps.add(row.creationStamp())) {
-      rewrittenStamps.add(Row.deriveStamp(row.key()));
-    }
+    creationStamps.add(row.creationStamp());
   }
 
   /** Records that there is no further target, and that each has qualified by its own values. */
@@ -48,8 +42,9 @@ final class OriginalTargets {
     return lineages.contains(Row.getLineage(row.creationStamp()));
   }
 
+  /** The key stamp of a rewrite's copy is the creation stamp of its source. */
   boolean containsRow(TableSchema table, Row row) {
     return creationStamps.contains(row.creationStamp())
-        || (table.getId() != tableId && rewrittenStamps.contains(row.creationStamp()));
+        || (table.getId() != tableId && creationStamps.contains(row.keyStamp()));
   }
 }
