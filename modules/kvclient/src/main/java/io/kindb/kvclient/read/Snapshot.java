@@ -35,6 +35,7 @@ public final class Snapshot {
   private final Int2LongMap observedClocks = new Int2LongOpenHashMap(1);
   private final boolean repeatable;
   private long timestamp;
+  private long settledTimestamp;
   private boolean closed;
   private boolean retainsCatalog;
   private boolean certaintyRequired;
@@ -83,6 +84,18 @@ public final class Snapshot {
     return copy;
   }
 
+  /**
+   * Declares that further reads at the current timestamp only repeat validated ones, so that no
+   * later commit is uncertain for them.
+   */
+  public void settleTimestamp() {
+    settledTimestamp = timestamp;
+  }
+
+  private boolean isSettled() {
+    return timestamp != 0 && timestamp == settledTimestamp;
+  }
+
   /** Returns a snapshot without a timestamp for the next attempt of the same statement. */
   public Snapshot createSuccessor() {
     var successor = new Snapshot(gateway);
@@ -120,7 +133,7 @@ public final class Snapshot {
 
   /** Returns null if the snapshot's reads need no validation. */
   @Nullable ReadSet findReadSet() {
-    return pin != null || certaintyRequired || repeatable ? null : readSet;
+    return pin != null || certaintyRequired || repeatable || isSettled() ? null : readSet;
   }
 
   /**
@@ -167,7 +180,9 @@ public final class Snapshot {
 
   ReadTime getReadTime(int partitionId) {
     long observedClock =
-        pin != null ? ReadTime.Snapshot.CERTAIN : observedClocks.getOrDefault(partitionId, 0L);
+        pin != null || isSettled()
+            ? ReadTime.Snapshot.CERTAIN
+            : observedClocks.getOrDefault(partitionId, 0L);
     return new ReadTime.Snapshot(timestamp, observedClock);
   }
 

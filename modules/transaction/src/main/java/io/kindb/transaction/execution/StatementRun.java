@@ -147,6 +147,9 @@ final class StatementRun<T> {
     TargetSnapshot targetSnapshot = bodyAttempt == null ? null : bodyAttempt.findTargetSnapshot();
     if (targetSnapshot != null) {
       targetSnapshot.beginAttempt(schema);
+      if (targetSnapshot.repeatsSelection(snapshot.getTimestamp())) {
+        snapshot.settleTimestamp();
+      }
     }
     if (snapshotOutdated
         && (targetSnapshot == null || !targetSnapshot.isFixedAt(snapshot.getTimestamp()))) {

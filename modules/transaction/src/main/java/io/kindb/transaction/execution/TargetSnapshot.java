@@ -16,6 +16,7 @@ import io.kindb.transaction.UnlockedReads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +116,11 @@ final class TargetSnapshot {
     return fixed && timestamp != 0 && timestamp == attemptTimestamp;
   }
 
+  /** Returns whether an attempt only reads the known targets again, at the fixed snapshot. */
+  boolean repeatsSelection(long attemptTimestamp) {
+    return isFixedAt(attemptTimestamp) && targets.isComplete();
+  }
+
   /**
    * Returns the schema that plans an attempt. A scan of a new index would lose the fixed snapshot,
    * which matters unless all targets are known.
@@ -174,6 +180,10 @@ final class TargetSnapshot {
       boolean isComplete,
       Schema attemptSchema,
       long attemptTimestamp) {
+    if (repeatsSelection(attemptTimestamp)) {
+      // These reads are not validated, so they can hold a later write of a slow clock.
+      return listIndexes(rows, row -> !targets.containsRow(table, row));
+    }
     if (selectsTargets(attemptTimestamp)) {
       rows.forEach(row -> targets.addRow(table, row));
       if (isComplete) {
@@ -188,10 +198,14 @@ final class TargetSnapshot {
     // A node of cluster version 3 keeps no lineage.
     return hasReplacedRows(table, attemptSchema) || !isVersion4Active()
         ? List.of()
-        : IntStream.range(0, rows.size())
-            .filter(index -> targets.excludesRow(rows.get(index)))
-            .boxed()
-            .toList();
+        : listIndexes(rows, targets::excludesRow);
+  }
+
+  private static List<Integer> listIndexes(List<Row> rows, Predicate<Row> condition) {
+    return IntStream.range(0, rows.size())
+        .filter(index -> condition.test(rows.get(index)))
+        .boxed()
+        .toList();
   }
 
   /** Precedes the locks of {@code rows}. Throws SQLSTATE 40001 if one must not be written. */
