@@ -140,10 +140,35 @@ final class PartitionBroadcast {
 
   /** Yields the fences by partition id. */
   Promise<NavigableMap<Integer, Fence>> fetchFences() {
-    var fences = new TreeMap<Integer, Fence>();
+    return collectFences(listPartitionIds(), Fence.INITIAL, new TreeMap<>());
+  }
+
+  /**
+   * As {@link #fetchFences}, but each partition that has lost catalog versions has recorded its
+   * incomplete relations, even if no rollout has reached it yet.
+   */
+  Promise<NavigableMap<Integer, Fence>> fetchCheckedFences() {
+    return fetchFences()
+        .then(
+            fences -> {
+              long version = leadership.getState().getCatalogVersion();
+              var unprovenFences = new TreeMap<>(fences);
+              unprovenFences
+                  .values()
+                  .removeIf(fence -> fence.findUnprovenIds(version, Integer.MAX_VALUE) == null);
+              return collectFences(
+                  List.copyOf(unprovenFences.keySet()),
+                  createFence(0, version, version - 1, 0),
+                  fences);
+            });
+  }
+
+  /** Advances {@code partitionIds} to {@code minFence}, and puts the results in {@code fences}. */
+  private Promise<NavigableMap<Integer, Fence>> collectFences(
+      List<Integer> partitionIds, Fence minFence, NavigableMap<Integer, Fence> fences) {
     return advanceFence(
-            listPartitionIds(),
-            Fence.INITIAL,
+            partitionIds,
+            minFence,
             0,
             (partitionId, status) -> {
               fences.put(partitionId, status.fence());

@@ -44,14 +44,26 @@ final class RelationRepairer {
     return broadcast
         .fetchFences()
         .then(
+            fences ->
+                fences.values().stream().anyMatch(Fence::hasPendingRepair)
+                    ? repairDamagedPartitions()
+                    : Promise.of(true));
+  }
+
+  /** Rows are copied only between the partitions of one repair, so it includes all damaged ones. */
+  private Promise<Boolean> repairDamagedPartitions() {
+    MetadataState state = leadership.getState();
+    return broadcast
+        .fetchCheckedFences()
+        .then(
             fences -> {
               fences.values().removeIf(fence -> !fence.hasPendingRepair());
-              return fences.isEmpty() ? Promise.of(true) : repairPartitions(fences);
+              return repairPartitions(state, fences);
             });
   }
 
-  private Promise<Boolean> repairPartitions(NavigableMap<Integer, Fence> fences) {
-    MetadataState state = leadership.getState();
+  private Promise<Boolean> repairPartitions(
+      MetadataState state, NavigableMap<Integer, Fence> fences) {
     BooleanSupplier isInvalid =
         () ->
             !leadership.isActive()

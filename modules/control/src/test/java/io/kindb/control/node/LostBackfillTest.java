@@ -25,6 +25,8 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes lose a WAL end that holds a backfill, and keep the image that publishes its index. */
 class LostBackfillTest {
@@ -191,6 +193,43 @@ class LostBackfillTest {
     assertThat(cluster.readRows("incomplete_m").size())
         .isBetween(1, sourceRowCount - 1)
         .isEqualTo(findNonVoter(cluster).listLedKeys(targetId).size());
+  }
+
+  /** The stopped node has more partitions than a broadcast asks at once. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void repairDuringARolloutRestoresTheRowsThatMovedBetweenDamagedPartitions(long seed) {
+    var cluster = new TestCluster(seed, 4);
+    cluster.administer(new AdminRequest.Initialize(1_024, 1, 4));
+    cluster.waitUntilReady();
+    cluster.changeSchema(
+        editor -> editor.createTable("m", "rowid", "a", "b").createTable("k", "id", "a", "b"));
+    cluster.await(cluster.selectServingNode().insertRows("m", createRowsWithScatteredKeys()));
+    cluster.simulation.runFor(3_000);
+    List<TestNode> damagedNodes = List.of(cluster.nodes.get(1), findNonVoter(cluster));
+    List<DiskImage> copies = copyDisks(damagedNodes);
+    // Equal keys share a partition, so k retains exactly the keys of the intact partitions.
+    cluster.await(cluster.selectServingNode().insertRows("k", createRows(0, 1_100)));
+    cluster.changeSchema(editor -> editor.addPrimaryKey("m", "b"));
+    damagedNodes.forEach(node -> node.machine.kill());
+    cluster.simulation.runFor(5_000);
+    // The client is disconnected by the restart, and its job continues.
+    var _ = cluster.nodes.getFirst().changeSchema(editor -> editor.createTable("new_table", "id"));
+
+    restartWithTruncatedLogs(cluster, damagedNodes, copies);
+    damagedNodes.getFirst().machine.kill();
+    cluster.simulation.runFor(30_000);
+    cluster.restartNode(findStoppedNode(cluster));
+    cluster.simulation.runFor(15_000);
+    cluster.changeSchema(editor -> editor.renameTable("m", "incomplete_m"));
+
+    List<?> intactKeys = cluster.readRows("k").stream().map(row -> row.values()[0]).toList();
+    assertThat(cluster.readRows("incomplete_m").stream().map(row -> row.values()[2]))
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(1_000, 1_100)
+                .filter(key -> intactKeys.contains(key) || !intactKeys.contains(key - 1_000))
+                .boxed()
+                .toList());
   }
 
   @Test
