@@ -109,6 +109,18 @@ public final class ReplicationNode implements AutoCloseable {
     return StoreIdentity.isStoreUsed(disk);
   }
 
+  /**
+   * Blocks to check, before {@link #open}, a store that is known to have a replica. One of cluster
+   * version 3 has no other evidence of its WAL until its first checkpoint or second boot.
+   *
+   * @throws InvalidStoreException if the WAL is absent
+   */
+  public static void checkWalOfVoter(Disk disk) {
+    if (StoreIdentity.lacksWalAndEndMarker(disk)) {
+      throw new InvalidStoreException("WAL ends at position=0, but the node has replicas");
+    }
+  }
+
   /** Returns whether the store has started as a copy since {@link #recordRestoreReport}. */
   public boolean hasUnreportedRestore() {
     return identity.hasUnreportedRestore();

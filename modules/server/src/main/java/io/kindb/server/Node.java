@@ -171,6 +171,9 @@ public final class Node implements AutoCloseable {
     if (startedWithoutImage) {
       checkNodeId(nodeId);
     }
+    if (control.isVoter(nodeId)) {
+      ReplicationNode.checkWalOfVoter(runtime.getDisk());
+    }
     LOGGER.info("recovering the replicas of nodeId={}", nodeId);
     return ReplicationNode.open(
         runtime,

@@ -28,6 +28,10 @@ public record Assignment(List<Integer> voters, List<Integer> previousVoters, lon
     return !previousVoters.isEmpty();
   }
 
+  public List<Integer> getVotersBeforeMove() {
+    return isMoving() ? previousVoters : voters;
+  }
+
   public int getPreferredLeaderNodeId() {
     return voters.getFirst();
   }

@@ -188,8 +188,7 @@ public final class LostVersionCloser {
   private boolean isAbandoned(int partitionId) {
     Topology topology = leadership.getState().image().topology();
     Assignment assignment = topology.assignments().get(partitionId);
-    List<Integer> voters =
-        assignment.isMoving() ? assignment.previousVoters() : assignment.voters();
+    List<Integer> voters = assignment.getVotersBeforeMove();
     long leavingCount =
         voters.stream()
             .map(nodeId -> topology.members().get(nodeId))

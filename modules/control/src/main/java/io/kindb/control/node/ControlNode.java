@@ -125,6 +125,12 @@ public final class ControlNode {
     return store.getTopology().members().keySet();
   }
 
+  /** Returns whether {@code nodeId} has a replica, not counting those that are moving to it. */
+  public boolean isVoter(int nodeId) {
+    return store.getTopology().assignments().stream()
+        .anyMatch(assignment -> assignment.getVotersBeforeMove().contains(nodeId));
+  }
+
   public ClusterInspector getInspector(EventLoop loop) {
     return new PollingInspector(loop, store, getClient(loop));
   }

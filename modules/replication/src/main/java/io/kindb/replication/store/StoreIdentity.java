@@ -81,6 +81,14 @@ public final class StoreIdentity {
     return disk.readFile(HISTORY_FILE) != null || WriteAheadLog.hasSegments(disk);
   }
 
+  /** Returns whether the store has booted, but has neither a WAL nor a marker of the WAL's end. */
+  public static boolean lacksWalAndEndMarker(Disk disk) {
+    return disk.readFile(HISTORY_FILE) != null
+        && !WriteAheadLog.hasSegments(disk)
+        && new WalEndMarker(disk).isAbsent()
+        && !isTruncationAccepted(disk);
+  }
+
   /** Returns the store's WAL salt. */
   static int readOrCreateSalt(Disk disk, RandomGenerator random) {
     Salt salt = SALT_FORMAT.readFile(disk, SALT_FILE);
