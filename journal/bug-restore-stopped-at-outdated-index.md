@@ -5,5 +5,5 @@
 - **Cause:** The catalog records each definition's expression rules, but a dump held only its text.
 - **Fix:** A dump creates each outdated index, CHECK and default under `kindb.outdated_expressions`, which selects the older rules. The target then tries the same rebuild as the source.
 - **Rejected:** Omitting the index loses a unique key silently. Failing the dump leaves the operator without a backup.
-- **Cost:** One setting. A restore no longer converts outdated checks and defaults to the current rules, except a default that also names a sequence or another relation.
+- **Cost:** One setting. A restore no longer converts outdated checks and defaults to the current rules.
 - **Test:** `ReleasedDataTest.dumpWithAnIndexThatCannotBeRebuiltRestores`, an expected failure until this fix. It now drops nothing before the dump, and so replaces the test of outdated checks alone.

@@ -2,18 +2,27 @@ package io.kindb.simulator.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.sql.ddl.OutdatedDefinitions;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Conditions that 0.2.0 stored, and that the current rules refuse. */
+/** Definitions that 0.2.0 stored, and that the current rules refuse or evaluate differently. */
 class OutdatedDefinitionTest extends TwoSessionTestBase {
+  private static final String DEFAULT_QUERY = "SELECT adbin FROM pg_attrdef";
+  private static final String LARGE_ARRAY = "'{" + "1e131071,".repeat(8) + "0}'";
+
   static Stream<String> listConditions() {
     return Stream.of(
         "amount <> ALL ('{" + "1e131071,".repeat(8) + "0}'::numeric[])",
         "amount < 1e131071 AND ".repeat(44) + "amount > 0",
         "amount < length('[" + "1e131071,".repeat(8) + "0]'::jsonb::text)",
         "amount::text ~ '\\Q1\\E'",
+        "amount::text ~ ANY (ARRAY['\\Q1\\E'])",
+        "amount::text ~ ALL ('{\"\\\\Q1\\\\E\"}')",
+        "amount::text ~ ALL (ARRAY['\\Q1\\E', amount::text])",
+        "'1' ~ ('\\Q' || amount || '\\E')",
         "regexp_replace(amount::text, '\\Q.' || '\\E', '') <> ''");
   }
 
@@ -26,5 +35,37 @@ class OutdatedDefinitionTest extends TwoSessionTestBase {
     simulation.runFor(10_000); // The cluster tries to rebuild the index.
 
     assertThat(other.queryValue("INSERT INTO t VALUES (1) RETURNING amount")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nextval('s')", "'s'::regclass::oid"})
+  void dumpMarksADefaultThatNamesARelationOnlyIfItIsOutdated(String number) {
+    client.executeQuery("SET kindb.outdated_expressions = on; SET kindb.dumping = on");
+    client.executeQuery("CREATE SEQUENCE s");
+    client.executeQuery("CREATE TABLE t (code text DEFAULT 'order ' || %s)".formatted(number));
+    assertThat(client.queryValue(DEFAULT_QUERY)).doesNotEndWith(OutdatedDefinitions.MARKER);
+
+    client.executeQuery(
+        "ALTER TABLE t ALTER code SET DEFAULT substring('order ' || %s FROM '^.*?(\\d+)')"
+            .formatted(number));
+
+    assertThat(client.queryValue(DEFAULT_QUERY)).endsWith(OutdatedDefinitions.MARKER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "::numeric[]"})
+  void defaultBeyondTheLimitsOfInputIsListedAndRestored(String cast) {
+    client.executeQuery("SET kindb.outdated_expressions = on; SET kindb.dumping = on");
+    client.executeQuery("CREATE TABLE t (a numeric[] DEFAULT %s%s)".formatted(LARGE_ARRAY, cast));
+
+    assertThat(
+            other.queryValue(
+                "SELECT column_default FROM information_schema.columns WHERE table_name = 't'"))
+        .contains(LARGE_ARRAY);
+    String dumpedText = client.queryValue(DEFAULT_QUERY);
+    assertThat(dumpedText).contains(LARGE_ARRAY).endsWith(OutdatedDefinitions.MARKER);
+    client.executeQuery("ALTER TABLE t ALTER a SET DEFAULT " + dumpedText);
+    assertThat(other.queryValue("INSERT INTO t DEFAULT VALUES RETURNING cardinality(a)"))
+        .isEqualTo("9");
   }
 }

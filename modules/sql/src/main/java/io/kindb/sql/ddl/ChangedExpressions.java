@@ -4,6 +4,7 @@ import io.kindb.catalog.Column;
 import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.ExpressionBinder;
 import io.kindb.sql.parser.SqlParser;
@@ -21,6 +22,8 @@ import java.util.stream.Stream;
 record ChangedExpressions(ExpressionBinder binder) {
   private static final Set<String> COMPARISON_OPERATORS =
       Set.of("=", "<>", "!=", "<", "<=", ">", ">=");
+  private static final Set<String> PATTERN_OPERATORS = Set.of("~", "~*", "!~", "!~*");
+  private static final TypeName TEXT_ARRAY = new TypeName("text", List.of(), true);
 
   /**
    * Patterns without options, named classes, leading zeros in counts and most escapes, which match
@@ -67,18 +70,43 @@ record ChangedExpressions(ExpressionBinder binder) {
         .map(SqlParser::parseExpression)
         .flatMap(StoredExpressions::streamNodes)
         .filter(ChangedExpressions::isPatternCall)
-        .forEach(
-            call -> {
-              if (binder.bind(call.getChildren().get(1)) instanceof BoundConstant constant
-                  && constant.value() instanceof String pattern) {
-                Regex.compilePattern(pattern, /* ignoresCase= */ false);
-              }
-            });
+        .flatMap(call -> streamPatterns(binder, call))
+        .forEach(pattern -> Regex.compilePattern(pattern, /* ignoresCase= */ false));
+  }
+
+  private static Stream<String> streamPatterns(ExpressionBinder binder, Expression call) {
+    if (!(call instanceof Expression.ArrayComparison comparison)) {
+      return streamConstantPatterns(binder, call.getChildren().get(1));
+    }
+    return comparison.array() instanceof Expression.ArrayConstructor array
+        ? array.elements().stream().flatMap(element -> streamConstantPatterns(binder, element))
+        : streamConstantPatterns(binder, new Expression.Cast(comparison.array(), TEXT_ARRAY));
+  }
+
+  /**
+   * Of a pattern that depends on the row, returns only the literals that end by opening a
+   * quotation.
+   */
+  private static Stream<String> streamConstantPatterns(
+      ExpressionBinder binder, Expression operand) {
+    if (binder.bind(operand) instanceof BoundConstant constant) {
+      Stream<?> values =
+          constant.value() instanceof List<?> elements
+              ? elements.stream()
+              : Stream.ofNullable(constant.value());
+      return values.filter(String.class::isInstance).map(String.class::cast);
+    }
+    return StoredExpressions.streamNodes(operand)
+        .filter(Expression.Literal.class::isInstance)
+        .map(node -> ((Expression.Literal) node).text())
+        .filter(text -> text.endsWith("\\Q"));
   }
 
   private static boolean isPatternCall(Expression node) {
     return switch (node) {
-      case Expression.BinaryOperation operation -> operation.operator().matches("!?~\\*?");
+      case Expression.BinaryOperation operation -> PATTERN_OPERATORS.contains(operation.operator());
+      case Expression.ArrayComparison comparison ->
+          PATTERN_OPERATORS.contains(comparison.operator());
       case Expression.FunctionCall call ->
           call.name().name().matches("substring|regexp_match|regexp_replace");
       default -> false;

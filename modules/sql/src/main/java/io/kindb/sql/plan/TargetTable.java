@@ -10,12 +10,17 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ddl.OutdatedDefinitions;
 import io.kindb.sql.ddl.SequenceReferences;
 import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.execution.RowConstraints;
+import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.CastContext;
+import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.ModifiedType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -87,16 +92,18 @@ final class TargetTable {
           String text = column.state().isWritable() ? column.defaultExpression() : null;
           Expression expression =
               text == null ? Expression.Literal.NULL : SequenceReferences.parseDefault(text);
-          return context
-              .getCoercer()
-              .coerceToColumn(
-                  new ClauseBinder(
-                          createScope(List.of()),
-                          "DEFAULT expressions",
-                          List.of(column),
-                          context.getFunctions().withSemantics(column.defaultSemanticsVersion()))
-                      .bindExpression(expression),
-                  column);
+          FunctionRegistry functions =
+              context.getFunctions().withSemantics(column.defaultSemanticsVersion());
+          BoundExpression value =
+              new ClauseBinder(
+                      createScope(List.of()), "DEFAULT expressions", List.of(column), functions)
+                  .bindExpression(expression);
+          return OutdatedDefinitions.hasOversizedDefault(column)
+              ? context
+                  .createBinder(functions, BindingScope.EMPTY)
+                  .getCoercer()
+                  .coerce(value, ModifiedType.of(column.type()), CastContext.ASSIGNMENT)
+              : context.getCoercer().coerceToColumn(value, column);
         });
   }
 

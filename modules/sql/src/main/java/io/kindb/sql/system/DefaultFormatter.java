@@ -2,6 +2,7 @@ package io.kindb.sql.system;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Column;
 import io.kindb.sql.ast.Expression.Cast;
 import io.kindb.sql.ast.Expression.Literal;
 import io.kindb.sql.ddl.OutdatedDefinitions;
@@ -30,9 +31,12 @@ final class DefaultFormatter {
     if (text == null) {
       return null;
     }
-    if (OutdatedDefinitions.isDumping(context)
-        && OutdatedDefinitions.hasOutdatedDefault(requireNonNull(attribute.tableColumn()))) {
+    Column column = requireNonNull(attribute.tableColumn());
+    if (OutdatedDefinitions.isDumping(context) && OutdatedDefinitions.hasOutdatedDefault(column)) {
       return text + OutdatedDefinitions.MARKER;
+    }
+    if (OutdatedDefinitions.hasOversizedDefault(column)) {
+      return text;
     }
     return switch (SqlParser.parseExpression(text)) {
       case Literal literal when literal.kind() == Literal.Kind.STRING ->
