@@ -1,6 +1,7 @@
 package io.kindb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -53,6 +54,27 @@ class WideParentTest {
     cluster.assertClean();
 
     assertThat(cluster.queryNumbers(0, "SELECT count(*) FROM links")).containsExactly(400L);
+  }
+
+  @Test
+  void failedStatementsRetainNoRow() throws Exception {
+    cluster.execute("INSERT INTO files VALUES (1, 1, repeat('x', 3000000))");
+    var connections = new ArrayList<Connection>();
+    for (int index = 0; index < 120; index++) {
+      Connection connection = cluster.connect(0);
+      connections.add(connection);
+      connection.setAutoCommit(false);
+      try (Statement statement = connection.createStatement()) {
+        statement.execute("SAVEPOINT a");
+        assertThatThrownBy(
+                () -> statement.execute("UPDATE files SET code = 1 / (code - 1) WHERE id = 1"))
+            .hasMessageContaining("division by zero");
+      }
+    }
+
+    for (Connection connection : connections) {
+      connection.close();
+    }
   }
 
   @Test

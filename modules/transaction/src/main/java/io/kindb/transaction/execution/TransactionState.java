@@ -59,7 +59,8 @@ final class TransactionState {
   private LockSettings lockSettings = LockSettings.DEFAULT;
   private ZoneId timeZone = ZoneOffset.UTC;
   private @Nullable Set<byte[]> awaitedRowKeys;
-  private @Nullable Row lookedUpRow;
+  private byte @Nullable [] lookedUpKey;
+  private long lookedUpCreationStamp;
   private boolean locking;
   private boolean restartable;
 
@@ -209,12 +210,11 @@ final class TransactionState {
    * earlier attempt found another row at that key.
    */
   @Nullable Row skipReplacement(Row row) {
-    if (lookedUpRow == null
-        || !Arrays.equals(lookedUpRow.key(), row.key())
-        || gateway.clusterVersion().getActive() < 4) {
-      lookedUpRow = row;
+    if (!Arrays.equals(lookedUpKey, row.key()) || gateway.clusterVersion().getActive() < 4) {
+      lookedUpKey = row.key();
+      lookedUpCreationStamp = row.creationStamp();
     }
-    return Row.hasSameLineage(lookedUpRow.creationStamp(), row.creationStamp()) ? row : null;
+    return Row.hasSameLineage(lookedUpCreationStamp, row.creationStamp()) ? row : null;
   }
 
   /**
@@ -223,14 +223,14 @@ final class TransactionState {
    */
   void checkLockable(TableSchema table) {
     if (table.getTable().state() != ElementState.PUBLIC) {
-      lookedUpRow = null;
+      lookedUpKey = null;
       throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
     }
   }
 
   /** Keeps the locks so far until the transaction ends or rolls back to a savepoint. */
   void retainLocks() {
-    lookedUpRow = null;
+    lookedUpKey = null;
     if (locks != null) {
       awaitedRowKeys = null;
       retainedLockMark = locks.getMark();
