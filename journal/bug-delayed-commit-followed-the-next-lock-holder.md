@@ -18,7 +18,7 @@ Changing the stamp at every acquisition was rejected: it would abort the commits
 
 ## Cost
 
-One more request to the metadata leader after a restart. A lock that was released after 40003 stays stored, so it counts as held if its node fails before another session takes it. The fix needs cluster version 4.
+One more request to the metadata leader after a restart. A lock that was released after 40003 stayed stored, which [was a bug](bug-released-advisory-lock-was-held-again.md). The fix needs cluster version 4.
 
 ## Test
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.metadata.MetadataRequest;
+import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -395,6 +396,70 @@ class AdvisoryLockTest {
     holder.query("SELECT pg_advisory_unlock(7)");
 
     assertNextHolderSeesNoLateInsert();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX later ON t (n)",
+        "BEGIN; CREATE INDEX later ON t (n); COMMIT",
+        "SELECT pg_advisory_xact_lock(7); SELECT pg_advisory_unlock(7); CREATE INDEX later ON t (n)"
+      })
+  void ddlWithAnUnknownOutcomePrecedesTheNextHolder(String sql) {
+    cluster.waitUntilLatestVersionIsActive();
+    holder.query("CREATE TABLE t (id int PRIMARY KEY, n int); SELECT pg_advisory_lock(7)");
+    holder.query("INSERT INTO t SELECT n, n FROM generate_series(1, 5000) n");
+    cluster
+        .getSimulation()
+        .setCallOverride(
+            call ->
+                call instanceof MetadataRequest.AwaitJob || call instanceof MetadataRequest.EndBlock
+                    ? new MetadataResponse.UnknownJob()
+                    : null);
+    assertThat(holder.awaitResult(sql).getSqlState())
+        .isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN);
+    holder.query("SELECT pg_advisory_unlock_all()");
+
+    contender.query("SELECT pg_advisory_lock(7)");
+
+    assertThat(
+            queryFlag(
+                contender,
+                "EXISTS (SELECT FROM pg_index WHERE indexrelid = to_regclass('later') AND indisvalid)"))
+        .isTrue();
+  }
+
+  @Test
+  void ddlRequestWithAnUnknownOutcomeDoesNotStartUnderTheNextHolder() {
+    cluster.waitUntilLatestVersionIsActive();
+    holder.query("SELECT pg_advisory_lock(7)");
+    cluster
+        .getSimulation()
+        .setCallDelay(call -> call instanceof MetadataRequest.StartJob ? 20_000 : 0);
+    assertThat(holder.awaitResult("CREATE TABLE later (id int)").getSqlState())
+        .isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN);
+    holder.query("SELECT pg_advisory_unlock(7)");
+
+    contender.query("SELECT pg_advisory_lock(7)");
+    cluster.getSimulation().runFor(30_000);
+
+    assertThat(queryFlag(contender, "to_regclass('later') IS NULL")).isTrue();
+  }
+
+  @Test
+  void lockReleasedAfterAnUnknownOutcomeStaysFreeWhenItsNodeFails() {
+    holder.query("CREATE TABLE t (id int PRIMARY KEY); SELECT pg_advisory_lock(7)");
+    delayCommitRequests(26_000);
+    assertThat(holder.awaitResult("INSERT INTO t VALUES (3)").getSqlState())
+        .isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN);
+    cluster.getSimulation().setCallDelay(_ -> 0);
+    holder.query("SELECT pg_advisory_unlock(7)");
+    cluster.getSimulation().runFor(3_000);
+
+    cluster.killNode(3);
+    cluster.getSimulation().runFor(10_000);
+
+    assertThat(queryFlag(contender, "pg_try_advisory_lock(7)")).isTrue();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.kindb.transaction;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -23,8 +25,20 @@ public interface CommitGuard {
   /** Returns conditions on distinct keys, which fail if a lock may have been lost. */
   List<Condition> listConditions();
 
-  /** Declares that a commit with these conditions may still take effect. */
+  /** Declares that a commit or schema change under these locks may still take effect. */
   default void recordUnknownCommit() {}
+
+  /** Yields the result of {@code schemaChange}, after recording it if it is SQLSTATE 40003. */
+  default Promise<Unit> trackOutcome(Promise<Unit> schemaChange) {
+    return schemaChange.recover(
+        failure -> {
+          if (failure instanceof SqlException error
+              && error.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+            recordUnknownCommit();
+          }
+          return Promise.failed(failure);
+        });
+  }
 
   /** Fails if a lock is lost, and otherwise renews the conditions. */
   Promise<Unit> confirmLocks();

@@ -121,9 +121,12 @@ final class BlockChanges implements StagedChanges {
   @Override
   public Promise<Unit> commit(StatementSettings settings) {
     BlockJob running = job;
-    if (running == null) {
-      return transaction.commit(settings);
-    }
+    return running == null
+        ? transaction.commit(settings)
+        : settings.commitGuard().trackOutcome(commitWithJob(running, settings));
+  }
+
+  private Promise<Unit> commitWithJob(BlockJob running, StatementSettings settings) {
     return Promise.start(() -> prepareCommit(running, settings))
         .handle(
             _ ->

@@ -51,31 +51,34 @@ public final class JobSubmitter implements SchemaChanger {
       ColumnRenamer renamer,
       StatementSettings settings,
       Promise<Unit> cancellation) {
-    return jobs.startJob(
-            statement,
-            (base, header) -> {
-              SchemaChange change = binder.apply(base);
-              boolean supportsTimeZone = jobs.supportsTimeZone(settings.timeZone());
-              var checks = new PendingChecks(base, change.target(), renamer);
-              List<Step> steps =
-                  jobs.applyTimeZone(
-                      SchemaChangePlanner.planChange(base, change).stream()
-                          .map(checks::convertStep)
-                          .toList(),
-                      settings.timeZone());
-              if (!supportsTimeZone
-                  && steps.stream()
-                      .flatMap(step -> step.works().stream())
-                      .anyMatch(Work::mayDependOnTimeZone)) {
-                throw new BlockRequiredException();
-              }
-              return new JobClient.PlannedJob(
-                  steps.isEmpty() ? null : new MetadataRequest.StartJob(header, steps, 0), steps);
-            },
-            settings,
-            settings.lockSettings().lockTimeoutMillis(),
-            cancellation)
-        .then(jobId -> jobId.isEmpty() ? Promise.done() : followJob(jobId.get(), cancellation));
+    Promise<Unit> outcome =
+        jobs.startJob(
+                statement,
+                (base, header) -> {
+                  SchemaChange change = binder.apply(base);
+                  boolean supportsTimeZone = jobs.supportsTimeZone(settings.timeZone());
+                  var checks = new PendingChecks(base, change.target(), renamer);
+                  List<Step> steps =
+                      jobs.applyTimeZone(
+                          SchemaChangePlanner.planChange(base, change).stream()
+                              .map(checks::convertStep)
+                              .toList(),
+                          settings.timeZone());
+                  if (!supportsTimeZone
+                      && steps.stream()
+                          .flatMap(step -> step.works().stream())
+                          .anyMatch(Work::mayDependOnTimeZone)) {
+                    throw new BlockRequiredException();
+                  }
+                  return new JobClient.PlannedJob(
+                      steps.isEmpty() ? null : new MetadataRequest.StartJob(header, steps, 0),
+                      steps);
+                },
+                settings,
+                settings.lockSettings().lockTimeoutMillis(),
+                cancellation)
+            .then(jobId -> jobId.isEmpty() ? Promise.done() : followJob(jobId.get(), cancellation));
+    return settings.commitGuard().trackOutcome(outcome);
   }
 
   @Override

@@ -12,11 +12,11 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Since;
-import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +47,7 @@ public final class AdvisoryLocks {
   private static final Service<Holder, HolderStatus> HOLDER_SERVICE =
       new Service<>(39, RecordCodec.create(Holder.class), RecordCodec.create(HolderStatus.class));
   private static final long QUERY_TIMEOUT_MILLIS = 1_000;
+  private static final long ERASE_RETRY_DELAY_MILLIS = 1_000;
 
   /** The bits that all tokens of one run of a loop share. */
   private static final long RUN_MASK = -1L << 36;
@@ -62,10 +63,13 @@ public final class AdvisoryLocks {
 
   /** A held lock. */
   public non-sealed interface Lock extends Acquisition {
-    /** Takes effect at once: any later attempt at the key finds it free. */
+    /**
+     * Any later attempt at the key finds it free. After {@link #recordUnknownCommit}, that holds
+     * only once no schema change of this node can still take effect.
+     */
     void release();
 
-    /** Declares that a commit with the lock's condition may still take effect. */
+    /** Declares that a commit or schema change under the lock may still take effect. */
     void recordUnknownCommit();
 
     /** Yields whether the stored holder is still this one. Fails with SQLSTATE 40001. */
@@ -162,6 +166,7 @@ public final class AdvisoryLocks {
         // As one of an earlier run, the stored holder makes its successor change the key stamp.
         processIdsByHolder.remove(holder);
         lastToken = 0;
+        eraseExpiredHolder(holder);
       } else {
         releaseLock(holder);
       }
@@ -253,7 +258,7 @@ public final class AdvisoryLocks {
             isActive ->
                 isActive
                     ? InternalRows.executeWithRetries(
-                            gateway, rows -> replaceHolder(rows, lock.holder, List.of(expired)))
+                            gateway, rows -> replaceHolder(rows, lock.holder, List.of(expired), 0))
                         .<Acquisition>map(_ -> createConflict(expired))
                     : Promise.<Acquisition>of(lock));
   }
@@ -306,11 +311,32 @@ public final class AdvisoryLocks {
    */
   private void releaseLock(Holder holder) {
     processIdsByHolder.remove(holder);
-    InternalRows.executeWithRetries(gateway, rows -> replaceHolder(rows, holder, List.of()));
+    InternalRows.executeWithRetries(gateway, rows -> replaceHolder(rows, holder, List.of(), 0));
   }
 
-  private static Promise<Unit> replaceHolder(
-      InternalRows rows, Holder holder, List<Holder> replacements) {
+  /**
+   * Erases the released {@code holder} as its successor would, so that the key stays free if this
+   * node then fails. Retries while a schema change may take effect, and after a failure.
+   */
+  private void eraseExpiredHolder(Holder holder) {
+    mayChangeSchema(holder)
+        .then(
+            isActive ->
+                isActive
+                    ? Promise.of(false)
+                    : InternalRows.executeWithRetries(
+                        gateway, rows -> replaceHolder(rows, holder, List.of(), 1)))
+        .onComplete(
+            (isErased, _) -> {
+              if (!Boolean.TRUE.equals(isErased)) {
+                gateway.loop().schedule(ERASE_RETRY_DELAY_MILLIS, () -> eraseExpiredHolder(holder));
+              }
+            });
+  }
+
+  /** Yields false if the outcome is unknown. */
+  private static Promise<Boolean> replaceHolder(
+      InternalRows rows, Holder holder, List<Holder> replacements, int keyStampIncrement) {
     byte[] rowKey = LockBucket.createRowKey(holder.key(), rows.getPartitionCount());
     return rows.readRow(rowKey)
         .then(
@@ -322,9 +348,11 @@ public final class AdvisoryLocks {
                           rowKey,
                           stored.orElse(null),
                           new LockBucket(holders)
-                              .encodePayload(InternalRows.getKeyStamp(stored.orElse(null))))
-                      .map(_ -> Unit.VALUE)
-                  : Promise.done();
+                              .encodePayload(
+                                  InternalRows.getKeyStamp(stored.orElse(null))
+                                      + keyStampIncrement))
+                      .map(Optional::isPresent)
+                  : Promise.of(true);
             });
   }
 }
