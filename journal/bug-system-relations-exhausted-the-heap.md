@@ -17,7 +17,7 @@ Reserving the first copy was rejected: on a small node, one such query would hav
 
 ## Cost
 
-A correlated subquery over a relation that gets no copy recomputes it for each outer row.
+A correlated subquery over a relation that gets no copy recomputes it for each outer row. That [happened too early](bug-correlated-catalog-queries-recomputed-rows.md).
 
 ## Test
 

@@ -2,11 +2,13 @@ package io.kindb.simulator.sql;
 
 import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.sun.management.ThreadMXBean;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.MemoryClass;
 import io.kindb.testing.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -181,6 +183,19 @@ class OperatorMemoryTest extends MemoryTestBase {
   }
 
   @Test
+  @ExpectedFailure("a LATERAL join does not repeat its concurrent reads after a refusal")
+  void lateralJoinReadsWideKeyListsOneAtATimeAfterARefusal() {
+    client.executeQuery("CREATE TABLE files (id int PRIMARY KEY, body text)");
+    client.executeQuery("INSERT INTO files SELECT generate_series(1, 50), repeat('x', 100000)");
+    String sql =
+        "SELECT sum(n) FROM generate_series(1, 30) g, LATERAL (SELECT sum(length(body)) n FROM files WHERE id IN (%s)) f"
+            .formatted(formatList("g + %d", 20));
+
+    assertThatCode(() -> assertThat(client.queryValue(sql)).isEqualTo("60000000"))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void selfJoinReadsAKeyListOfWideRowsInParts() {
     createWideFiles(16);
     String sql =
@@ -347,14 +362,40 @@ class OperatorMemoryTest extends MemoryTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void repeatedScansOfASystemRelationAgree(boolean exceedsShare) {
+    var competing =
+        cluster
+            .getMachine(0)
+            .getProcess()
+            .getMemoryBudget()
+            .createReservation(MemoryClass.CATALOG_ROWS);
     if (exceedsShare) {
       createWideTables();
+      competing.forceResize(competing.getLimitBytes() - (1 << 20));
     }
 
     assertThat(
             client.queryValue(
                 "SELECT sum((SELECT count(*) FROM pg_attribute WHERE attnum + g > 0))::int / 3 FROM generate_series(10, 12) g"))
         .isEqualTo(client.queryValue("SELECT count(*) FROM pg_attribute"));
+    competing.close();
+  }
+
+  @Test
+  void largeSystemRelationIsCopiedForRepeatedScans() {
+    createWideTables();
+    client.executeQuery(
+        "BEGIN; DECLARE c CURSOR FOR SELECT (SELECT attnum FROM pg_attribute WHERE attnum + g > 0 LIMIT 1) FROM generate_series(1, 1000000) g");
+
+    client.executeQuery("FETCH c");
+
+    assertThat(
+            cluster
+                .getMachine(0)
+                .getProcess()
+                .getMemoryBudget()
+                .getUsage(MemoryClass.CATALOG_ROWS)
+                .reservedBytes())
+        .isGreaterThan(1 << 20);
   }
 
   private void createWideTables() {

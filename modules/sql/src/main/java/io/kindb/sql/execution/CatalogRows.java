@@ -1,10 +1,7 @@
 package io.kindb.sql.execution;
 
-import io.kindb.catalog.HeapSizes;
 import io.kindb.sql.system.VirtualTable;
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,10 +9,12 @@ import org.jspecify.annotations.Nullable;
  * row when it is read. From the second scan on they share a copy, if its memory is granted.
  */
 final class CatalogRows {
+  private static final int WHOLE_ROW_COUNT = 2_048;
+
   private final VirtualTable table;
   private final Frame rootFrame;
   private long scanCount;
-  private @Nullable List<@Nullable Object[]> copy;
+  private @Nullable DeltaEncodedRows copy;
 
   CatalogRows(VirtualTable table, Frame rootFrame) {
     this.table = table;
@@ -26,22 +25,20 @@ final class CatalogRows {
     if (++scanCount == 2) {
       copy = tryCopyRows();
     }
-    return copy == null ? table.iterateRows(rootFrame) : copy.iterator();
+    return copy == null ? table.iterateRows(rootFrame) : copy.iterateRows();
   }
 
-  private @Nullable List<@Nullable Object[]> tryCopyRows() {
+  private @Nullable DeltaEncodedRows tryCopyRows() {
     StatementMemory memory = rootFrame.getExecution().getCatalogRowMemory();
-    var rows = new ArrayList<@Nullable Object[]>();
+    var rows = new DeltaEncodedRows(table.getColumns().size(), WHOLE_ROW_COUNT);
     long reservedBytes = 0;
     for (Iterator<@Nullable Object[]> scan = table.iterateRows(rootFrame); scan.hasNext(); ) {
-      @Nullable Object[] row = scan.next();
-      long rowBytes = HeapSizes.estimateRowBytes(row);
+      long rowBytes = rows.addRow(scan.next());
       if (!memory.tryAddBytes(rowBytes)) {
         memory.addBytes(-reservedBytes);
         return null;
       }
       reservedBytes += rowBytes;
-      rows.add(row);
     }
     return rows;
   }
