@@ -29,6 +29,8 @@ public enum MemoryClass {
   SNAPSHOTS(0.125, false),
   /** The responses to the reads that this node has sent. */
   READS(0.125, true),
+  /** The ancestors of written and blocking rows, while constraint checks read them. */
+  ANCESTORS(0.125, true),
   /** The reads that this node has received, while they wait for its disk. */
   DISK_QUEUE(0.0625, false),
   /** The commits and patches of one partition, from their evaluation until they are applied. */

@@ -124,6 +124,11 @@ public final class RowReader {
     }
   }
 
+  /** Returns the heap that is counted for the rows that the caller keeps. */
+  public long getHeldRowBytes() {
+    return heldRowBytes;
+  }
+
   private static long estimateHeldBytes(@Nullable Row row) {
     return row == null || row.version() == 0 ? 0 : TransactionSize.estimateDecodedBytes(row, null);
   }

@@ -28,6 +28,12 @@ public final class TransactionSize {
   private static final long HEAP_BYTES_PER_LOCK = 300;
 
   /**
+   * A third of a lock's heap at the gateway, so these locks are refused only when they would fill
+   * the whole budget. The transaction's next check counts them in full.
+   */
+  private static final long RESERVED_BYTES_PER_ANCESTOR_LOCK = 64;
+
+  /**
    * The heap of index entries and decoded values by which a transaction may exceed its share. It
    * then reserves the whole share, which at most two transactions of a node can do at a time.
    */
@@ -95,6 +101,15 @@ public final class TransactionSize {
       checkSmallestNode(requiredBytes);
       MemoryRefusals.resizeOrRefuse(
           getReservation(), Math.clamp(getReservation().getLimitBytes(), requiredBytes, heapBytes));
+    }
+  }
+
+  /** Raises the reservation to the size for {@code count} locks on ancestors, or throws 40001. */
+  void reserveAncestorLocks(int count) {
+    long lockBytes = count * RESERVED_BYTES_PER_ANCESTOR_LOCK;
+    if (lockBytes > Math.max(MemoryReservation.UNRESERVED_BYTES, getReservedBytes()) && !released) {
+      MemoryRefusals.resizeOrRefuse(
+          getReservation(), Math.min(lockBytes, getReservation().getLimitBytes()));
     }
   }
 

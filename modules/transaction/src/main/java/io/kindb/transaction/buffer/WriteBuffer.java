@@ -77,6 +77,10 @@ public final class WriteBuffer {
     transactionSize = new TransactionSize(loop, gateway.cluster()::getMinMemoryBudgetBytes);
   }
 
+  public EventLoop getLoop() {
+    return loop;
+  }
+
   public int getSize() {
     return log.size();
   }
@@ -230,6 +234,11 @@ public final class WriteBuffer {
         byteCount + extraByteCount,
         decodedBytes + searchedEntryBytes + extraHeapBytes,
         entryBytes);
+  }
+
+  /** See {@link TransactionSize#reserveAncestorLocks}. */
+  public void reserveAncestorLocks(int lockCount) {
+    transactionSize.reserveAncestorLocks(lockCount);
   }
 
   /** See {@link TransactionSize#awaitBatchMemory}. */

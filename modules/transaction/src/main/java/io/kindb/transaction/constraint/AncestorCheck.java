@@ -5,6 +5,7 @@ import io.kindb.catalog.Row;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.LockResult;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.constraint.AncestorGraph.Node;
@@ -46,21 +47,21 @@ final class AncestorCheck {
       }
     }
 
-    return scope
-        .locks()
-        .acquireLocks(targets)
-        .map(
-            results -> {
-              for (int index = 0; index < results.size(); index++) {
-                Row row = rows.get(index);
-                if (row != null
-                    && !AttemptLocks.hasSamePath(
-                        scope.schema(), results.get(index), row, List.of())) {
-                  throw new RetryException(RetryException.Reason.CHECK_CONFLICT);
-                }
-              }
-              return Unit.VALUE;
-            });
+    // The statement waits for a busy lock without a large graph, and then loads it again.
+    Promise<List<LockResult>> locked =
+        graph.isLarge() ? scope.locks().lockOrRetry(targets) : scope.locks().acquireLocks(targets);
+    return locked.map(
+        results -> {
+          for (int index = 0; index < results.size(); index++) {
+            Row row = rows.get(index);
+            if (row != null
+                && !AttemptLocks.hasSamePath(scope.schema(), results.get(index), row, List.of())) {
+              throw new RetryException(RetryException.Reason.CHECK_CONFLICT);
+            }
+          }
+          scope.buffer().reserveAncestorLocks(targets.size());
+          return Unit.VALUE;
+        });
   }
 
   private static void addConditions(AncestorGraph graph, WriteScope scope, CommitPlan plan) {

@@ -9,6 +9,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.Parallel;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.buffer.KeyMatches;
@@ -74,6 +75,9 @@ final class AncestorGraph {
   private static final int MAX_RETAINED_NODE_COUNT = 1_024;
   private static final int MAX_RETAINED_HASH_COUNT = 90_000;
 
+  /** A node and a narrow row. The {@link RowReader} counts the rest of a wide one. */
+  private static final long HEAP_BYTES_PER_NODE = 640;
+
   private final WriteScope scope;
   private final RowReader reader;
   private final Predicate<Edge> isCascade;
@@ -81,6 +85,9 @@ final class AncestorGraph {
   private final SortedMap<byte[], Node> nodes = new TreeMap<>(Bytes.ORDER);
   private List<Node> unloadedNodes = new ArrayList<>();
   private List<Node> unexpandedNodes = new ArrayList<>();
+
+  /** The heap of the nodes that {@link #load} has added. */
+  private long ancestorBytes;
 
   AncestorGraph(WriteScope scope, Predicate<Edge> isCascade) {
     this(scope, isCascade, false);
@@ -123,6 +130,7 @@ final class AncestorGraph {
     if (node == null) {
       node = new Node(edge, parentKey);
       nodes.put(parentKey, node);
+      ancestorBytes += HEAP_BYTES_PER_NODE + parentKey.length;
       node.assumedLive = assumesRoots && isStoredRoot(edge, parentKey);
       if (!node.assumedLive) {
         unloadedNodes.add(node);
@@ -150,12 +158,60 @@ final class AncestorGraph {
     return parents;
   }
 
+  /** Returns whether the ancestors are too many to be retained without a reservation. */
+  boolean isLarge() {
+    return ancestorBytes > MemoryReservation.UNRESERVED_BYTES;
+  }
+
   Promise<Unit> load() {
-    return Promise.repeatWhile(
-        () -> {
-          TransactionSize.checkRowCount(nodes.size());
-          return readLevel().map(_ -> expandLevel());
-        });
+    return load(CheckGroup.createSingleMember(scope));
+  }
+
+  /** Reads the added keys and their ancestors, within the memory that {@code member} is granted. */
+  Promise<Unit> load(CheckGroup.Member member) {
+    List<Node> startNodes = List.copyOf(nodes.values());
+    ancestorBytes = 0;
+    return Promise.repeatWhile(() -> loadLevel(member, startNodes))
+        .andFinally(member::releaseMemory);
+  }
+
+  /** Yields whether another level follows. */
+  private Promise<Boolean> loadLevel(CheckGroup.Member member, List<Node> startNodes) {
+    TransactionSize.checkRowCount(nodes.size());
+    return member
+        .reserveMemory(ancestorBytes + reader.getHeldRowBytes())
+        .then(
+            granted -> {
+              if (granted) {
+                return readLevel().map(_ -> expandLevel());
+              }
+              dropAncestors(startNodes);
+              return member.awaitResumption().map(_ -> true);
+            });
+  }
+
+  /** Keeps only {@code startNodes} and their rows, from which the walk then begins again. */
+  private void dropAncestors(List<Node> startNodes) {
+    startNodes.forEach(node -> nodes.remove(node.key));
+    dropNodes();
+    unloadedNodes = new ArrayList<>();
+    unexpandedNodes = new ArrayList<>();
+    ancestorBytes = 0;
+    for (Node node : startNodes) {
+      nodes.put(node.key, node);
+      node.parents.clear();
+      if (!node.assumedLive && node.matches.equals(NOT_LOADED)) {
+        unloadedNodes.add(node);
+      }
+      if (node.walked) {
+        unexpandedNodes.add(node);
+      }
+    }
+  }
+
+  private void dropNodes() {
+    nodes.values().forEach(node -> reader.releaseRows(node.matches));
+    nodes.clear();
   }
 
   /**
@@ -170,8 +226,7 @@ final class AncestorGraph {
     return Promise.repeatWhile(
             () -> {
               if (nodes.size() > MAX_RETAINED_NODE_COUNT) {
-                nodes.values().forEach(node -> reader.releaseRows(node.matches));
-                nodes.clear();
+                dropNodes();
               }
               if (visitedHashes.size() > MAX_RETAINED_HASH_COUNT) {
                 visitedHashes.clear();

@@ -6,7 +6,6 @@ import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
-import io.kindb.kvclient.Parallel;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -124,17 +123,18 @@ final class CascadedBlockerCheck {
   Promise<Unit> checkReferences() {
     return equalKeyUpdates.isEmpty()
         ? checkCascadedRows()
-        : Parallel.forEach(equalKeyUpdates, this::checkEqualKey).then(_ -> checkCascadedRows());
+        : CheckGroup.checkItems(scope, equalKeyUpdates, this::checkEqualKey)
+            .then(_ -> checkCascadedRows());
   }
 
-  private Promise<Unit> checkEqualKey(EqualKeyUpdate update) {
+  private Promise<Unit> checkEqualKey(EqualKeyUpdate update, CheckGroup.Member member) {
     Edge edge = update.edge;
     byte[] prefix = requireNonNull(edge.computeChildrenPrefix(update.oldRow.values()));
     return reader
         .matchPrefix(edge.getChild(), edge.getReverseIndex(), prefix)
         .then(
             children ->
-                new DoomCheck(scope)
+                new DoomCheck(scope, member)
                     .checkBlockers(
                         edge,
                         DeleteBehavior.RESTRICT,

@@ -33,16 +33,30 @@ import org.jspecify.annotations.Nullable;
  * lead to every descendant (I1), and a path is confirmed only when it ends at a reference.
  *
  * <p>Pages are read in parallel from a stack, so memory grows with the depth of the subtree and not
- * with its size. The exception is a cycle of tables, whose visited keys must be remembered.
+ * with its size. The exception is a cycle of tables, whose visited keys must be remembered. Rows
+ * that very many paths can reach are remembered too, in a cache.
  */
 final class DeleteProbe {
   private static final int MAX_ENTRIES_PER_ROUND = 16_384;
   private static final int MAX_VISITED_KEY_COUNT = 2_000_000;
   private static final long HEAP_BYTES_PER_VISITED_KEY = 96;
 
-  /** The references to {@code parent} on one edge: those in {@code remainder}, or else all. */
+  /** A row that more paths can reach is read and cached, so that not each of them is followed. */
+  private static final int MAX_UNCACHED_PATH_COUNT = 64;
+
+  private static final long MAX_CACHED_BYTES = 2 << 20;
+
+  /**
+   * The references to {@code parent} on one edge: those in {@code remainder}, or else all.
+   *
+   * @param pathCount see {@link #estimatePathCount}, for the referencing rows
+   */
   private record Task(
-      Edge edge, ProbePath parent, @Nullable KeyRange remainder, int statementNumber) {}
+      Edge edge,
+      ProbePath parent,
+      @Nullable KeyRange remainder,
+      int statementNumber,
+      int pathCount) {}
 
   private final WriteScope scope;
   private final CheckRequest request;
@@ -51,7 +65,9 @@ final class DeleteProbe {
   private final Deque<Task> tasks = new ArrayDeque<>();
   private final Map<Integer, Boolean> cyclicByTableId = new HashMap<>();
   private final Map<ByteBuffer, Integer> statementNumbersByVisitedKey = new HashMap<>();
+  private final Map<ByteBuffer, Integer> statementNumbersByCachedKey = new HashMap<>();
   private long visitedBytes;
+  private long cachedBytes;
 
   DeleteProbe(WriteScope scope, CheckRequest request, BlockHistory history) {
     this.history = history;
@@ -70,15 +86,31 @@ final class DeleteProbe {
    * Adds a row that statement {@code statementNumber} deletes. Its first edge is searched first.
    */
   void addRow(TableSchema table, Row row, int statementNumber) {
-    addPath(table, new ProbePath.Confirmed(new RowPath(row, null)), statementNumber);
+    addPath(table, new ProbePath.Confirmed(new RowPath(row, null)), statementNumber, 1);
   }
 
-  private void addPath(TableSchema table, ProbePath path, int statementNumber) {
+  private void addPath(TableSchema table, ProbePath path, int statementNumber, int pathCount) {
     for (Edge edge : table.getChildEdges().reversed()) {
       if (isSearched(edge)) {
-        tasks.push(new Task(edge, path, null, statementNumber));
+        tasks.push(new Task(edge, path, null, statementNumber, estimatePathCount(edge, pathCount)));
       }
     }
+  }
+
+  /**
+   * Returns the product of the numbers of CASCADE keys of the tables on a path that ends with
+   * {@code edge}, since its last cyclic table. At most {@code n} paths from one row to another have
+   * a product of up to {@code n}.
+   */
+  private int estimatePathCount(Edge edge, int parentPathCount) {
+    if (!leadsToBlockingEdge(edge) || isCyclic(edge.getChild())) {
+      return 1;
+    }
+    int pathCount = 0;
+    for (Edge parentEdge : edge.getChild().getParentEdges()) {
+      pathCount += leadsToBlockingEdge(parentEdge) ? parentPathCount : 0;
+    }
+    return Math.min(pathCount, MAX_UNCACHED_PATH_COUNT + 1);
   }
 
   private boolean isSearched(Edge edge) {
@@ -91,43 +123,50 @@ final class DeleteProbe {
   Promise<Unit> run() {
     return Promise.repeatWhile(
         () -> {
+          var group = new CheckGroup(scope);
           var pages = new ArrayList<Promise<Unit>>();
           for (int entryCount = 0; entryCount < MAX_ENTRIES_PER_ROUND && !tasks.isEmpty(); ) {
             Task task = tasks.pop();
             entryCount +=
                 task.remainder == null ? RowReader.FIRST_PAGE_SIZE : KeyCursor.MAX_PAGE_SIZE;
-            pages.add(Promise.start(() -> runTask(task)));
+            pages.add(group.startCheck(member -> runTask(task, member)));
           }
           return Promise.all(pages).map(_ -> !tasks.isEmpty());
         });
   }
 
-  private Promise<Unit> runTask(Task task) {
+  private Promise<Unit> runTask(Task task, CheckGroup.Member member) {
     TableSchema childTable = task.edge.getChild();
     IndexSchema index = task.edge.getReverseIndex();
     if (task.remainder != null) {
-      return skipsRows(task.edge)
+      return skipsRows(task)
           ? followEntries(task, task.remainder, KeyCursor.MAX_PAGE_SIZE)
           : reader
               .matchNextPage(childTable, index, task.remainder)
-              .then(page -> handlePage(task, page));
+              .then(page -> handlePage(task, page, member));
     }
     byte[] prefix = task.parent.computeChildrenPrefix(task.edge);
     if (prefix == null) {
       return Promise.done();
     }
-    return skipsRows(task.edge) && scope.buffer().findChildren(task.edge, prefix).isEmpty()
+    return skipsRows(task) && scope.buffer().findChildren(task.edge, prefix).isEmpty()
         ? followEntries(
             task, KeyRange.forPrefix(prefix, childTable.getId()), RowReader.FIRST_PAGE_SIZE)
-        : reader.matchFirstPage(childTable, index, prefix).then(page -> handlePage(task, page));
+        : reader
+            .matchFirstPage(childTable, index, prefix)
+            .then(page -> handlePage(task, page, member));
   }
 
   /**
-   * Co-located rows come with their entries. In a cycle of tables, a stale entry would mark a row
-   * as visited, and hide the true path to it.
+   * Co-located rows come with their entries. Where visited rows are remembered, a stale entry would
+   * mark a row as visited, and hide the true path to it.
    */
-  private boolean skipsRows(Edge edge) {
-    if (!leadsToBlockingEdge(edge) || edge.isColocated() || isCyclic(edge.getChild())) {
+  private boolean skipsRows(Task task) {
+    Edge edge = task.edge;
+    if (task.pathCount > MAX_UNCACHED_PATH_COUNT
+        || !leadsToBlockingEdge(edge)
+        || edge.isColocated()
+        || isCyclic(edge.getChild())) {
       return false;
     }
     for (Edge childEdge : edge.getChild().getChildEdges()) {
@@ -151,32 +190,33 @@ final class DeleteProbe {
                 if (scope.buffer().findChange(Keys.getRowKey(entryKey, childTable.getId()))
                     == null) {
                   var path = new ProbePath.Unconfirmed(task.parent, task.edge, entryKey);
-                  addPath(childTable, path, task.statementNumber);
+                  addPath(childTable, path, task.statementNumber, task.pathCount);
                 }
               }
               return Unit.VALUE;
             });
   }
 
-  private Promise<Unit> handlePage(Task task, KeyMatches page) {
+  private Promise<Unit> handlePage(Task task, KeyMatches page, CheckGroup.Member member) {
     addRemainder(task, page.getRemainder());
     if (page.getRows().isEmpty() && !history.hasReleases(task.edge)) {
       return Promise.done();
     }
     return task.parent
         .confirmRows(reader)
-        .then(path -> path.isEmpty() ? Promise.done() : handleRows(task, path.get(), page));
+        .then(path -> path.isEmpty() ? Promise.done() : handleRows(task, path.get(), page, member));
   }
 
-  private Promise<Unit> handleRows(Task task, RowPath parent, KeyMatches page) {
+  private Promise<Unit> handleRows(
+      Task task, RowPath parent, KeyMatches page, CheckGroup.Member member) {
     DeleteBehavior behavior = scope.timing().getDeleteBehavior(task.edge);
     if (behavior.isBlocking()) {
       history.checkCascadedParent(task.edge, parent.getRow(), task.statementNumber);
-      return new DoomCheck(scope)
+      return new DoomCheck(scope, member)
           .checkBlockers(task.edge, behavior, parent, page.getRows(), task.statementNumber);
     }
     if (task.edge.mayViolateCheck()) {
-      return new DoomCheck(scope)
+      return new DoomCheck(scope, member)
           .checkBlockers(
               task.edge,
               DeleteBehavior.NOT_NULL_VIOLATION,
@@ -185,9 +225,9 @@ final class DeleteProbe {
               task.statementNumber);
     }
     for (Row child : page.getRows()) {
-      if (markVisited(task.edge.getChild(), child, task.statementNumber)) {
+      if (markVisited(task, child)) {
         var path = new ProbePath.Confirmed(new RowPath(child, parent));
-        addPath(task.edge.getChild(), path, task.statementNumber);
+        addPath(task.edge.getChild(), path, task.statementNumber, task.pathCount);
       }
     }
     return Promise.done();
@@ -195,7 +235,7 @@ final class DeleteProbe {
 
   private void addRemainder(Task task, @Nullable KeyRange remainder) {
     if (remainder != null) {
-      tasks.push(new Task(task.edge, task.parent, remainder, task.statementNumber));
+      tasks.push(new Task(task.edge, task.parent, remainder, task.statementNumber, task.pathCount));
     }
   }
 
@@ -207,9 +247,10 @@ final class DeleteProbe {
    * Returns whether {@code row} still has to be searched. It is searched again for an earlier
    * statement, for which fewer references are excused.
    */
-  private boolean markVisited(TableSchema table, Row row, int statementNumber) {
-    if (!isCyclic(table)) {
-      return true;
+  private boolean markVisited(Task task, Row row) {
+    int statementNumber = task.statementNumber;
+    if (!isCyclic(task.edge.getChild())) {
+      return task.pathCount <= MAX_UNCACHED_PATH_COUNT || cacheVisit(row, statementNumber);
     }
     if (statementNumbersByVisitedKey.size() >= MAX_VISITED_KEY_COUNT) {
       throw new SqlException(
@@ -225,6 +266,21 @@ final class DeleteProbe {
       visitedBytes += HEAP_BYTES_PER_VISITED_KEY + row.key().length;
       scope.buffer().checkCapacity(0, 0, visitedBytes);
     }
+    return true;
+  }
+
+  /** As {@link #markVisited}, but a row that was evicted is searched again. */
+  private boolean cacheVisit(Row row, int statementNumber) {
+    ByteBuffer key = ByteBuffer.wrap(row.key());
+    if (statementNumbersByCachedKey.getOrDefault(key, Integer.MAX_VALUE) <= statementNumber) {
+      return false;
+    }
+    if (cachedBytes > MAX_CACHED_BYTES) {
+      statementNumbersByCachedKey.clear();
+      cachedBytes = 0;
+    }
+    statementNumbersByCachedKey.put(key, statementNumber);
+    cachedBytes += HEAP_BYTES_PER_VISITED_KEY + row.key().length;
     return true;
   }
 }

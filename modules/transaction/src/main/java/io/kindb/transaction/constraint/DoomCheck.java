@@ -53,9 +53,16 @@ public final class DoomCheck {
   }
 
   private final WriteScope scope;
+  private final CheckGroup.@Nullable Member member;
 
   public DoomCheck(WriteScope scope) {
+    this(scope, null);
+  }
+
+  /** {@code member} is null unless this is one of the concurrent checks of a group. */
+  DoomCheck(WriteScope scope, CheckGroup.@Nullable Member member) {
     this.scope = scope;
+    this.member = member;
   }
 
   /**
@@ -94,8 +101,7 @@ public final class DoomCheck {
             .filter(row -> scope.buffer().findChange(row.key()) == null)
             .map(row -> describeDuplicate(table, row))
             .toList();
-    return graph
-        .load()
+    return loadGraph(graph)
         .then(_ -> requireSameKeys(storedRows, Reason.WRITE_CONFLICT))
         .then(
             _ -> {
@@ -152,8 +158,7 @@ public final class DoomCheck {
     if (parents.isEmpty()) {
       return Promise.failed(violation);
     }
-    return graph
-        .load()
+    return loadGraph(graph)
         .then(
             _ -> {
               RetryException retry = findDoom(parents).retry;
@@ -187,8 +192,7 @@ public final class DoomCheck {
         Edges.mayDeferRemoval(edge, behavior)
             ? NOT_DELETED
             : statementNumber + (behavior == DeleteBehavior.NO_ACTION ? 1 : 0);
-    return graph
-        .load()
+    return loadGraph(graph)
         .then(
             _ -> {
               for (int index = 0; index < children.size(); index++) {
@@ -218,8 +222,7 @@ public final class DoomCheck {
     AncestorGraph graph = createGraph();
     List<List<Node>> parentsByRow =
         rows.stream().map(row -> graph.addAncestors(table, row)).toList();
-    return graph
-        .load()
+    return loadGraph(graph)
         .map(
             _ ->
                 IntStream.range(0, rows.size())
@@ -243,8 +246,7 @@ public final class DoomCheck {
                     graph.addAncestors(
                         scope.schema().getTable(change.tableId()), requireNonNull(change.row())))
             .toList();
-    return graph
-        .load()
+    return loadGraph(graph)
         .map(
             _ ->
                 IntStream.range(0, items.size())
@@ -350,6 +352,10 @@ public final class DoomCheck {
 
   private AncestorGraph createGraph() {
     return new AncestorGraph(scope, Edge::mayCarryCascade);
+  }
+
+  private Promise<Unit> loadGraph(AncestorGraph graph) {
+    return member == null ? graph.load() : graph.load(member);
   }
 
   /** If the parent of a stored row is absent, that row has changed since it was read. */

@@ -8,7 +8,6 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
-import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.read.KeyRange;
 import io.kindb.runtime.Bytes;
@@ -73,10 +72,11 @@ final class RemovedKeyCheck {
 
   Promise<Unit> checkKeys() {
     if (removedKeys.isEmpty() || !request.isOptimistic()) {
-      return Parallel.forEach(removedKeys, this::checkKey);
+      return CheckGroup.checkItems(scope, removedKeys, this::checkKey);
     }
     NavigableSet<byte[]> replacedEntries = collectReplacedEntries();
-    return Parallel.forEach(removedKeys, key -> assumeNoChildren(key, replacedEntries));
+    return CheckGroup.checkItems(
+        scope, removedKeys, (key, member) -> assumeNoChildren(key, replacedEntries, member));
   }
 
   /** The row was not read, but its key is the prefix of its children's entries. */
@@ -136,10 +136,11 @@ final class RemovedKeyCheck {
   }
 
   /** Unless the transaction's own rows reference the key, a condition replaces the read. */
-  private Promise<Unit> assumeNoChildren(RemovedKey key, NavigableSet<byte[]> replacedEntries) {
+  private Promise<Unit> assumeNoChildren(
+      RemovedKey key, NavigableSet<byte[]> replacedEntries, CheckGroup.Member member) {
     KeyRange range = KeyRange.forPrefix(key.prefix, key.edge.getChild().getId());
     if (!scope.buffer().findChildren(key.edge, key.prefix).isEmpty()) {
-      return checkKey(key);
+      return checkKey(key, member);
     }
     plan.requireNoEntries(
         key.prefix, List.copyOf(replacedEntries.subSet(range.startKey(), range.endKey())));
@@ -149,7 +150,7 @@ final class RemovedKeyCheck {
   /**
    * The first page is judged alone, so that a refusal does not depend on the number of children.
    */
-  private Promise<Unit> checkKey(RemovedKey key) {
+  private Promise<Unit> checkKey(RemovedKey key, CheckGroup.Member member) {
 
     TableSchema childTable = key.edge.getChild();
     IndexSchema index = key.edge.getReverseIndex();
@@ -159,7 +160,7 @@ final class RemovedKeyCheck {
             firstPage ->
                 firstPage.getRemainder() == null
                     ? Promise.of(reader.holdRows(firstPage))
-                    : checkChildren(key, firstPage.getRows())
+                    : checkChildren(key, firstPage.getRows(), member)
                         .then(_ -> reader.matchPrefix(childTable, index, key.prefix)))
         .then(
             matches -> {
@@ -172,12 +173,13 @@ final class RemovedKeyCheck {
                     RetryException.Reason.CASCADE_RUNNING, matches.getTombstoneKey());
               }
               plan.requireNoOtherEntries(key.prefix, matches);
-              return checkChildren(key, matches.getRows())
+              return checkChildren(key, matches.getRows(), member)
                   .andFinally(() -> reader.releaseRows(matches));
             });
   }
 
-  private Promise<Unit> checkChildren(RemovedKey key, List<Row> children) {
+  private Promise<Unit> checkChildren(
+      RemovedKey key, List<Row> children, CheckGroup.Member member) {
     if (children.isEmpty()) {
       return Promise.done();
     }
@@ -196,7 +198,7 @@ final class RemovedKeyCheck {
       // Another transaction has added these children since the action was applied.
       return Promise.failed(new RetryException(RetryException.Reason.WRITE_CONFLICT));
     }
-    return new DoomCheck(scope)
+    return new DoomCheck(scope, member)
         .checkBlockers(
             key.edge,
             key.behavior,
@@ -206,7 +208,7 @@ final class RemovedKeyCheck {
         .then(
             unit ->
                 successor != null && request.isCommit()
-                    ? lockAncestors(key, successor)
+                    ? lockAncestors(key, successor, member)
                     : Promise.of(unit));
   }
 
@@ -269,10 +271,10 @@ final class RemovedKeyCheck {
   }
 
   /** The children move from one parent row to another, so I10 applies to both. */
-  private Promise<Unit> lockAncestors(RemovedKey key, Row successor) {
+  private Promise<Unit> lockAncestors(RemovedKey key, Row successor, CheckGroup.Member member) {
     AncestorGraph graph = AncestorCheck.createGraph(scope, request);
     graph.addAncestors(key.delta.table(), key.row);
     graph.addAncestors(key.delta.table(), successor);
-    return graph.load().then(_ -> AncestorCheck.lockNodes(graph, scope, plan));
+    return graph.load(member).then(_ -> AncestorCheck.lockNodes(graph, scope, plan));
   }
 }

@@ -111,12 +111,13 @@ final class UniqueCheck {
         .then(
             storedRows -> {
               Iterator<StoredRow> stored = storedRows.iterator();
-              return Parallel.forEach(
+              return CheckGroup.checkItems(
+                  scope,
                   claims,
-                  claim ->
+                  (claim, member) ->
                       claim.index == null
-                          ? checkPrimaryKey(claim, stored.next())
-                          : checkIndex(claim, claim.index));
+                          ? checkPrimaryKey(claim, stored.next(), member)
+                          : checkIndex(claim, claim.index, member));
             });
   }
 
@@ -149,24 +150,24 @@ final class UniqueCheck {
         : buffer.findRows(table, index, KeyRange.forPrefix(prefix, table.getId())).size();
   }
 
-  private Promise<Unit> checkPrimaryKey(Claim claim, StoredRow stored) {
+  private Promise<Unit> checkPrimaryKey(Claim claim, StoredRow stored, CheckGroup.Member member) {
     byte[] value = stored.value();
     if (value != null) {
-      return refuse(claim, claim.delta.table().getRowCodec().decodeRow(claim.key, value));
+      return refuse(claim, claim.delta.table().getRowCodec().decodeRow(claim.key, value), member);
     }
     return stored.tombstone()
         ? Promise.failed(new RetryException(Reason.CASCADE_RUNNING, claim.key))
         : Promise.done();
   }
 
-  private Promise<Unit> checkIndex(Claim claim, IndexSchema index) {
+  private Promise<Unit> checkIndex(Claim claim, IndexSchema index, CheckGroup.Member member) {
     return reader
         .matchPrefix(claim.delta.table(), index, claim.key)
         .then(
             matches -> {
               for (Row other : matches.getRows()) {
                 if (!Arrays.equals(other.key(), claim.row.key())) {
-                  return refuse(claim, other);
+                  return refuse(claim, other, member);
                 }
               }
               if (matches.getTombstoneKey() != null) {
@@ -177,7 +178,7 @@ final class UniqueCheck {
             });
   }
 
-  private Promise<Unit> refuse(Claim claim, Row holder) {
+  private Promise<Unit> refuse(Claim claim, Row holder, CheckGroup.Member member) {
     TableSchema table = claim.delta.table();
     SqlException violation = scope.errors().createDuplicateKey(table, claim.index, claim.row);
     if (holder.version() == 0) {
@@ -185,7 +186,7 @@ final class UniqueCheck {
     }
     return hasKeyAssumedAbsent(table, holder)
         ? Promise.failed(new RetryException(Reason.KEY_CONFLICT))
-        : new DoomCheck(scope).failUnlessDoomed(table, holder, violation);
+        : new DoomCheck(scope, member).failUnlessDoomed(table, holder, violation);
   }
 
   /** The new row hides a holder with its own primary key from the checks of its UNIQUE keys. */

@@ -288,6 +288,8 @@ final class StatementRun<T> {
     if (writeAttempt != null) {
       writeAttempt.undoWrites();
       writeAttempt.finish();
+      // Its commit conditions are not retained during the wait for the next attempt.
+      writeAttempt = null;
     }
     Promise<Unit> retried =
         failure instanceof RetryException retry
