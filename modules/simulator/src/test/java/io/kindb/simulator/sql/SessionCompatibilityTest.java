@@ -87,6 +87,17 @@ class SessionCompatibilityTest extends TwoSessionTestBase {
         .doesNotThrowAnyException();
   }
 
+  @Test
+  @ExpectedFailure("an array has no lower bound of its own, so the cast starts at 1")
+  void castOfIndexKeysKeepsTheirLowerBound() {
+    client.executeQuery("CREATE TABLE pairs (first int, second int, PRIMARY KEY (first, second))");
+
+    assertThat(
+            client.executeQuery(
+                "SELECT (indkey::int2[])[1] FROM pg_index WHERE indrelid = 'pairs'::regclass"))
+        .containsExactly(List.of("2"));
+  }
+
   private void executeWithLimit(String sql, int rowLimit) {
     client.prepare("", sql);
     client.session.bind("", "", new Object[0], new short[0]);
