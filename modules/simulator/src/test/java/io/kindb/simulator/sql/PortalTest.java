@@ -616,6 +616,20 @@ class PortalTest extends TwoSessionTestBase {
     assertThat(client.queryValue("SELECT currval('s')")).isEqualTo("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT nextval('s') % 3 FROM generate_series(1, 20)",
+        "SELECT nextval('s') % 3 FROM generate_series(1, 20) UNION SELECT 0"
+      })
+  void rowLimitDrawsAllSequenceValuesBelowDistinct(String query) {
+    client.executeQuery("CREATE SEQUENCE s");
+    suspendPortal(query);
+
+    assertThat(client.queryValue("SELECT currval('s')")).isEqualTo("20");
+    assertThat(fetchIds("cursor", 0)).containsExactly("2", "0");
+  }
+
   @Test
   void rowLimitAppliesOnlyTheSettingsOfReturnedRows() {
     suspendPortal("SELECT set_config('app.job', g::text, false) FROM generate_series(1, 3) g");
