@@ -5,4 +5,4 @@
 - **Cause:** [Older definitions have the limits of a dump](bug-new-limits-refused-stored-definitions.md), but a default was printed, and converted to its column's type, with those of input.
 - **Fix:** An older literal default beyond those limits is printed as stored, marked as outdated in a dump, and converted under the older rules.
 - **Cost:** Planning parses an older JSON or `numeric[]` literal default once more. A default that computes a value beyond the limits is still refused, like any such value.
-- **Test:** `OutdatedDefinitionTest.defaultBeyondTheLimitsOfInputIsListedAndRestored` failed before the fix.
+- **Test:** `OutdatedDefinitionTest.defaultBeyondTheLimitsOfInputIsListedAndRestored` failed before the fix. `defaultRoundsATimestampBeyondItsRange` and `defaultComputesJsonBeyondTheNestingLimit` are expected failures.

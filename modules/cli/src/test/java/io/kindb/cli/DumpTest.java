@@ -196,6 +196,41 @@ class DumpTest {
         "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c'");
   }
 
+  @Test
+  void restoresOutdatedDefaultsThatNameARelation() throws Exception {
+    runSql(
+        """
+        CREATE TABLE t (id serial, a text, b text);
+        SET kindb.outdated_expressions = on;
+        ALTER TABLE t ALTER a SET DEFAULT substring('a12 ' || nextval('t_id_seq'), '^.*?([0-9]+)');
+        ALTER TABLE t ALTER b SET DEFAULT substring('t'::regclass::text || 34, '^.*?([0-9]+)')""");
+    restoreDump(createDump());
+    assertThat(queryValue("INSERT INTO t DEFAULT VALUES RETURNING a || b")).isEqualTo("1234");
+  }
+
+  @Test
+  void restoresOutdatedDefaultsBeyondTheDigitLimit() throws Exception {
+    runSql(
+        """
+        SET kindb.outdated_expressions = on;
+        CREATE TABLE t (a numeric[] DEFAULT '{%1$s0}', b numeric[] DEFAULT '{%1$s0}'::numeric[])"""
+            .formatted("1e131071,".repeat(8)));
+    assertSameAfterRestore("SELECT string_agg(adbin, ',' ORDER BY adnum) FROM pg_attrdef");
+    assertThat(queryValue("INSERT INTO t DEFAULT VALUES RETURNING cardinality(a) + cardinality(b)"))
+        .isEqualTo("18");
+  }
+
+  @Test
+  @ExpectedFailure("a restore evaluates each CHECK in UTC")
+  void restoresCheckThatDependsOnTheTimeZone() throws Exception {
+    runSql(
+        """
+        SET TimeZone = 'Asia/Tokyo';
+        CREATE TABLE t (a timestamptz, b date, CHECK (b = a::date));
+        INSERT INTO t VALUES ('2020-01-01 01:00', '2020-01-01')""");
+    assertSameAfterRestore("SELECT b FROM t");
+  }
+
   /** A node of 0.2.0 ignores kindb.dumping, and has no kindb.doomed_keys. */
   @Test
   void restoresOutdatedDefinitionsThatTheNodeDoesNotMark() throws Exception {

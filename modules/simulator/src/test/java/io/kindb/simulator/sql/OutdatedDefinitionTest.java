@@ -1,9 +1,12 @@
 package io.kindb.simulator.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kindb.sql.ddl.OutdatedDefinitions;
+import io.kindb.testing.ExpectedFailure;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +53,27 @@ class OutdatedDefinitionTest extends TwoSessionTestBase {
             .formatted(number));
 
     assertThat(client.queryValue(DEFAULT_QUERY)).endsWith(OutdatedDefinitions.MARKER);
+  }
+
+  @Test
+  @ExpectedFailure("each computed value of an assignment has the limits of input")
+  void defaultRoundsATimestampBeyondItsRange() {
+    assertOlderDefaultInserts("timestamp(0) DEFAULT '294276-12-31 23:59:59.999999'");
+  }
+
+  @Test
+  @ExpectedFailure("each computed value of an assignment has the limits of input")
+  void defaultComputesJsonBeyondTheNestingLimit() {
+    assertOlderDefaultInserts(
+        "json DEFAULT json_build_array('%s%s'::json)".formatted("[".repeat(500), "]".repeat(500)));
+  }
+
+  private void assertOlderDefaultInserts(String definition) {
+    client.executeQuery("SET kindb.outdated_expressions = on");
+    client.executeQuery("CREATE TABLE t (a %s)".formatted(definition));
+
+    assertThatCode(() -> other.executeQuery("INSERT INTO t DEFAULT VALUES"))
+        .doesNotThrowAnyException();
   }
 
   @ParameterizedTest
