@@ -31,8 +31,7 @@ The block now keeps the expressions, parameters and settings of each fill that r
 for the rows that other sessions have written since the first (`FillReplay`). It starts from the columns' initial values, so a fill need not be idempotent. No statement reads an older snapshot, as in the failed attempt below.
 
 The first version gave up if the table had buffered rows. The interleaving test found that a lock wait of 2 s is enough for that, and that such a fill reads the newest version of the awaited row. It now causes a replay at a new snapshot, even as the only fill.
-A replay at `COMMIT` alone would lock its rows for a whole scan if a `UNIQUE` or foreign key had been added since, so it precedes that statement.
-[Later regressions](bug-fill-replay-ran-under-a-later-catalog.md) narrowed its conditions.
+[Later regressions](bug-fill-replay-ran-under-a-later-catalog.md) narrowed its conditions, and [others](bug-fill-replay-ran-inside-a-block.md) restricted it to `COMMIT`.
 
 ## Still open
 

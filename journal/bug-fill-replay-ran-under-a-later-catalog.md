@@ -1,6 +1,7 @@
 # The replay of fills ran under a later catalog
 
 Found by two independent model testers (check of the fills; histories). Most cases were regressions of 2f4df85e, [the replay](bug-additive-block-sees-part-of-a-write.md).
+A [later fix](bug-fill-replay-ran-inside-a-block.md) removed the replays before `COMMIT`, and changed their tests.
 
 ## How it showed
 

@@ -62,13 +62,8 @@ class FillReplayTest {
         SECOND_FILL
             + "; SAVEPOINT s; ALTER TABLE tasks DROP first; ALTER TABLE tasks ADD UNIQUE (second); ROLLBACK TO s",
         SECOND_FILL + " WHERE project_id IN (0, 1); " + SECOND_FILL,
-        SECOND_FILL + "; ALTER TABLE tasks ADD CHECK (second <= first)",
-        SECOND_FILL + "; ALTER TABLE tasks ADD CHECK (id > 5) NOT VALID",
-        SECOND_FILL + "; ALTER TABLE tasks ADD FOREIGN KEY (first) REFERENCES projects NOT VALID",
-        SECOND_FILL + "; LOCK TABLE tasks; " + FIRST_FILL + " WHERE first = 0",
+        SECOND_FILL + "; ALTER TABLE tasks ADD CHECK (first >= 0); SAVEPOINT s; ROLLBACK TO s",
         "ALTER TABLE tasks ADD UNIQUE (id, first); " + SECOND_FILL,
-        SECOND_FILL
-            + "; CREATE TABLE scores (id int PRIMARY KEY); INSERT INTO scores SELECT generate_series(0, 200); ALTER TABLE tasks ADD FOREIGN KEY (first) REFERENCES scores",
         SECOND_FILL
             + "; SAVEPOINT s; ALTER TABLE tasks ADD third int; UPDATE tasks SET third = 1 / (first - 101); ROLLBACK TO s"
       })
@@ -80,19 +75,38 @@ class FillReplayTest {
     assertAllRowsAreFilled();
   }
 
-  /** A replay after these constraints would have to lock and buffer its rows. */
   @ParameterizedTest
-  @ValueSource(strings = {"UNIQUE (first)", "FOREIGN KEY (first) REFERENCES scores"})
-  void replayPrecedesAConstraintOnAFilledColumn(String constraint) {
-    migration.query(
-        BEGIN_BLOCK
-            + "CREATE TABLE scores (id int PRIMARY KEY); INSERT INTO scores SELECT generate_series(1, 200); "
-            + FIRST_FILL);
+  @ValueSource(
+      strings = {
+        "LOCK TABLE tasks; " + FIRST_FILL + " WHERE first = 0",
+        "ALTER TABLE tasks ADD CHECK (second <= first)",
+        "ALTER TABLE tasks ADD CHECK (id > 5) NOT VALID",
+        "ALTER TABLE tasks ADD FOREIGN KEY (first) REFERENCES projects NOT VALID",
+        "CREATE TABLE scores (id int PRIMARY KEY); INSERT INTO scores SELECT generate_series(0, 200); ALTER TABLE tasks ADD FOREIGN KEY (first) REFERENCES scores"
+      })
+  @ExpectedFailure("the ending excludes the replay, or validates the rows before it")
+  void writeBetweenTwoFillsReachesBothBeforeALockOrConstraint(String ending) {
+    migration.query(BEGIN_BLOCK + FIRST_FILL);
+    other.query(WRITES);
+    SqlResult result = migration.awaitResult(SECOND_FILL + "; " + ending + "; COMMIT");
+    migration.query("ROLLBACK");
+
+    assertThat(result.getSqlState())
+        .isNotIn(SqlState.SERIALIZATION_FAILURE, SqlState.CHECK_VIOLATION);
+    assertAllRowsAreFilled();
+  }
+
+  @Test
+  @ExpectedFailure("the key is validated before the replay fills the inserted rows")
+  void uniqueKeyOnAFilledColumnAcceptsInsertedRows() {
+    migration.query(BEGIN_BLOCK + FIRST_FILL);
     other.query(WRITES + "; INSERT INTO tasks VALUES (101, 0, 103)");
-    migration.query("%s; ALTER TABLE tasks ADD %s".formatted(SECOND_FILL, constraint));
+    SqlResult result =
+        migration.awaitResult(SECOND_FILL + "; ALTER TABLE tasks ADD UNIQUE (first)");
     other.query("SELECT FROM tasks FOR UPDATE NOWAIT");
     migration.query("COMMIT");
 
+    assertThat(result.getSqlState()).isNotEqualTo(SqlState.UNIQUE_VIOLATION);
     assertThat(other.query("SELECT count(*) FROM tasks WHERE first = points AND second = points"))
         .containsExactly(List.of(102L));
   }
@@ -273,6 +287,8 @@ class FillReplayTest {
           ALTER TABLE tasks ALTER first SET NOT NULL                | NULL | ALTER TABLE tasks ALTER first DROP NOT NULL
           SELECT 1                                                  | 101  | ALTER TABLE tasks ADD CHECK (first <= 100) NOT VALID
           SELECT count(*) FROM projects                             | 101  | SELECT 1
+          SELECT 1 | 2   | ALTER TABLE tasks ADD CONSTRAINT k UNIQUE (first); ALTER TABLE tasks DROP CONSTRAINT k
+          SELECT 1 | 101 | ALTER TABLE tasks ADD CONSTRAINT k CHECK (first = id); ALTER TABLE tasks DROP CONSTRAINT k
           """)
   void writeThatCannotPrecedeTheBlockReachesNoFill(
       String beforeFills, String points, String betweenFills) {
@@ -297,7 +313,7 @@ class FillReplayTest {
   }
 
   @Test
-  void replayPrecedesTheDropOfACheck() {
+  void fillsAreComparedAfterTheDropOfACheck() {
     migration.query(
         BEGIN_BLOCK + "ALTER TABLE tasks ADD CONSTRAINT low CHECK (first <= 100); " + FIRST_FILL);
     other.query(WRITES);
@@ -308,19 +324,79 @@ class FillReplayTest {
     migration.query("ROLLBACK");
   }
 
-  /** The replay omits the dropped column, and the query excludes another replay. */
   @Test
-  void incompleteReplayFailsTheCommit() {
+  void columnThatARollbackRestoresAgreesWithTheOthers() {
     migration.query(
         BEGIN_BLOCK + "ALTER TABLE tasks ADD third int; " + FIRST_FILL + ", third = points");
     other.query("UPDATE tasks SET points = 101 WHERE id = 1");
     migration.query(
         """
         UPDATE tasks SET second = id; SAVEPOINT s; ALTER TABLE tasks DROP first;
-        ALTER TABLE tasks ADD UNIQUE (third); ROLLBACK TO s; SELECT count(*) FROM tasks""");
+        ALTER TABLE tasks ADD UNIQUE (third); ROLLBACK TO s; SELECT count(*) FROM tasks; COMMIT""");
 
-    assertThat(migration.awaitResult("COMMIT").getSqlState())
-        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(other.query("SELECT first, third FROM tasks WHERE id = 1")).hasToString("[[1, 1]]");
+  }
+
+  /** With {@code divisor} 0, the first attempt fails after it has filled task 2. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, ALTER TABLE tasks ADD CHECK (first >= 0), UPDATE tasks SET second = 4 WHERE id = 4",
+    "0, SELECT 1, SELECT 1"
+  })
+  void rowThatEntersAndLeavesAnIndexRangeAgreesWithTheOthers(
+      int divisor, String betweenWrites, String ending) {
+    migration.query(
+        "CREATE TABLE rates (id int PRIMARY KEY, divisor int); INSERT INTO rates VALUES (1, 1)");
+    migration.query(
+        BEGIN_BLOCK
+            + "ALTER TABLE rates ADD rate int; UPDATE rates SET rate = 1 / divisor; UPDATE tasks SET first = 1 WHERE project_id = 1");
+    other.query(
+        "UPDATE tasks SET project_id = 1 WHERE id = 2; UPDATE rates SET divisor = " + divisor);
+    migration.query(SECOND_FILL + " WHERE id = 3; " + betweenWrites);
+    other.query("UPDATE tasks SET project_id = 9 WHERE id < 3; UPDATE rates SET divisor = 1");
+    migration.query(ending + "; COMMIT");
+
+    assertThat(other.query("SELECT DISTINCT first FROM tasks WHERE id < 3")).hasSize(1);
+  }
+
+  @Test
+  void writeThatAReadBeforeTheFirstDdlMissedReachesNoFill() {
+    migration.query("CREATE TABLE awards (points int)");
+    migration.query(
+        "BEGIN; INSERT INTO awards SELECT points FROM tasks WHERE id = 1; ALTER TABLE tasks ADD first int, ADD second int; "
+            + FIRST_FILL);
+    other.query("UPDATE tasks SET points = 101 WHERE id = 1");
+    migration.query("UPDATE tasks SET second = id; COMMIT");
+
+    assertThat(other.query("SELECT first, awards.points FROM tasks, awards WHERE id = 1"))
+        .hasToString("[[1, 1]]");
+  }
+
+  @Test
+  void fillWithAJoinAfterAConstraintAgreesWithTheFirstFill() {
+    migration.query(BEGIN_BLOCK + FIRST_FILL);
+    other.query("UPDATE tasks SET points = 101 WHERE id = 1");
+    migration.query("UPDATE tasks SET second = 0; ALTER TABLE tasks ALTER second SET NOT NULL");
+    other.query("UPDATE tasks SET points = 1, project_id = 2 WHERE id = 1");
+    migration.query(
+        "UPDATE tasks SET second = p.id FROM projects p WHERE p.id = project_id; COMMIT");
+
+    assertThat(other.query("SELECT first, second FROM tasks WHERE id = 1")).hasToString("[[1, 2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FOREIGN KEY (first) REFERENCES projects; SAVEPOINT s; ROLLBACK TO s",
+        "CHECK (first >= 0); SELECT count(*) FROM tasks"
+      })
+  void statementAfterAConstraintDoesNotFailTheCommit(String ending) {
+    migration.query(BEGIN_BLOCK + FIRST_FILL + " WHERE id = 1");
+    other.query("UPDATE tasks SET points = 7 WHERE id = 1");
+    migration.query(SECOND_FILL + " WHERE first > 5; ALTER TABLE tasks ADD " + ending + "; COMMIT");
+
+    assertThat(other.query("SELECT first, second FROM tasks WHERE id = 1").toString())
+        .isIn("[[1, null]]", "[[7, 7]]");
   }
 
   @Test

@@ -96,18 +96,13 @@ public interface SchemaStaging {
 
   /**
    * Gives the fills of an additive block the results of one snapshot, if they can be evaluated
-   * again. Precedes {@link #checkDerivations}, which then has nothing to compare.
+   * again. Precedes {@link #checkDerivations}, which then has nothing to compare. No statement may
+   * follow, and a failure must end the transaction.
    */
   Promise<Unit> replayFills(StatementSettings settings);
 
-  /** Returns whether the fills have read several snapshots, and can safely be evaluated again. */
-  boolean needsReplay();
-
-  /**
-   * Returns whether {@link #replayFills} must precede a change that locks a filled table, changes
-   * its constraints or excludes a later replay. Requires {@link #needsReplay}.
-   */
-  boolean needsReplayBefore(Catalog nextCatalog, List<Integer> lockedTableIds);
+  /** Must immediately precede the {@link #setCatalog} of a ROLLBACK TO. */
+  void prepareReversal();
 
   /**
    * Fails with SQLSTATE 40001 if two fills or two copies have used different values of one table.

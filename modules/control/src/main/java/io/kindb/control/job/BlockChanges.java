@@ -114,6 +114,7 @@ final class BlockChanges implements StagedChanges {
               history.subList(savepoint, history.size()).clear();
               history.add(restored);
               lastIsSavepoint = true;
+              staging.prepareReversal();
               return setCatalog(restored.view());
             });
   }
@@ -178,7 +179,6 @@ final class BlockChanges implements StagedChanges {
     var stage = createStage(history.getLast(), change, settings);
     return staging
         .expandDeletes(stage.listChangedTableIds(), settings.cancellation())
-        .then(_ -> needsReplayBefore(change, settings) ? replayFills(settings) : Promise.done())
         .then(
             _ -> {
               StatementStage.Plan plan =
@@ -196,17 +196,6 @@ final class BlockChanges implements StagedChanges {
                       _ ->
                           staging.runValidation(() -> runLocalWorks(plan, previousView, settings)));
             });
-  }
-
-  private boolean needsReplayBefore(SchemaChange change, StatementSettings settings) {
-    if (!staging.needsReplay()) {
-      return false;
-    }
-    StagedCatalog next =
-        createStage(history.getLast(), change, settings)
-            .planStatement(staging.listWrittenTableIds(), renamer)
-            .staged();
-    return next.additive() && staging.needsReplayBefore(next.view(), change.lockedTableIds());
   }
 
   /** Any other block fails at its commit if another session has written a filled table. */

@@ -3,6 +3,7 @@ package io.kindb.transaction.execution;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ElementState;
+import io.kindb.catalog.Index;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
@@ -20,9 +21,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fills of a block for {@link FillReplay}, for as long as they are its only reads of its {@link
- * CopySources}, each has a {@link RowFormula}, and none follows a read of another table. After any
- * other read, values may have left the table, and no replay could correct those.
+ * The fills of a block for {@link FillReplay}, for as long as they are its only reads of existing
+ * tables, and each has a {@link RowFormula}. Any other read keeps its own snapshot, so a replay
+ * could move the fills to the other side of a concurrent write.
  */
 final class FillHistory {
   /** A cluster runs one schema change at a time, so this memory is not reserved. */
@@ -45,9 +46,11 @@ final class FillHistory {
 
     private final int baseColumnCount;
 
-    // The constraints that have applied to some fill.
+    // The constraints that have existed at any time since the first fill.
     private final Set<Integer> checkIds = new TreeSet<>();
     private final Set<Integer> notNullColumnIds = new TreeSet<>();
+    private final Set<Integer> uniqueIndexIds = new TreeSet<>();
+    private final Set<Integer> foreignKeyIds = new TreeSet<>();
 
     /** The checks that precede the first fill. */
     private final List<Integer> initialCheckIds;
@@ -72,8 +75,17 @@ final class FillHistory {
           && !hasKeyOnAddedColumn(table)
           && listCheckIds(definition).containsAll(checkIds)
           && listNotNullColumnIds(definition).containsAll(notNullColumnIds)
+          && listUniqueIndexIds(definition).containsAll(uniqueIndexIds)
+          && listForeignKeyIds(table).containsAll(foreignKeyIds)
           && definition.checks().stream()
               .allMatch(check -> check.validated() || initialCheckIds.contains(check.id()));
+    }
+
+    private void recordConstraints(TableSchema table) {
+      checkIds.addAll(listCheckIds(table.getTable()));
+      notNullColumnIds.addAll(listNotNullColumnIds(table.getTable()));
+      uniqueIndexIds.addAll(listUniqueIndexIds(table.getTable()));
+      foreignKeyIds.addAll(listForeignKeyIds(table));
     }
 
     private boolean hasKeyOnAddedColumn(TableSchema table) {
@@ -108,15 +120,18 @@ final class FillHistory {
   private long formulaBytes;
   private boolean isDiscarded;
   private boolean isReplayed;
-  private boolean hasOtherRead;
-  private boolean hasReplayWrite;
-  private boolean isReplayIncomplete;
 
-  /** Returns whether both definitions have the same CHECK and NOT NULL constraints. */
-  static boolean haveEqualConstraints(Table table, Table next) {
-    return table.checks().equals(next.checks())
-        && table.columns().stream()
-            .allMatch(column -> column.notNull() == next.columns().get(column.id()).notNull());
+  private static List<Integer> listUniqueIndexIds(Table table) {
+    return table.indexes().stream()
+        .filter(index -> index.kind() == Index.Kind.UNIQUE)
+        .map(Index::id)
+        .toList();
+  }
+
+  private static List<Integer> listForeignKeyIds(TableSchema table) {
+    return Stream.concat(table.getParentEdges().stream(), table.getChildEdges().stream())
+        .map(edge -> edge.getForeignKey().id())
+        .toList();
   }
 
   private static List<Integer> listCheckIds(Table table) {
@@ -142,16 +157,13 @@ final class FillHistory {
       Fill fill,
       FillScope scope,
       @Nullable Snapshot snapshot) {
-    if (isDiscarded || hasOtherRead) {
-      discardFills();
+    if (isDiscarded) {
       return;
     }
     TableFills tableFills =
         fillsByTableId.computeIfAbsent(
             table.getId(), _ -> new TableFills(table.getTable(), base.getTable().columns().size()));
-    tableFills.checkIds.addAll(listCheckIds(table.getTable()));
-    tableFills.notNullColumnIds.addAll(listNotNullColumnIds(table.getTable()));
-    isReplayed = false;
+    tableFills.recordConstraints(table);
     tableFills.fills.add(fill);
     tableFills.scope.addScope(scope);
     @Nullable Object[] initialValues = table.getRowCodec().resizeValues(new Object[0]);
@@ -163,58 +175,49 @@ final class FillHistory {
     releaseSnapshot();
     lastSnapshot = snapshot == null ? null : snapshot.createCopy();
     formulaBytes += fill.formula.estimateBytes();
-    long scopeBytes = listTables().stream().mapToLong(fills -> fills.scope.getSizeBytes()).sum();
-    if (tableFills.hasKeyOnAddedColumn(table)
-        || countFills() > MAX_FILL_COUNT
-        || formulaBytes + scopeBytes > MAX_BYTES) {
+    if (tableFills.hasKeyOnAddedColumn(table) || exceedsLimits()) {
       discardFills();
     }
   }
 
-  /** Notes a read of an existing table that the block has not altered. */
-  void recordOtherRead() {
-    hasOtherRead = true;
+  /** If this returns true, a {@link FillScope} may have omitted entries. */
+  boolean exceedsLimits() {
+    long scopeBytes = listTables().stream().mapToLong(fills -> fills.scope.getSizeBytes()).sum();
+    return countFills() > MAX_FILL_COUNT || formulaBytes + scopeBytes > MAX_BYTES;
   }
 
   /**
-   * Follows a change of the block's catalog. The actions of a foreign key on an added column stay
-   * in effect after its drop, so no later replay is safe.
+   * Follows a change of the block's catalog. The validation and the referential actions of a
+   * constraint stay in effect after its drop, and a replay would repeat neither.
    */
   void recordCatalog(Schema schema) {
-    if (listTables().stream()
-        .anyMatch(
-            fills -> {
-              TableSchema table = schema.findTable(fills.tableId);
-              return table != null && fills.hasKeyOnAddedColumn(table);
-            })) {
-      excludeReplays();
+    for (TableFills fills : listTables()) {
+      TableSchema table = schema.findTable(fills.tableId);
+      if (table != null) {
+        fills.recordConstraints(table);
+      }
     }
   }
 
-  /** Follows a ROLLBACK TO, which may undo a replay's rows, or restore a column that it omitted. */
-  void recordRollback() {
-    isReplayed = false;
-    isReplayIncomplete = hasReplayWrite;
-  }
-
-  /** Must precede each write of a replay. */
-  void recordReplayWrite() {
-    hasReplayWrite = true;
-    isReplayIncomplete = true;
+  /**
+   * Precedes a ROLLBACK TO, which undoes the validation of the unique keys that it removes from
+   * {@code schema}. The next {@link #recordCatalog} records the remaining keys again.
+   */
+  void prepareReversal(Schema schema) {
+    for (TableFills fills : listTables()) {
+      TableSchema table = schema.findTable(fills.tableId);
+      if (table != null) {
+        listUniqueIndexIds(table.getTable()).forEach(fills.uniqueIndexIds::remove);
+      }
+    }
   }
 
   void recordReplayEnd() {
     isReplayed = true;
-    isReplayIncomplete = false;
   }
 
   /** Follows a statement that no replay covers, and excludes one for the rest of the block. */
   void discardFills() {
-    isReplayed = false;
-    excludeReplays();
-  }
-
-  private void excludeReplays() {
     isDiscarded = true;
     fillsByTableId.clear();
     releaseSnapshot();
@@ -228,16 +231,6 @@ final class FillHistory {
   /** Returns whether the rows have the results of a replay of all fills. */
   boolean isReplayed() {
     return isReplayed;
-  }
-
-  /** Returns whether only some rows or columns may have the results of a replay. */
-  boolean isReplayIncomplete() {
-    return isReplayIncomplete;
-  }
-
-  /** Returns false if a replay would need a snapshot later than a read of another table. */
-  boolean hasReplaySnapshot() {
-    return lastSnapshot != null || !hasOtherRead;
   }
 
   /**

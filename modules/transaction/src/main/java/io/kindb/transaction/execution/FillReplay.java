@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives all fills of a block the results that they would have had at one snapshot. Each transaction
- * of another session then precedes or follows the whole block.
+ * of another session then precedes or follows the whole block. It runs only at COMMIT, when all
+ * statements of the block are known.
  *
  * <p>Every fill has read the same version of a row that no other session has written between the
  * first read of its table and that snapshot. For any other row, the fills are evaluated again in
@@ -45,6 +46,7 @@ final class FillReplay {
   private final CopySources sources;
   private final StatementSettings settings;
   private final Function<@Nullable Snapshot, KeyReader> readerFactory;
+  private boolean hasStoredRows;
 
   /** {@code readerFactory} reads at a snapshot or, for null, the newest rows. */
   FillReplay(
@@ -57,8 +59,18 @@ final class FillReplay {
     sources = state.getTransactionSchema().getCopySources();
   }
 
+  /** A replay that exceeds the size limit before it has changed any row is omitted. */
   Promise<Unit> execute() {
-    return runAttempt(1);
+    int bufferSize = state.getBuffer().getSize();
+    return runAttempt(1)
+        .recover(
+            failure ->
+                failure instanceof SqlException error
+                        && error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+                        && !hasStoredRows
+                        && state.getBuffer().getSize() == bufferSize
+                    ? Promise.done()
+                    : Promise.failed(failure));
   }
 
   private Promise<Unit> runAttempt(int attemptNumber) {
@@ -74,14 +86,7 @@ final class FillReplay {
               if (!(failure instanceof SqlException error) || !dependsOnSnapshot(error)) {
                 return Promise.failed(failure);
               }
-              if (!sources.getFillHistory().hasReplaySnapshot()) {
-                // Without its snapshot the block is compared instead, and fails if rows were
-                // written.
-                return error.getSqlState() == SqlState.SERIALIZATION_FAILURE
-                    ? Promise.done()
-                    : Promise.failed(convertError(error));
-              }
-              return attemptNumber < MAX_ATTEMPT_COUNT
+              return attemptNumber < MAX_ATTEMPT_COUNT && !sources.getFillHistory().exceedsLimits()
                   ? runAttempt(attemptNumber + 1)
                   : Promise.failed(convertError(error));
             });
@@ -148,6 +153,7 @@ final class FillReplay {
       if (formulas.isEmpty()) {
         return Promise.done();
       }
+      List<byte[]> rowKeys = fills.scope.listKeys();
       KeyReader keys = readerFactory.apply(snapshot);
       var reader = new RowReader(keys, state.getBuffer(), 0);
       return runInOrder(
@@ -157,7 +163,7 @@ final class FillReplay {
                   TableScan.visitVersions(
                       keys,
                       table,
-                      fills.scope.listKeys(),
+                      rowKeys,
                       rows -> replayRows(rows.stream().filter(Objects::nonNull).toList())));
     }
 
@@ -225,10 +231,12 @@ final class FillReplay {
     }
 
     private Promise<Unit> writeRows(List<Row> rows, List<@Nullable Object[]> values) {
-      sources.getFillHistory().recordReplayWrite();
+      // A later attempt must find these rows even if they have left the range of an index.
+      rows.forEach(row -> fills.scope.addKey(row.key()));
       if (!state.getTransactionSchema().canStoreColumns(table, columnIds::get)) {
         return bufferRows(rows, values, IntStream.range(0, rows.size()).boxed().toList());
       }
+      hasStoredRows = true;
       return new StoredColumnFill(
               state, statement, table, columnIds::get, false, settings.cancellation())
           .writeRows(rows, values, /* readsMore= */ true)

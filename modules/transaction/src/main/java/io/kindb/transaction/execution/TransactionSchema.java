@@ -8,7 +8,6 @@ import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
@@ -86,6 +85,7 @@ final class TransactionSchema implements SchemaStaging {
   private @Nullable CopySources copySources;
   private @Nullable EarlierReferences earlierReferences;
   private boolean validating;
+  private boolean hasReadBeforeStaging;
 
   /** For a batch of a block's {@link ColumnFill}, that block's version; otherwise 0. */
   private long blockVersion;
@@ -189,8 +189,10 @@ final class TransactionSchema implements SchemaStaging {
 
   /** Notes a statement's read of a table for which {@link #isCopySource} is false. */
   void recordOtherRead(int tableId) {
-    if (base != null && !validating && base.findTable(tableId) != null) {
-      getCopySources().getFillHistory().recordOtherRead();
+    if (base == null) {
+      hasReadBeforeStaging = true;
+    } else if (!validating && base.findTable(tableId) != null) {
+      getCopySources().getFillHistory().discardFills();
     }
   }
 
@@ -290,7 +292,6 @@ final class TransactionSchema implements SchemaStaging {
   void recordRollback(int bufferSize) {
     if (copySources != null) {
       copySources.getDerivations().discardCopiesAfter(bufferSize);
-      copySources.getFillHistory().recordRollback();
     }
   }
 
@@ -302,30 +303,17 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   @Override
-  public boolean needsReplayBefore(Catalog nextCatalog, List<Integer> lockedTableIds) {
-    Schema next = compileCatalog(nextCatalog, Set.of());
-    return getCopySources().getFillHistory().listTables().stream()
-        .anyMatch(
-            fills -> {
-              TableSchema table = getCurrent().getTable(fills.tableId);
-              TableSchema nextTable = next.findTable(fills.tableId);
-              return lockedTableIds.contains(fills.tableId)
-                  || nextTable == null
-                  || !fills.canReplayIn(next)
-                  || !FillHistory.haveEqualConstraints(table.getTable(), nextTable.getTable())
-                  || (canStoreColumns(table, fills::assignsColumn)
-                      && !canStoreColumns(nextTable, fills::assignsColumn));
-            });
+  public void prepareReversal() {
+    FillHistory history = getCopySources().getFillHistory();
+    if (!history.listTables().isEmpty()) {
+      history.prepareReversal(getCurrent());
+    }
   }
 
-  @Override
-  public boolean needsReplay() {
+  private boolean needsReplay() {
     FillHistory history = getCopySources().getFillHistory();
-    return !history.isReplayed()
-        && history.hasSeveralSnapshots()
-        && history.hasReplaySnapshot()
-        && history.listTables().stream()
-            .allMatch(fills -> isWritableByOthers(fills.tableId) && fills.canReplayIn(getCurrent()))
+    return history.hasSeveralSnapshots()
+        && history.listTables().stream().allMatch(fills -> fills.canReplayIn(getCurrent()))
         && writesOnlyAddedColumns();
   }
 
@@ -344,14 +332,7 @@ final class TransactionSchema implements SchemaStaging {
 
   @Override
   public Promise<Unit> checkDerivations(Cancellation cancellation) {
-    FillHistory history = getCopySources().getFillHistory();
-    if (history.isReplayIncomplete()) {
-      return Promise.failed(
-          new SqlException(
-              SqlState.SERIALIZATION_FAILURE,
-              "could not fill all rows that other sessions wrote during this transaction"));
-    }
-    if (history.isReplayed()) {
+    if (getCopySources().getFillHistory().isReplayed()) {
       return Promise.done();
     }
     Derivations derivations = getCopySources().getDerivations();
@@ -438,6 +419,9 @@ final class TransactionSchema implements SchemaStaging {
     base = schema;
     earlierReferences = new EarlierReferences();
     copySources = new CopySources(Row.generateStamp(state.getGateway().loop().getRandom()));
+    if (hasReadBeforeStaging) {
+      copySources.getFillHistory().discardFills();
+    }
   }
 
   @Override
