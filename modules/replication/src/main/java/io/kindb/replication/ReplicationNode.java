@@ -5,6 +5,7 @@ import io.kindb.replication.host.LoopHost;
 import io.kindb.replication.host.NodeServices;
 import io.kindb.replication.peer.PeerMonitor;
 import io.kindb.replication.snapshot.SnapshotFile;
+import io.kindb.replication.store.DivergenceMarkers;
 import io.kindb.replication.store.RecoveredStore;
 import io.kindb.replication.store.StampRenewer;
 import io.kindb.replication.store.StoreIdentity;
@@ -39,7 +40,15 @@ public final class ReplicationNode implements AutoCloseable {
       Consumer<InvalidStoreException> invalidStoreListener,
       RecoveredStore store) {
     this.invalidStoreListener = invalidStoreListener;
-    services = new NodeServices(runtime, storage, options, store.wal(), factory, this::invalidate);
+    services =
+        new NodeServices(
+            runtime,
+            storage,
+            options,
+            store.wal(),
+            new DivergenceMarkers(runtime.getDisk()),
+            factory,
+            this::invalidate);
     identity = store.identity();
     monitor = new PeerMonitor(runtime, options, store, this::invalidate);
     hosts =

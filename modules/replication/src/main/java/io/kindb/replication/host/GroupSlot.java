@@ -88,7 +88,8 @@ final class GroupSlot {
   boolean needsSnapshot(EntryId entryId) {
     return replica == null
         ? isRemoved()
-        : !replica.getLog().matchesEntry(entryId.term(), entryId.index());
+        : !replica.getRaft().isDiverged()
+            && !replica.getLog().matchesEntry(entryId.term(), entryId.index());
   }
 
   /** Returns whether a complete snapshot is newer than everything that the slot has known. */

@@ -3,6 +3,7 @@ package io.kindb.replication.host;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.StateMachine;
+import io.kindb.replication.store.DivergenceMarkers;
 import io.kindb.replication.wal.WriteAheadLog;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.storage.Storage;
@@ -14,6 +15,7 @@ public record NodeServices(
     Storage storage,
     ReplicationOptions options,
     WriteAheadLog wal,
+    DivergenceMarkers divergenceMarkers,
     StateMachine.Factory stateMachineFactory,
     Consumer<InvalidStoreException> invalidStoreListener) {
 

@@ -50,6 +50,19 @@ final class ReplicaEffects implements RaftContext {
   }
 
   @Override
+  public void persistDivergence() {
+    services
+        .loop
+        .executeBlocking(() -> services.node.divergenceMarkers().createMarker(groupId))
+        .onValue(_ -> {});
+  }
+
+  @Override
+  public boolean wasDivergedAtStart() {
+    return services.node.divergenceMarkers().wasMarkedAtStart(groupId);
+  }
+
+  @Override
   public boolean isDiskBacklogged() {
     return services.walWriter.isBacklogged();
   }

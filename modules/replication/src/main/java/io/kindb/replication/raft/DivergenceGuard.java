@@ -9,9 +9,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes a replica out of its group, until the node restarts, once a message proves that the members
- * disagree about what is committed. That follows only from a rollback of a store that nobody
- * detected. The replica keeps its data, and the node's other groups continue.
+ * Takes a replica out of its group once a message proves that the members disagree about what is
+ * committed. That follows only from a rollback of a store that nobody detected. The replica keeps
+ * its data, and the node's other groups continue.
+ *
+ * <p>The replica that detects the conflict records it durably, because a restarted log begins at
+ * its checkpoint and may no longer hold the conflicting entry. The members that it notifies stay
+ * out only until they restart, so they can serve their history while its node is stopped.
  */
 final class DivergenceGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(DivergenceGuard.class);
@@ -23,6 +27,13 @@ final class DivergenceGuard {
   DivergenceGuard(RaftState state) {
     this.state = state;
     log = state.log;
+    state.isDiverged = state.context.wasDivergedAtStart();
+    if (state.isDiverged) {
+      LOGGER.error(
+          "the replicas of groupId={} have diverged, and this one takes no further part: it"
+              + " detected the conflict before this start",
+          state.groupId);
+    }
   }
 
   /** Returns whether the replica may handle {@code message}. Otherwise it has diverged. */
@@ -47,6 +58,9 @@ final class DivergenceGuard {
         log.getEntryId(log.getCommitIndex()),
         log.getLastEntryId());
     state.isDiverged = true;
+    if (!(message instanceof Diverged)) {
+      state.context.persistDivergence();
+    }
     log.listMembers().stream().filter(id -> id != state.localNodeId).forEach(this::sendNotice);
     return false;
   }

@@ -16,6 +16,12 @@ public interface RaftContext {
 
   void persistVote(long term, int votedForNodeId);
 
+  /** Starts to record durably that this replica has detected a divergence. */
+  void persistDivergence();
+
+  /** Returns whether {@link #persistDivergence} completed in an earlier run of the node. */
+  boolean wasDivergedAtStart();
+
   /** Returns whether so much is waiting for the disk that the replica must not take on more. */
   boolean isDiskBacklogged();
 

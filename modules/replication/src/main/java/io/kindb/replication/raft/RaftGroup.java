@@ -110,6 +110,10 @@ public final class RaftGroup {
     return isVoter ? GroupStatus.Role.FOLLOWER : GroupStatus.Role.LEARNER;
   }
 
+  public boolean isDiverged() {
+    return state.isDiverged;
+  }
+
   /** Returns whether the log may lack entries that were lost when the store was restored. */
   public boolean isRestoreIncomplete() {
     return !restoreGuard.isSatisfiedBy(log.getLastEntryId());

@@ -114,6 +114,14 @@ final class ScriptedReplica implements RaftContext {
   }
 
   @Override
+  public void persistDivergence() {}
+
+  @Override
+  public boolean wasDivergedAtStart() {
+    return false;
+  }
+
+  @Override
   public boolean isDiskBacklogged() {
     return false;
   }

@@ -1,0 +1,120 @@
+package io.kindb.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.runtime.ClusterVersion;
+import io.kindb.testing.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Restarts after checkpoints have covered the entry at which node 2 diverged. */
+final class DivergedRestartTest {
+  private static final long ELECTION_TIMEOUT_MILLIS = 5_000;
+
+  private final TestCluster cluster =
+      TestCluster.createWithGroups(3, 3, 1, ReplicationOptions.DEFAULT);
+  private final TestNode reportingNode = cluster.getNode(2);
+
+  @Test
+  void groupRefusesAndKeepsBothHistoriesAfterARestart() {
+    reportDivergence();
+    long appliedIndex = reportingNode.getStatus(0).appliedIndex();
+
+    restartWithNodes(1, 2, 3);
+
+    assertThat(reportingNode.installedSnapshotCount).as("installedSnapshotCount").isZero();
+    assertThat(reportingNode.getStatus(0).appliedIndex()).isEqualTo(appliedIndex);
+    assertThat(cluster.findLeader(0)).isNull();
+    assertThat(cluster.nodes).allMatch(node -> node.isActive() && node.invalidStore == null);
+  }
+
+  @Test
+  void otherHistoryServesWithoutTheReportingNode() {
+    reportDivergence();
+    restartWithNodes(1, 2, 3);
+    restartWithNodes(1, 3);
+
+    cluster.write(0, 0);
+
+    assertThat(cluster.getHistory(0).getCommandCount()).isEqualTo(3);
+  }
+
+  @Test
+  void anotherGroupOfTheReportingNodeServesAfterARestart() {
+    reportDivergence();
+    cluster.nodes.forEach(node -> node.getHost(1).bootstrapGroup(1, List.of(1, 2), 2));
+    cluster.write(1, 0);
+    restartWithNodes(1, 2, 3);
+
+    cluster.write(1, 0);
+
+    assertThat(cluster.getHistory(1).getCommandCount()).isEqualTo(2);
+  }
+
+  @Test
+  void majorityThatDetectedTheConflictServesAfterItsMarkersAreDeleted() {
+    divergeReplicas();
+    awaitCheckpoint();
+    restartWithNodes(1, 2, 3);
+    restartWithNodes(1, 3);
+    assertThat(cluster.findLeader(0)).isNull();
+    killNodes();
+    for (int nodeId : List.of(1, 3)) {
+      cluster.getNode(nodeId).machine.getDisk().deleteFile("replication/diverged/0");
+    }
+    restartWithNodes(1, 3);
+
+    cluster.write(0, 0);
+
+    assertThat(cluster.getHistory(0).getCommandCount()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedFailure(
+      "a conflict that the leader has compacted before the first contact is not detected")
+  void groupRefusesIfTheHistoriesFirstMeetAfterACheckpoint() {
+    divergeReplicas();
+    restartWithNodes(1, 3);
+    awaitCheckpoint();
+
+    restartWithNodes(1, 2, 3);
+
+    assertThat(reportingNode.installedSnapshotCount).as("installedSnapshotCount").isZero();
+  }
+
+  private void divergeReplicas() {
+    cluster.nodes.forEach(node -> node.clusterVersion = ClusterVersion.LATEST);
+    var image = cluster.getNode(1).machine.copyDisk();
+    restartWithNodes(1, 2);
+    awaitCheckpoint();
+    killNodes();
+    cluster.getNode(1).machine.rollBackDisk(image);
+    reportingNode.machine.getDisk().deleteFile("replication/peers");
+    restartWithNodes(1, 3);
+    cluster.write(0, 0);
+  }
+
+  private void reportDivergence() {
+    divergeReplicas();
+    restartWithNodes(1, 3);
+    reportingNode.start();
+    awaitCheckpoint();
+    assertThat(cluster.findLeader(0)).as("leader after the conflict").isNull();
+  }
+
+  private void awaitCheckpoint() {
+    cluster.simulation.runFor(2 * cluster.options.checkpointIntervalMillis());
+  }
+
+  private void killNodes() {
+    cluster.nodes.stream().filter(TestNode::isActive).forEach(node -> node.machine.kill());
+  }
+
+  private void restartWithNodes(int... nodeIds) {
+    killNodes();
+    for (int nodeId : nodeIds) {
+      cluster.getNode(nodeId).start();
+    }
+    cluster.simulation.runFor(ELECTION_TIMEOUT_MILLIS);
+  }
+}
