@@ -22,6 +22,9 @@ public record Table(
     List<CheckConstraint> checks,
     ElementState state,
     @Since(3) @Nullable NamespaceKey customNamespace) {
+  /** With this prefix in a table's name, the operator accepts that its rows are incomplete. */
+  public static final String INCOMPLETE_NAME_PREFIX = "incomplete_";
+
   public Table {
     columns = SharedArrays.internColumns(columns);
     customNamespace = NamespaceKey.DEFAULT.equals(customNamespace) ? null : customNamespace;

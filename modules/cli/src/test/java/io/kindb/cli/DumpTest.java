@@ -33,6 +33,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Dumps of unusual databases, and under unusual conditions, from real nodes. */
@@ -281,6 +283,49 @@ class DumpTest {
           statement.execute(beginSql);
         };
     assertThat(createInterceptedDump(interceptor)).contains("-1\t7", "-2\t99");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CASCADE", "SET NULL", "NO ACTION"})
+  void restoresRowsWhoseParentsAreLost(String action) throws Exception {
+    runSql(LINKS.replace("CASCADE", action));
+    runSql("ALTER TABLE roots RENAME TO \"incomplete_Roots\"");
+    var output = new StringWriter();
+    Dump.writeDump(
+        () -> emulateValidatedKeys(Connection.class, cluster.connect(0)),
+        output,
+        (ThrowingConsumer<String>)
+            message -> {
+              if (message.contains("drop the foreign keys to it")) {
+                runSql("ALTER TABLE links DROP CONSTRAINT links_root_id_fkey");
+              }
+            });
+
+    restoreDump(output.toString());
+
+    assertThat(queryValue("SELECT array_agg(root_id ORDER BY id) FROM links")).isEqualTo("{99,7}");
+  }
+
+  @Test
+  void keepsKeyToAnIncompleteTableValidatedIfNoParentIsLost() throws Exception {
+    runSql(
+        """
+        CREATE TABLE incomplete_t (id integer PRIMARY KEY, a integer REFERENCES incomplete_t);
+        INSERT INTO incomplete_t VALUES (1, NULL), (2, 1)""");
+    assertSameAfterRestore("SELECT convalidated FROM pg_constraint WHERE contype = 'f'");
+  }
+
+  @Test
+  void omitsDoomedRowsOfAKeyToAnIncompleteTable() throws Exception {
+    runSql(
+        """
+        CREATE TABLE incomplete_roots (id integer PRIMARY KEY);
+        CREATE TABLE links (id integer PRIMARY KEY,
+          root_id integer REFERENCES incomplete_roots ON DELETE CASCADE)""");
+    restoreDump(createDumpAfterScript(START_CASCADE.replace("roots", "incomplete_roots"), 1));
+    assertThat(queryValue("SELECT count(*) FROM links")).isEqualTo("0");
+    assertThat(queryValue("SELECT convalidated FROM pg_constraint WHERE contype = 'f'"))
+        .isEqualTo("t");
   }
 
   @Test
@@ -657,6 +702,30 @@ class DumpTest {
             case Object other -> other;
             case null -> null;
           };
+        };
+    return createProxy(type, handler);
+  }
+
+  /**
+   * Returns a proxy of a connection or statement that reports each key as validated. Its dangling
+   * rows then look like those whose parents a partition has lost.
+   */
+  private static <T> T emulateValidatedKeys(Class<T> type, T target) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().startsWith("execute")) {
+            arguments[0] =
+                arguments[0]
+                    .toString()
+                    .replace("convalidated,", "true AS convalidated,")
+                    .replace(
+                        "pg_get_constraintdef(oid)",
+                        "replace(pg_get_constraintdef(oid), ' NOT VALID', '')");
+          }
+          Object result = invokeMethod(target, method, arguments);
+          return result instanceof Statement statement
+              ? emulateValidatedKeys(Statement.class, statement)
+              : result;
         };
     return createProxy(type, handler);
   }

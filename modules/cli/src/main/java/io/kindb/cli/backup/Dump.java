@@ -1,5 +1,6 @@
 package io.kindb.cli.backup;
 
+import io.kindb.catalog.Table;
 import io.kindb.sql.execution.CopyFrom;
 import java.io.IOException;
 import java.io.Writer;
@@ -7,6 +8,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -42,7 +44,29 @@ public final class Dump {
     snapshot = new SnapshotReader(connection);
     sequenceStatements = SequenceValues.listStatements(snapshot, source);
     schema = new SchemaReader(snapshot);
+    rejectLostParents();
     pendingDeletes = PendingDeletes.findDeletes(snapshot, schema.listReferences(), progress);
+  }
+
+  /**
+   * {@link PendingDeletes} cannot tell a parent that an incomplete table has lost from a deleted
+   * one. The error is retried, because a later snapshot may have no running cascade.
+   */
+  private void rejectLostParents() throws SQLException, IOException {
+    var finder = new OrphanFinder(snapshot, progress);
+    for (DumpReference reference : schema.listValidatedKeysToIncompleteTables()) {
+      var hasOrphans = new AtomicBoolean();
+      finder.findOrphans(reference, _ -> hasOrphans.set(true));
+      if (hasOrphans.get()) {
+        throw new SQLException(
+            "%s has rows without a parent in %s. If that table has lost rows, drop the foreign keys to it. Otherwise give it a name that does not start with \"%s\""
+                .formatted(
+                    reference.child().name(),
+                    reference.parent().name(),
+                    Table.INCOMPLETE_NAME_PREFIX),
+            "40001");
+      }
+    }
   }
 
   public static void writeDump(ConnectionSource source, Writer output, Consumer<String> log)

@@ -6,10 +6,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * A foreign key whose ON DELETE action is CASCADE or SET NULL. Columns are given by their indexes
- * in {@link DumpTable#columns}.
+ * A foreign key. Columns are given by their indexes in {@link DumpTable#columns}.
  *
- * @param nulledColumns the columns that SET NULL clears; empty for CASCADE
+ * @param nulledColumns the columns that SET NULL clears; empty for CASCADE, and unused for the
+ *     other actions
  * @param validated false under NOT VALID, when a row may reference a parent that never existed
  */
 record DumpReference(

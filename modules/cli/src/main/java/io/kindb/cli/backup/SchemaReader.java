@@ -2,6 +2,7 @@ package io.kindb.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Table;
 import io.kindb.sql.ddl.OutdatedDefinitions;
 import io.kindb.sql.ddl.RegclassConstants;
 import java.sql.ResultSet;
@@ -29,6 +30,9 @@ import java.util.stream.Stream;
 final class SchemaReader {
   private static final String TABLES_QUERY =
       "SELECT oid, oid::regclass::text FROM pg_catalog.pg_class WHERE relkind = 'r'";
+
+  private static final String INCOMPLETE_TABLES_QUERY =
+      TABLES_QUERY + " AND relname ~ '^" + Table.INCOMPLETE_NAME_PREFIX + "'";
 
   private static final String SCHEMAS_QUERY =
       """
@@ -156,6 +160,14 @@ final class SchemaReader {
     return oldestKeysByEdge.values().stream()
         .filter(key -> key.action().equals("c") || key.action().equals("n"))
         .map(key -> key.reference().withValidated(validatedEdges.contains(key.edge())))
+        .toList();
+  }
+
+  /** Includes the keys with any ON DELETE action. */
+  List<DumpReference> listValidatedKeysToIncompleteTables() throws SQLException {
+    List<Long> tableOids = snapshot.queryRows(INCOMPLETE_TABLES_QUERY, row -> row.getLong(1));
+    return snapshot.queryRows(REFERENCES_QUERY, this::readReference).stream()
+        .filter(reference -> reference.validated() && tableOids.contains(reference.parent().oid()))
         .toList();
   }
 

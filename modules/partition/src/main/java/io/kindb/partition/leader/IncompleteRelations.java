@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The relations of one catalog that a partition refuses because of {@link Fence#incompleteIds}. */
 final class IncompleteRelations {
-  /** With this prefix in a table's name, the operator accepts that its rows are incomplete. */
-  private static final String READABLE_TABLE_PREFIX = "incomplete_";
-
   private final long catalogVersion;
   private final List<Fence.IdRange> ranges;
   private final Map<Integer, String> readCausesById = new TreeMap<>();
@@ -63,7 +60,7 @@ final class IncompleteRelations {
   private void addTable(Table table) {
     if (isIncomplete(table.id())) {
       addCause(table.id(), "table \"%s\"".formatted(table.name()));
-      if (table.name().startsWith(READABLE_TABLE_PREFIX)) {
+      if (table.name().startsWith(Table.INCOMPLETE_NAME_PREFIX)) {
         readCausesById.remove(table.id());
       }
     }
