@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -484,6 +485,18 @@ class RowLockRecheckTest extends RowLockTestBase {
 
     assertThat(format(awaitUnblocked(waiter))).isEqualTo("40001");
     assertThat(client.query("SELECT FROM projects WHERE code = 31")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure("the update replaces the key stamp, which identifies the source of the copy")
+  void waiterFindsARewrittenRowWhoseReferenceHasChanged() {
+    client.query("BEGIN; SELECT FROM tasks WHERE id = 11 FOR UPDATE");
+    var waiter = startBlocked(otherClient, "UPDATE tasks SET state = 1 WHERE id IN (11, 12)");
+    thirdClient.query(
+        "ALTER TABLE tasks ALTER state TYPE numeric; UPDATE tasks SET project_id = 2 WHERE id = 12");
+    client.query("ROLLBACK");
+
+    assertThat(format(awaitUnblocked(waiter))).isEqualTo("UPDATE 2");
   }
 
   /** Returns the result of {@code statement}, during whose wait a column is added. */

@@ -132,8 +132,8 @@ class TableLockTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"COMMIT, false", "ROLLBACK, true"})
-  void commitWithoutWritesWaitsForTheLock(String end, boolean commits) {
+  @CsvSource({"COMMIT, 40001", "ROLLBACK, COMMIT"})
+  void commitWithoutWritesWaitsForTheLock(String end, String expectedResult) {
     other.query("BEGIN; SELECT FROM projects WHERE id = 1 FOR UPDATE");
     locker.query("BEGIN; LOCK TABLE projects");
     Promise<SqlResult> commit = other.execute("COMMIT");
@@ -142,7 +142,7 @@ class TableLockTest {
 
     locker.query(end);
 
-    assertThat(simulation.await(commit).error() == null).isEqualTo(commits);
+    assertThat(RowLockTestBase.format(simulation.await(commit))).isEqualTo(expectedResult);
   }
 
   @Test

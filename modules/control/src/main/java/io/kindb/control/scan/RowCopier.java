@@ -177,7 +177,9 @@ final class RowCopier implements PageProcessor {
     // Only a row with column stamps stores it apart from the creation stamp.
     var copy =
         new Row(row.key(), 0, sourceStamp, row.creationStamp(), new long[values.length], values);
-    return new PutRow(copy.key(), target.getRowCodec().encodePayload(copy));
+    // The row limit does not count those stamps.
+    target.getRowCodec().encodePayload(row);
+    return new PutRow(copy.key(), target.getRowCodec().encodePayloadWithoutLimit(copy));
   }
 
   /** Replaces each copy with the one that an earlier attempt has stored, if there is one. */
