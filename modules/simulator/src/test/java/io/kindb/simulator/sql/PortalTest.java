@@ -631,6 +631,15 @@ class PortalTest extends TwoSessionTestBase {
   }
 
   @Test
+  void limitEndsTheCallsBelowDistinct() {
+    client.executeQuery("CREATE SEQUENCE s");
+    suspendPortal("SELECT DISTINCT nextval('s') FROM generate_series(1, 10000) LIMIT 3");
+
+    assertThat(fetchIds("cursor", 0)).containsExactly("2", "3");
+    assertThat(client.queryValue("SELECT currval('s')")).isEqualTo("3");
+  }
+
+  @Test
   void rowLimitAppliesOnlyTheSettingsOfReturnedRows() {
     suspendPortal("SELECT set_config('app.job', g::text, false) FROM generate_series(1, 3) g");
 

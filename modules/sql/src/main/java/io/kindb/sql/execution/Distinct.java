@@ -19,7 +19,7 @@ public record Distinct(Operator input, List<BoundColumn> columns, boolean isGrou
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     RowSource source = openDistinctRows(frame);
-    if (!frame.makesCallsOnDemand() || !hasCallsBeforeKeys(frame)) {
+    if (rowLimit != NO_LIMIT || !frame.makesCallsOnDemand() || !hasCallsBeforeKeys(frame)) {
       return source;
     }
     // PostgreSQL hashes or sorts such values, so it makes all calls before it returns a row.
