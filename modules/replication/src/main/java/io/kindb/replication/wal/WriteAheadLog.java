@@ -82,7 +82,15 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   public static boolean hasSegments(Disk disk) {
-    return !disk.listFiles(SegmentFiles.DIRECTORY).isEmpty();
+    for (String name : disk.listFiles(SegmentFiles.DIRECTORY)) {
+      try (Disk.DiskFile file = disk.openFile(name)) {
+        // An empty file, such as the .keep of a mount point, holds no frame.
+        if (file.getSizeBytes() > 0) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** {@code listener} gets the end of each synced frame before it counts as durable. May block. */

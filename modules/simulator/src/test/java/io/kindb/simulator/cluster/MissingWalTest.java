@@ -1,8 +1,10 @@
 package io.kindb.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.control.AdminRequest;
+import io.kindb.replication.ReplicationNode;
 import io.kindb.runtime.Disk;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +15,18 @@ class MissingWalTest {
   @Test
   void voterIsDiscardedBeforeItReachesAPeer() {
     assertThat(isStoreRetainedWithoutWal(0)).isFalse();
+  }
+
+  @Test
+  void otherFileDoesNotCountAsAWal() {
+    Disk disk = cluster.getMachine(0).getDisk();
+    cluster.killNode(0);
+    disk.listFiles("wal").forEach(disk::deleteFile);
+    disk.listStamps("replication/wal-end").forEach(disk::deleteStamp);
+    disk.replaceFile("wal/.keep", new byte[0]);
+
+    assertThatThrownBy(() -> ReplicationNode.checkWalOfVoter(disk))
+        .hasMessageContaining("WAL ends");
   }
 
   @Test
