@@ -362,6 +362,12 @@ class OperatorMemoryTest extends MemoryTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void repeatedScansOfASystemRelationAgree(boolean exceedsShare) {
+    var overflowHolder =
+        cluster
+            .getMachine(0)
+            .getProcess()
+            .getMemoryBudget()
+            .createReservation(MemoryClass.CATALOG_ROWS);
     var competing =
         cluster
             .getMachine(0)
@@ -371,6 +377,7 @@ class OperatorMemoryTest extends MemoryTestBase {
     if (exceedsShare) {
       createWideTables();
       competing.forceResize(competing.getLimitBytes() - (1 << 20));
+      assertThat(overflowHolder.tryResize(2 << 20)).isTrue();
     }
 
     assertThat(
@@ -378,6 +385,7 @@ class OperatorMemoryTest extends MemoryTestBase {
                 "SELECT sum((SELECT count(*) FROM pg_attribute WHERE attnum + g > 0))::int / 3 FROM generate_series(10, 12) g"))
         .isEqualTo(client.queryValue("SELECT count(*) FROM pg_attribute"));
     competing.close();
+    overflowHolder.close();
   }
 
   @Test
