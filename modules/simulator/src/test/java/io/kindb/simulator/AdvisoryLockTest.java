@@ -11,6 +11,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.testing.ExpectedFailure;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -379,6 +380,29 @@ class AdvisoryLockTest {
     cluster.startNode(3);
 
     assertNextHolderSeesNoLateInsert();
+  }
+
+  @Test
+  @ExpectedFailure("only another setval supersedes a delayed one")
+  void setvalWithAnUnknownOutcomeDoesNotFollowTheNextHolder() {
+    cluster.waitUntilLatestVersionIsActive();
+    holder.query("CREATE SEQUENCE s; SELECT pg_advisory_lock(7)");
+    cluster
+        .getSimulation()
+        .setCallDelay(
+            call ->
+                call instanceof PartitionRequest.Envelope envelope
+                        && envelope.request() instanceof PartitionRequest.SetSequenceValue
+                    ? 20_000
+                    : 0);
+    holder.awaitResult("SELECT setval('s', 1, false)");
+    holder.query("SELECT pg_advisory_unlock(7)");
+
+    contender.query("SELECT pg_advisory_lock(7)");
+    var first = contender.query("SELECT nextval('s')");
+    cluster.getSimulation().runFor(60_000);
+
+    assertThat(contender.query("SELECT nextval('s')")).isNotEqualTo(first);
   }
 
   @Test
