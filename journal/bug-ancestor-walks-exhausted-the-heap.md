@@ -18,7 +18,7 @@ A table had 20,000 narrow rows and two self-referencing CASCADE keys, at a depth
 
 Walks reserve their ancestors in the [class `ancestors`](../docs/internals/memory.md#ancestor-walks), for which they wait, so no walk is refused. A statement's later checks give way to its first unfinished one (`CheckGroup`).
 
-That alone left two variants that ended the node. With an open delete of the root, 60 statements waited for its lock with their graphs: they now wait between attempts.
+That alone left two variants that ended the node. With an open delete of the root, 60 statements waited for its lock with their graphs: those that [do not fit](bug-write-with-many-ancestors-starved.md) now wait between attempts.
 And 60 open blocks each held locks on all ancestors, which only their next check counted: those now reserve `write_buffers` at once.
 
 One graph for all checks of a statement was rejected, since it could exceed the limit of 300,000 rows where no single graph does.

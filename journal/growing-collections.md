@@ -41,7 +41,7 @@ A class in backticks is one of the [memory budget](../docs/internals/memory.md).
 | Rows of `ON CONFLICT`, checks and expanded actions | `write_buffers` | `TransactionMemoryTest` |
 | Keys that a probe has visited | 2,000,000; `write_buffers` | `TransactionMemoryTest` |
 | Keys that a probe reaches on very many paths | 2 MiB; is cleared | `ProbePathCountTest`, for its use |
-| Ancestors that checks are reading, and their locks | [`ancestors`](bug-ancestor-walks-exhausted-the-heap.md), `write_buffers` | `AncestorMemoryTest` |
+| Ancestors that checks are reading, and their locks | [`ancestors`](bug-ancestor-walks-exhausted-the-heap.md), `ancestor_waits`, `write_buffers` | `AncestorMemoryTest` |
 | Before-images | A sixteenth of the budget; evicts | `SnapshotReadTest` |
 | Pinned snapshots | 1,024 on each loop; `snapshots` | `PinnedSnapshotMemoryTest` |
 | Reads that wait for the disk | `disk_queue` | `ReadRetentionTest` |
@@ -58,7 +58,7 @@ Each was tried once on nodes of 512 MB. Two others that were in this list ended 
 | Collection | What is missing |
 |---|---|
 | Row locks at a leader | [Each partition has a limit](bug-row-locks-exhausted-a-leader.md), but a node's partitions share none |
-| The ancestors of one walk | At most 300,000, of which one share of `ancestors` is reserved. A loaded graph is not reserved while its rows are locked or read again |
+| The ancestors of one walk | At most 300,000, of which one share of `ancestors` is reserved. A loaded graph is not reserved while its rows are read again, or locked without a wait |
 | The pages and paths of a delete's probe | 16,384 entries in a round, whose rows are not reserved |
 | The shared copy of a transaction's rows | One for each statement and index, of 32 bytes a row and the index keys |
 | The catalog version of a paused cursor | One for each cursor |

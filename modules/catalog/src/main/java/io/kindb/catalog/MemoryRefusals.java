@@ -66,7 +66,7 @@ public final class MemoryRefusals {
       case SORTS -> "sorted, hashed and buffered rows";
       case HELD_RESULTS -> "the held rows of cursors and portals";
       case WRITE_BUFFERS -> "uncommitted writes";
-      case SCANS, DUMPS, CATALOG_ROWS, READS, ANCESTORS, DISK_QUEUE ->
+      case SCANS, DUMPS, CATALOG_ROWS, READS, ANCESTORS, ANCESTOR_WAITS, DISK_QUEUE ->
           "rows that are read or computed together";
       case SESSIONS -> "prepared statements, settings and savepoints";
       case SNAPSHOTS -> "old row versions";

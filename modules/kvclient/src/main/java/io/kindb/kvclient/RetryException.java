@@ -64,25 +64,33 @@ public final class RetryException extends RuntimeException implements ExpectedFa
   private final Reason reason;
   private final byte @Nullable [] key;
   private final @Nullable RowLockMode lockMode;
+  private final boolean retainsLock;
 
   public RetryException(Reason reason) {
     this(reason, null);
   }
 
   public RetryException(Reason reason, byte @Nullable [] key) {
-    this(reason, key, null);
+    this(reason, key, null, false);
   }
 
-  private RetryException(Reason reason, byte @Nullable [] key, @Nullable RowLockMode lockMode) {
+  private RetryException(
+      Reason reason, byte @Nullable [] key, @Nullable RowLockMode lockMode, boolean retainsLock) {
     super(reason.message, null, false, false);
     this.reason = reason;
     this.key = key;
     this.lockMode = lockMode;
+    this.retainsLock = retainsLock;
   }
 
   /** Returns the retry of an attempt that another transaction's lock on {@code target} blocks. */
   public static RetryException forLock(LockTarget target) {
-    return new RetryException(Reason.ROW_LOCKED, target.key(), target.mode());
+    return new RetryException(Reason.ROW_LOCKED, target.key(), target.mode(), false);
+  }
+
+  /** As {@link #forLock}, but the next attempt begins with the lock on {@code target}. */
+  public static RetryException forRetainedLock(LockTarget target) {
+    return new RetryException(Reason.ROW_LOCKED, target.key(), target.mode(), true);
   }
 
   /**
@@ -154,6 +162,10 @@ public final class RetryException extends RuntimeException implements ExpectedFa
   /** Returns the lock to wait for, if there is one. */
   public @Nullable LockTarget findLockTarget() {
     return key == null || lockMode == null ? null : new LockTarget(key, lockMode);
+  }
+
+  public boolean retainsLock() {
+    return retainsLock;
   }
 
   /** Returns the error for a client whose statement is not retried any more. */

@@ -31,6 +31,8 @@ public enum MemoryClass {
   READS(0.125, true),
   /** The ancestors of written and blocking rows, while constraint checks read them. */
   ANCESTORS(0.125, true),
+  /** The ancestors that statements retain while they lock them. A refusal only repeats a walk. */
+  ANCESTOR_WAITS(0.03125, false),
   /** The reads that this node has received, while they wait for its disk. */
   DISK_QUEUE(0.0625, false),
   /** The commits and patches of one partition, from their evaluation until they are applied. */

@@ -6,6 +6,8 @@ import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockResult;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.constraint.AncestorGraph.Node;
@@ -47,9 +49,15 @@ final class AncestorCheck {
       }
     }
 
-    // The statement waits for a busy lock without a large graph, and then loads it again.
+    MemoryReservation reservation =
+        scope.buffer().getLoop().getMemoryBudget().createReservation(MemoryClass.ANCESTOR_WAITS);
     Promise<List<LockResult>> locked =
-        graph.isLarge() ? scope.locks().lockOrRetry(targets) : scope.locks().acquireLocks(targets);
+        Promise.start(
+                () ->
+                    reservation.tryResize(graph.getAncestorBytes())
+                        ? scope.locks().acquireLocks(targets)
+                        : scope.locks().lockOrRetry(targets, RetryException::forRetainedLock))
+            .andFinally(reservation::close);
     return locked.map(
         results -> {
           for (int index = 0; index < results.size(); index++) {

@@ -9,7 +9,6 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.Parallel;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Bytes;
-import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.buffer.KeyMatches;
@@ -158,9 +157,8 @@ final class AncestorGraph {
     return parents;
   }
 
-  /** Returns whether the ancestors are too many to be retained without a reservation. */
-  boolean isLarge() {
-    return ancestorBytes > MemoryReservation.UNRESERVED_BYTES;
+  long getAncestorBytes() {
+    return ancestorBytes;
   }
 
   Promise<Unit> load() {

@@ -13,6 +13,7 @@ import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -83,12 +84,17 @@ public final class AttemptLocks {
 
   /** Fails with a {@link RetryException} that names the first busy target, instead of waiting. */
   Promise<List<LockResult>> lockOrRetry(List<LockTarget> targets) {
+    return lockOrRetry(targets, RetryException::forLock);
+  }
+
+  Promise<List<LockResult>> lockOrRetry(
+      List<LockTarget> targets, Function<LockTarget, RetryException> createRetry) {
     return acquireLocks(targets, OnConflict.STOP)
         .map(
             results -> {
               for (int index = 0; index < results.size(); index++) {
                 if (results.get(index).status() == LockResult.Status.BUSY) {
-                  throw RetryException.forLock(targets.get(index));
+                  throw createRetry.apply(targets.get(index));
                 }
               }
               return results;

@@ -67,6 +67,12 @@ final class StatementRun<T> {
   /** The position between the locks of the body and those of the checks. */
   private long checkLockMark;
 
+  /** Whether the checks have retained locks after {@code checkLockMark} from earlier attempts. */
+  private boolean hasAwaitedLocks;
+
+  /** The position between those locks and the ones of the latest attempt's checks. */
+  private long attemptLockMark;
+
   StatementRun(
       TransactionState state,
       StatementKind kind,
@@ -133,6 +139,10 @@ final class StatementRun<T> {
     if (result != null && canReuseWrites(requireNonNull(bodyAttempt), schema)) {
       return Promise.of(result);
     }
+    if (hasAwaitedLocks) {
+      hasAwaitedLocks = false;
+      return state.releaseStatementLocks(checkLockMark).then(_ -> runBody(schema));
+    }
     // An older snapshot may precede the backfill of an index or table that this version reads.
     if (bodyAttempt != null && bodyAttempt.getCatalogVersion() != schema.getVersion()) {
       supersededCount += result == null && bodyAttempt.getKeyReader().isVersionConfirmed() ? 1 : 0;
@@ -192,7 +202,10 @@ final class StatementRun<T> {
   }
 
   private Promise<Unit> runWrites(Schema schema, BodyAttempt attempt) {
-    checkLockMark = state.getLockMark();
+    attemptLockMark = state.getLockMark();
+    if (!hasAwaitedLocks) {
+      checkLockMark = attemptLockMark;
+    }
     Write.PatchRow patch = attempt.findPatchToCommit();
     if (patch != null) {
       return createWriteAttempt(schema).commitPatch(patch);
@@ -307,6 +320,7 @@ final class StatementRun<T> {
     // An attempt that was not locking finds the lock again, and waits for it, in its new mode.
     LockTarget blockedLock = mode.isLocking() ? retry.findLockTarget() : null;
     mode = transition.nextMode();
+    hasAwaitedLocks = retry.retainsLock() && transition.repetition() == Repetition.CHECKS;
     if (retries == null) {
       retries = new RetryWait(state, settings.lockSettings());
     }
@@ -351,7 +365,7 @@ final class StatementRun<T> {
           state.releaseStatementLocks(
               retry.getReason() == Reason.LOCKS_LOST || retry.getReason() == Reason.DEADLOCK
                   ? 0
-                  : checkLockMark);
+                  : retry.retainsLock() ? attemptLockMark : checkLockMark);
       case READS -> {
         result = null;
         yield Promise.done();
@@ -386,7 +400,7 @@ final class StatementRun<T> {
         : Promise.done();
   }
 
-  /** Waits until {@code target} is free, and does not keep it. */
+  /** Waits until {@code target} is free, and keeps it only if {@code hasAwaitedLocks} is set. */
   private Promise<Unit> awaitLock(Schema schema, LockTarget target) {
     long mark = state.getLockMark();
     return state
@@ -397,7 +411,7 @@ final class StatementRun<T> {
         .handle(
             _ -> {
               state.recordAwaitedRow(target.key());
-              return state.releaseStatementLocks(mark);
+              return hasAwaitedLocks ? Promise.done() : state.releaseStatementLocks(mark);
             },
             failure ->
                 failure instanceof RetryException retry
