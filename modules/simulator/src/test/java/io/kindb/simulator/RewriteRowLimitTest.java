@@ -7,8 +7,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RewriteRowLimitTest extends TwoClientTestBase {
-  /** The payload of an inserted row has 17 bytes besides its body. */
-  private static final int MAX_BODY_LENGTH = RowCodec.MAX_PAYLOAD_LENGTH - 17;
+  /** The payload of an inserted row has 16 bytes besides its body. */
+  private static final int MAX_BODY_LENGTH = RowCodec.MAX_PAYLOAD_LENGTH - 16;
 
   @ParameterizedTest
   @CsvSource({"0, ALTER TABLE", "1, 54000"})
