@@ -29,7 +29,7 @@ Omitting the replay after `LOCK TABLE`, and after a unique key that was rolled b
 
 - More blocks can again see part of a transaction, as in 0.2.0: those that read any other table, such as a migration tool's version table, or that follow their fills with a foreign key on an added column, a `NOT VALID` check or an ordinary `UPDATE`.
 - A constraint after the fills is validated before the replay, and can fail for a row that was written between them.
-- After `LOCK TABLE` or `UNIQUE`, the replay locks and buffers its rows. It gives 54000 if they exceed the limit after it has stored rows of another table.
+- After `LOCK TABLE` or `UNIQUE`, the replay locks and buffers its rows. It gives 54000 if they exceed the limit after it has stored rows of another table, or if [their index entries do](bug-fill-replay-delays-or-fails-a-commit.md).
 - A constraint that is added and dropped before a table's first fill, or on a table without fills, does not exclude the replay.
 
 ## Test

@@ -99,16 +99,14 @@ class FillReplayTest {
   @Test
   @ExpectedFailure("the key is validated before the replay fills the inserted rows")
   void uniqueKeyOnAFilledColumnAcceptsInsertedRows() {
-    migration.query(BEGIN_BLOCK + FIRST_FILL);
-    other.query(WRITES + "; INSERT INTO tasks VALUES (101, 0, 103)");
-    SqlResult result =
-        migration.awaitResult(SECOND_FILL + "; ALTER TABLE tasks ADD UNIQUE (first)");
-    other.query("SELECT FROM tasks FOR UPDATE NOWAIT");
-    migration.query("COMMIT");
+    assertConstraintAcceptsInsertedRows("UNIQUE (first)", SqlState.UNIQUE_VIOLATION);
+  }
 
-    assertThat(result.getSqlState()).isNotEqualTo(SqlState.UNIQUE_VIOLATION);
-    assertThat(other.query("SELECT count(*) FROM tasks WHERE first = points AND second = points"))
-        .containsExactly(List.of(102L));
+  @Test
+  @ExpectedFailure("the key is validated before the replay fills the inserted rows")
+  void foreignKeyOnAFilledColumnAcceptsInsertedRows() {
+    assertConstraintAcceptsInsertedRows(
+        "FOREIGN KEY (first) REFERENCES scores", SqlState.FOREIGN_KEY_VIOLATION);
   }
 
   @Test
@@ -433,6 +431,79 @@ class FillReplayTest {
     other.query("ROLLBACK");
 
     assertThat(result.getSqlState()).isNotEqualTo(SqlState.LOCK_NOT_AVAILABLE);
+  }
+
+  @Test
+  @ExpectedFailure("the deadlock lasts until the DDL gets 55P03 after 30 s")
+  void deadlockBetweenCommitAndQueuedDdlIsDetected() {
+    migration.query(BEGIN_BLOCK + FIRST_FILL);
+    other.query(WRITES);
+    migration.query("UPDATE tasks SET second = id");
+    other.query("BEGIN; SELECT FROM tasks WHERE id = 1 FOR UPDATE");
+    Promise<SqlResult> ddl = other.execute("CREATE TABLE awards (points int); COMMIT");
+    simulation.runFor(500);
+    Promise<SqlResult> commit = migration.execute("COMMIT");
+    SqlResult ddlResult = simulation.await(ddl);
+    other.query("ROLLBACK");
+
+    assertThat(List.of(ddlResult.getSqlState(), simulation.await(commit).getSqlState()))
+        .contains(SqlState.SUCCESSFUL_COMPLETION)
+        .isSubsetOf(SqlState.SUCCESSFUL_COMPLETION, SqlState.DEADLOCK_DETECTED);
+  }
+
+  @Test
+  @ExpectedFailure("the replayed rows fit the size limit, but their index entries give 54000")
+  void indexEntriesOfReplayedRowsDoNotFailTheCommit() {
+    migration.query(
+        "ALTER TABLE tasks ADD body text DEFAULT repeat('x', 2000); INSERT INTO tasks SELECT n, 0, n FROM generate_series(101, 1400) n");
+    migration.query(BEGIN_BLOCK + FIRST_FILL);
+    other.query("UPDATE tasks SET points = points + 1");
+    migration.query("UPDATE tasks SET second = id");
+    migration.query(
+        "CREATE INDEX ON tasks (first, body); CREATE INDEX ON tasks (body, first); LOCK TABLE tasks");
+
+    assertThat(migration.awaitResult("COMMIT").error()).isNull();
+  }
+
+  /** The CHECK has accepted all projects, so the write follows the block. */
+  @Test
+  @ExpectedFailure("a validation that is rolled back does not exclude the replay")
+  void writeThatARolledBackValidationMissedReachesNoFill() {
+    migration.query(
+        "BEGIN; SAVEPOINT s; ALTER TABLE projects ADD CHECK (id < 10); ROLLBACK TO s; ALTER TABLE tasks ADD first int, ADD second int; "
+            + FIRST_FILL);
+    other.query("INSERT INTO projects VALUES (10); UPDATE tasks SET points = 101 WHERE id = 1");
+    migration.query("UPDATE tasks SET second = id; COMMIT");
+
+    assertThat(other.query("SELECT first FROM tasks WHERE id = 1")).hasToString("[[1]]");
+  }
+
+  /** The fills' own values are serial, with the write after the block. */
+  @Test
+  @ExpectedFailure("the replayed value violates NOT NULL, which gives 40001")
+  void constraintThatOnlyTheReplayViolatesDoesNotFailTheCommit() {
+    migration.query(BEGIN_BLOCK + FIRST_FILL);
+    other.query("UPDATE tasks SET points = NULL WHERE id = 1");
+    migration.query("UPDATE tasks SET second = id; ALTER TABLE tasks ALTER first SET NOT NULL");
+
+    assertThat(migration.awaitResult("COMMIT").error()).isNull();
+    assertThat(other.query("SELECT first FROM tasks WHERE id = 1")).hasToString("[[1]]");
+  }
+
+  private void assertConstraintAcceptsInsertedRows(String constraint, SqlState violationState) {
+    migration.query(
+        BEGIN_BLOCK
+            + "CREATE TABLE scores (id int PRIMARY KEY); INSERT INTO scores SELECT generate_series(1, 200); "
+            + FIRST_FILL);
+    other.query(WRITES + "; INSERT INTO tasks VALUES (101, 0, 103)");
+    SqlResult result = migration.awaitResult(SECOND_FILL + "; ALTER TABLE tasks ADD " + constraint);
+    // While the constraint fails, NOWAIT follows an aborted block and so checks nothing.
+    other.query("SELECT FROM tasks FOR UPDATE NOWAIT");
+    migration.query("COMMIT");
+
+    assertThat(result.getSqlState()).isNotEqualTo(violationState);
+    assertThat(other.query("SELECT count(*) FROM tasks WHERE first = points AND second = points"))
+        .containsExactly(List.of(102L));
   }
 
   /** The writer holds a row for longer than a batch of {@code fill} waits. */
