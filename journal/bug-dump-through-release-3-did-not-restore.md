@@ -11,3 +11,5 @@
 **Cost.** That last CHECK is restored as `NOT VALID`. PostgreSQL can refuse the rows of an outdated CHECK, since only an upgraded node knows which ones to dump as `NOT VALID`.
 
 **Tests.** `DumpTest.restoresOutdatedDefinitionsThatTheNodeDoesNotMark` and `restoresCheckThatNamesARelationWithoutItsSchema` failed before the fix. Each case was also dumped from a real node of 0.2.0, before and after.
+
+**Regression.** Another tester showed that a CHECK with `'pg_class'::regclass` became `NOT VALID` too. Such names are now exempt (`DumpTest.restoresCheckThatNamesASystemRelation`).

@@ -11,8 +11,10 @@ and `VALUES ($1, $1)` for a date and a timestamp, which PostgreSQL refuses.
 PostgreSQL binds `OVER` clauses last, so a query with a parameter in one still binds `WHERE` first.
 A `VALUES` row or `SET` clause that assigns one parameter as two types gives 42P08, unless the first is an integer, `numeric` or a string.
 
+**Regression.** Another independent model tester showed that `date($1)` in the select list then truncated the `$1` of `WHERE`. Its argument is now a `timestamptz`, as in PostgreSQL.
+
 **Cost.** A statement that only the old order could type, and that PostgreSQL refuses, now needs a cast.
 
-**Open.** Inside an expression, as in `(due_on, sent_at) > ($1, $1)`, the first type wins where PostgreSQL gives 42P08. Raising it in `ParameterTypes.inferType` was rejected: it would also refuse harmless statements that 0.2.0 accepted.
+**Open.** A query with a parameter in an `OVER` clause still has the bug. A fix would bind a window call apart from its keys, which was not attempted. Inside an expression, as in `(due_on, sent_at) > ($1, $1)`, the first type wins where PostgreSQL gives 42P08. Raising it in `ParameterTypes.inferType` was rejected: it would also refuse harmless statements that 0.2.0 accepted.
 
 **Tests.** `ParameterOrderTest`.

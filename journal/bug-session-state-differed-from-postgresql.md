@@ -8,6 +8,8 @@
 | An autocommit query left read-only mode through `set_config` | Only the queries of a block fixed the modes | Every query does | `SessionCompatibilityTest.autocommitQueryCannotLeaveReadOnlyMode` |
 | `SET LOCAL idle_in_transaction_session_timeout` still applied in a failed block | Settings were reverted only by `ROLLBACK` | The error reverts them | `FailedStatementTest.failedBlockRevertsItsSettingsAtOnce` |
 
+The first fix also failed `amount::numeric`, which was described with its operand's modifier. Another tester found that, and such a result column now has none (`DescribeTest.castWithoutAModifierSurvivesAWiderColumn`).
+
 ## Open
 
 Each has an expected failure in `SessionCompatibilityTest`. None loses a write, and no fix was attempted.

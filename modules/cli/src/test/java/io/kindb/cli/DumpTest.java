@@ -352,6 +352,13 @@ class DumpTest {
   }
 
   @Test
+  void restoresCheckThatNamesASystemRelation() throws Exception {
+    runSql("CREATE TABLE t (a text CHECK (a <> 'pg_class'::regclass::text))");
+    assertSameAfterRestore(
+        "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c'");
+  }
+
+  @Test
   void restoresCheckThatNamesAnIndex() throws Exception {
     runSql("CREATE TABLE p (id integer UNIQUE)");
     runSql("CREATE TABLE a (source text CHECK (source <> 'p_id_key'::regclass::text))");

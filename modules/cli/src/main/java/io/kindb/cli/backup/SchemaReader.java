@@ -63,8 +63,9 @@ final class SchemaReader {
   private static final String RELEASE_3_QUERY =
       "SELECT 1 WHERE to_regclass('kindb.doomed_keys') IS NULL";
 
+  /** The relations of pg_catalog resolve under every search path. */
   private static final Pattern UNQUALIFIED_REGCLASS =
-      Pattern.compile("('(\\w+|\"[^\"']+\")')::regclass", Pattern.UNICODE_CHARACTER_CLASS);
+      Pattern.compile("('(?!pg_)(\\w+|\"[^\"']+\")')::regclass", Pattern.UNICODE_CHARACTER_CLASS);
 
   private record TableConstraint(
       long oid, long tableOid, long indexOid, String type, boolean validated, String definition) {

@@ -2,6 +2,7 @@ package io.kindb.simulator.sql;
 
 import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kindb.catalog.SqlState;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +47,17 @@ class DescribeTest extends TwoSessionTestBase {
     other.executeQuery("ALTER TABLE t ALTER amount TYPE numeric(10, 4)");
 
     assertFails(SqlState.FEATURE_NOT_SUPPORTED, () -> client.executePrepared("amount", true));
+  }
+
+  @Test
+  void castWithoutAModifierSurvivesAWiderColumn() {
+    client.executeQuery("ALTER TABLE t ADD amount numeric(8, 2)");
+    client.prepare("amount", "SELECT amount::numeric FROM t");
+    client.executePrepared("amount", true);
+
+    other.executeQuery("ALTER TABLE t ALTER amount TYPE numeric(10, 4)");
+
+    assertThatCode(() -> client.executePrepared("amount", true)).doesNotThrowAnyException();
   }
 
   private void confirmResultColumns() {

@@ -65,6 +65,24 @@ class ParameterOrderTest extends TwoSessionTestBase {
   }
 
   @Test
+  void argumentOfTheDateFunctionKeepsItsTime() {
+    client.prepare("", "SELECT date($1) FROM tasks WHERE sent_at <= $1");
+
+    assertThat(client.session.describeStatement("").parameterTypes())
+        .containsExactly(SqlType.TIMESTAMPTZ);
+    assertThat(client.queryValue("SELECT date('2020-01-02 23:30-05')")).isEqualTo("2020-01-02");
+  }
+
+  @Test
+  @ExpectedFailure("with a parameter in an OVER clause, WHERE is bound before the select list")
+  void selectListPrecedesWhereBesideAWindowParameter() {
+    client.prepare(
+        "", "SELECT $1::timestamp, rank() OVER (ORDER BY id + $2) FROM tasks WHERE due_on <= $1");
+
+    assertThat(client.session.describeStatement("").parameterTypes()).startsWith(SqlType.TIMESTAMP);
+  }
+
+  @Test
   @ExpectedFailure("inside an expression, a parameter keeps the first of two inferred types")
   void refusesTwoTypesInARowComparison() {
     assertFails(

@@ -33,7 +33,7 @@ record FunctionCallBinder(
     }
     if (arguments.size() == 1 && ModifiedType.isTypeName(name)) {
       SqlType target = ModifiedType.resolve(TypeName.of(name), List::of).type();
-      return coercer.coerce(arguments.getFirst(), target, CastContext.EXPLICIT);
+      return coercer.coerceByCall(arguments.getFirst(), target);
     }
     return calls.resolveCall(name, arguments);
   }

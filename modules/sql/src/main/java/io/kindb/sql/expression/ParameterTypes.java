@@ -88,6 +88,12 @@ public final class ParameterTypes {
         number - 1, literalIndexes.get(number - 1) ? SqlType.UNKNOWN : types.get(number - 1));
   }
 
+  /** Returns whether {@code parameter} is a client's, and has no type yet. */
+  boolean isUntyped(BoundParameter parameter) {
+    return types.get(parameter.index()) == SqlType.UNKNOWN
+        && !literalIndexes.get(parameter.index());
+  }
+
   /** Gives the parameter {@code type}, unless it has one, and returns it with its final type. */
   BoundParameter inferType(BoundParameter parameter, SqlType type) {
     int index = parameter.index();

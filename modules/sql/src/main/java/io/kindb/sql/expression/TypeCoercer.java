@@ -54,6 +54,20 @@ public final class TypeCoercer {
     return applyModifier(converted, target, context == CastContext.EXPLICIT);
   }
 
+  /**
+   * Converts the argument of a call of a type's name. PostgreSQL has a function date(timestamptz).
+   */
+  BoundExpression coerceByCall(BoundExpression argument, SqlType target) {
+    boolean callsDateFunction =
+        target == SqlType.DATE
+            && argument instanceof BoundParameter parameter
+            && parameterTypes.isUntyped(parameter);
+    return coerce(
+        callsDateFunction ? coerce(argument, SqlType.TIMESTAMPTZ, CastContext.IMPLICIT) : argument,
+        target,
+        CastContext.EXPLICIT);
+  }
+
   /** Returns whether a value of type {@code source} can be assigned to a {@code target} column. */
   public static boolean isAssignable(SqlType source, SqlType target) {
     CastContext context = findCastContext(source, target);

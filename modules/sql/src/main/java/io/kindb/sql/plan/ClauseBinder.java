@@ -13,6 +13,7 @@ import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.ExpressionBinder;
 import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -130,9 +131,14 @@ final class ClauseBinder {
             columns.add(scope.resolveColumn(reference).withName(ColumnNames.deriveName(item)));
         default ->
             columns.add(
-                OutputColumn.of(
+                new OutputColumn(
                     ColumnNames.deriveName(item),
-                    keys.recordItem(item.expression(), binder.bind(item.expression()))));
+                    keys.recordItem(item.expression(), binder.bind(item.expression())),
+                    0,
+                    0,
+                    item.expression() instanceof Expression.Cast cast
+                        && ModifiedType.resolve(cast.type(), getContext()::getEnumTypes).modifier()
+                            < 0));
       }
     }
     return columns;

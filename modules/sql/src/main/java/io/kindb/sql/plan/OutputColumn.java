@@ -12,10 +12,13 @@ import java.util.List;
  *
  * @param tableId the table that the value is read from unchanged, or 0
  * @param columnNumber the column's number in that table, from 1, or 0
+ * @param dropsModifier whether the value is a cast to a type without a modifier, which is bound as
+ *     its operand if that has the type
  */
-public record OutputColumn(String name, BoundExpression value, int tableId, int columnNumber) {
+public record OutputColumn(
+    String name, BoundExpression value, int tableId, int columnNumber, boolean dropsModifier) {
   static OutputColumn of(String name, BoundExpression value) {
-    return new OutputColumn(name, value, 0, 0);
+    return new OutputColumn(name, value, 0, 0, false);
   }
 
   /**
@@ -27,7 +30,7 @@ public record OutputColumn(String name, BoundExpression value, int tableId, int 
         .map(
             column ->
                 new OutputColumn(
-                    column.name(), bindColumn(column, offset), table.id(), column.id() + 1))
+                    column.name(), bindColumn(column, offset), table.id(), column.id() + 1, false))
         .toList();
   }
 
@@ -41,15 +44,15 @@ public record OutputColumn(String name, BoundExpression value, int tableId, int 
   }
 
   public int typeModifier() {
-    return value.typeModifier();
+    return dropsModifier ? -1 : value.typeModifier();
   }
 
   OutputColumn withName(String newName) {
-    return new OutputColumn(newName, value, tableId, columnNumber);
+    return new OutputColumn(newName, value, tableId, columnNumber, dropsModifier);
   }
 
   OutputColumn withValue(BoundExpression newValue) {
-    return new OutputColumn(name, newValue, tableId, columnNumber);
+    return new OutputColumn(name, newValue, tableId, columnNumber, dropsModifier);
   }
 
   /** Returns this column as it is read from {@code index} of a row. */
