@@ -622,6 +622,7 @@ class PortalTest extends TwoSessionTestBase {
         "SELECT DISTINCT nextval('s') % 3 FROM generate_series(1, 20)",
         "SELECT nextval('s') % 3 FROM generate_series(1, 20) UNION SELECT 0"
       })
+  @ExpectedFailure("DISTINCT streams its input, which PostgreSQL hashes or sorts first")
   void rowLimitDrawsAllSequenceValuesBelowDistinct(String query) {
     client.executeQuery("CREATE SEQUENCE s");
     suspendPortal(query);

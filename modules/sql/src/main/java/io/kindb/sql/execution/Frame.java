@@ -348,10 +348,6 @@ public final class Frame extends SessionEvaluation {
         || (changesSettingsOnDemand && expressions.stream().anyMatch(Frame::mayChangeSettings));
   }
 
-  boolean makesCallsOnDemand() {
-    return callsOnDemand;
-  }
-
   /** A slot can be a subquery that calls {@code set_config}. */
   private static boolean mayChangeSettings(BoundExpression expression) {
     return expression.isVolatile() || expression.containsMatch(BoundSlot.class::isInstance);
