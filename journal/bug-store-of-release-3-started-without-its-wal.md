@@ -6,5 +6,5 @@
 - **Fix:** A store that has booted, and has neither a WAL nor a marker, is invalid if the cluster image names the node as a voter. The check precedes the record of the boot.
 - **Rejected:** Refusing every such store would discard the members that have never had a replica.
 - **Cost:** A voter of 0.2.0 that stopped before its first write discards its empty store. If most voters of a new cluster do, it has to be created again. A WAL of 0.2.0 that is only truncated still has no marker that reveals it.
-- **Remainder:** Another tester showed that a `.keep` file in `wal/` passed as a WAL. An empty file no longer counts.
+- **Remainder:** Another tester showed that a `.keep` file in `wal/` passed as a WAL. Ignoring empty files was not enough, so a file now needs a segment's name or a valid frame header.
 - **Test:** `MissingWalTest.voterIsDiscardedBeforeItReachesAPeer` failed before the fix.

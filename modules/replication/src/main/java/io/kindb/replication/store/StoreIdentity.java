@@ -83,8 +83,10 @@ public final class StoreIdentity {
 
   /** Returns whether the store has booted, but has neither a WAL nor a marker of the WAL's end. */
   public static boolean lacksWalAndEndMarker(Disk disk) {
+    Salt salt = SALT_FORMAT.readFile(disk, SALT_FILE);
     return disk.readFile(HISTORY_FILE) != null
-        && !WriteAheadLog.hasSegments(disk)
+        && salt != null
+        && !WriteAheadLog.hasOwnSegments(disk, salt.value)
         && new WalEndMarker(disk).isAbsent()
         && !isTruncationAccepted(disk);
   }

@@ -82,10 +82,15 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   public static boolean hasSegments(Disk disk) {
+    return !disk.listFiles(SegmentFiles.DIRECTORY).isEmpty();
+  }
+
+  /** Ignores other files, such as a .keep, unless they have been reused as segments. */
+  public static boolean hasOwnSegments(Disk disk, int salt) {
     for (String name : disk.listFiles(SegmentFiles.DIRECTORY)) {
       try (Disk.DiskFile file = disk.openFile(name)) {
-        // An empty file, such as the .keep of a mount point, holds no frame.
-        if (file.getSizeBytes() > 0) {
+        if (name.endsWith(".wal")
+            || new SegmentFiles.Segment(name, file).readBasePosition(new FrameFormat(salt)) >= 0) {
           return true;
         }
       }

@@ -23,7 +23,7 @@ class MissingWalTest {
     cluster.killNode(0);
     disk.listFiles("wal").forEach(disk::deleteFile);
     disk.listStamps("replication/wal-end").forEach(disk::deleteStamp);
-    disk.replaceFile("wal/.keep", new byte[0]);
+    disk.replaceFile("wal/.keep", new byte[100]);
 
     assertThatThrownBy(() -> ReplicationNode.checkWalOfVoter(disk))
         .hasMessageContaining("WAL ends");
