@@ -110,7 +110,10 @@ public final class RowCodec {
     return value;
   }
 
-  /** Throws SQLSTATE 54000 if the payload exceeds {@link #MAX_PAYLOAD_LENGTH}. */
+  /**
+   * Throws SQLSTATE 54000 if the payload exceeds {@link #MAX_PAYLOAD_LENGTH}, not counting the
+   * stamps that an inserted row lacks.
+   */
   public byte[] encodePayload(Row row) {
     long minLength = 0;
     for (Object value : row.values()) {
@@ -125,7 +128,12 @@ public final class RowCodec {
     }
     byte[] payload = encodePayloadWithoutLimit(row);
     if (payload.length > MAX_PAYLOAD_LENGTH) {
-      throw createSizeError(payload.length);
+      var stamps = new ByteWriter(160);
+      writeStamps(stamps, row, 0);
+      int insertedLength = payload.length - stamps.toByteArray().length + Long.BYTES + 1;
+      if (insertedLength > MAX_PAYLOAD_LENGTH) {
+        throw createSizeError(insertedLength);
+      }
     }
     return payload;
   }

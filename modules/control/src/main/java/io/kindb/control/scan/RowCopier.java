@@ -177,9 +177,7 @@ final class RowCopier implements PageProcessor {
     // Only a row with column stamps stores it apart from the creation stamp.
     var copy =
         new Row(row.key(), 0, sourceStamp, row.creationStamp(), new long[values.length], values);
-    // The row limit does not count those stamps.
-    target.getRowCodec().encodePayload(row);
-    return new PutRow(copy.key(), target.getRowCodec().encodePayloadWithoutLimit(copy));
+    return new PutRow(copy.key(), target.getRowCodec().encodePayload(copy));
   }
 
   /** Replaces each copy with the one that an earlier attempt has stored, if there is one. */
