@@ -15,3 +15,5 @@ Found by an independent model tester (operator procedures).
 **Limit.** A replica that first meets the other history after the leader has compacted the conflicting entry detects nothing, and installs the snapshot. That is part of the known loss after an undetected rollback, and `DivergedRestartTest.groupRefusesIfTheHistoriesFirstMeetAfterACheckpoint` is its expected failure.
 
 **Test.** `DivergedRestartTest.groupRefusesAndKeepsBothHistoriesAfterARestart` failed before the fix with one installed snapshot.
+
+**Returning the node.** Another tester started the detecting node after the others had replaced its replicas, and the partitions that moved back to it stopped. A marked replica ignores its removal too, so deleting the marker at a removal had no effect. That stays, since the removal would erase the last copy of its history.

@@ -157,3 +157,13 @@ It explained 583: `WAKEUP_RACE` 189, `AUTOCOMMIT_WITHOUT_EFFECT` 153, `ORDER_OF_
 `EARLY_DEADLOCK` 2, `CHECK_OF_NEWEST_ROWS` 2 and `QUEUED_SHARED_LOCK` 1.
 
 A third run followed that fix, once, from 1500001: 536,351 statements, 25,132 waits, 498 explained and none unexplained. With 5, 2 and 0 in three runs, some of that zero is luck.
+
+## Release 0.3.0
+
+One run at commit fc5cccb5, from 9200001, had 20,000 cases, 536,924 statements and 25,674 waits. It explained 458 and left **five** unexplained. No fix was attempted.
+
+| Seeds | Difference |
+|---|---|
+| 9208033, 9217553, 9218648 | After a wait under REPEATABLE READ, PostgreSQL gives 40001. KinDB gives the result of running after the holder |
+| 9213292 | `SKIP LOCKED` returns a parent that PostgreSQL skips, probably because PostgreSQL checks an unchanged reference again when a block updates its row twice |
+| 9213286 | Two deletes of the parents of one child give 40P01. `RowLockRecheckTest.deletesOfTwoParentsOfOneChildDoNotDeadlock` is expected to fail |

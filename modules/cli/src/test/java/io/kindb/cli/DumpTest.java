@@ -713,6 +713,21 @@ class DumpTest {
     return createProxy(type, handler);
   }
 
+  @Test
+  @ExpectedFailure("the rows of a running cascade look like children of lost parents")
+  void cascadeFromATableWithThePrefixIncompleteNeedsOneSnapshot() throws Exception {
+    runSql("CREATE TABLE incomplete_roots (id integer PRIMARY KEY)");
+    runSql(
+        "CREATE TABLE links (id integer PRIMARY KEY, root_id integer REFERENCES incomplete_roots ON DELETE CASCADE)");
+
+    createInterceptedDump(
+        (statement, beginSql, snapshotNumber) -> {
+          assertThat(snapshotNumber).isEqualTo(1);
+          beginDuringCascade(
+              statement, beginSql, START_CASCADE.replace("roots", "incomplete_roots"));
+        });
+  }
+
   /**
    * Returns a proxy of a connection or statement that reports each key as validated. Its dangling
    * rows then look like those whose parents a partition has lost.

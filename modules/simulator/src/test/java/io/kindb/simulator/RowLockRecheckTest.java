@@ -499,6 +499,21 @@ class RowLockRecheckTest extends RowLockTestBase {
     assertThat(format(awaitUnblocked(waiter))).isEqualTo("UPDATE 2");
   }
 
+  @Test
+  @ExpectedFailure("each delete locks a child of the other's parent, and the commit gets 40P01")
+  void deletesOfTwoParentsOfOneChildDoNotDeadlock() {
+    client.query(
+        "CREATE TABLE links (id int PRIMARY KEY, source_id int REFERENCES projects ON DELETE CASCADE, target_id int REFERENCES projects ON DELETE CASCADE)");
+    client.query("INSERT INTO links VALUES (1, 2, 1), (2, 1, 1), (3, 2, 2)");
+    client.query("BEGIN; DELETE FROM projects WHERE id = 1; SELECT FROM links WHERE id = 1");
+    var waiter =
+        startBlocked(
+            otherClient, "DELETE FROM projects WHERE id = 2; SELECT FROM links WHERE id = 2");
+
+    assertThat(format(client.awaitResult("COMMIT"))).isEqualTo("COMMIT");
+    assertThat(simulation.await(waiter).error()).isNull();
+  }
+
   /** Returns the result of {@code statement}, during whose wait a column is added. */
   private String runBehindHolder(String holderWrite, String statement) {
     client.query("BEGIN; SELECT FROM projects WHERE id = 3 FOR UPDATE; " + holderWrite);
