@@ -24,7 +24,7 @@ class ReleasedDataTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "format-2", "0.2.0"})
+  @ValueSource(strings = {"0.1.0", "format-2", "0.2.0", "0.3.0"})
   void opensDataOfRelease(String version) throws Exception {
     var cluster = new TestCluster(directory);
     extractFixture(version, cluster.getAddress(0).port());
@@ -42,7 +42,7 @@ class ReleasedDataTest {
           .isEqualTo("t");
       assertThatThrownBy(() -> cluster.execute("INSERT INTO projects (name) VALUES ('kept')"))
           .hasMessageContaining("projects_name_key");
-      if (version.equals("0.2.0")) {
+      if (version.equals("0.2.0") || version.equals("0.3.0")) {
         checkAdditionsOfVersion3(cluster);
       }
       cluster.assertClean();
@@ -55,7 +55,7 @@ class ReleasedDataTest {
 
   /** scripts/create-migration-fixture has the rows and the migration. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void completesAMigrationThatSigkillInterrupted(int formatVersion) throws Exception {
     var cluster = new TestCluster(directory);
     extractFixture("format-%d-migration".formatted(formatVersion), cluster.getAddress(0).port());
@@ -218,6 +218,10 @@ class ReleasedDataTest {
   private void extractFixture(String version, int port) throws Exception {
     Path archive = Path.of("src/test/resources/released", version + ".tar.gz");
     Programs.runProgram(List.of("tar", "-xzf", archive.toString(), "-C", directory.toString()));
+    if (version.equals("0.3.0") || version.startsWith("format-4")) {
+      // From format 4 on, the copy of a sole replica needs the operator's confirmation.
+      Files.createFile(directory.resolve("node0/assume-complete"));
+    }
     var mapper = new ObjectMapper();
     var definitionFile = directory.resolve("cluster.json").toFile();
     mapper.writeValue(
