@@ -12,4 +12,4 @@
 
 **Tests.** `DumpTest.restoresOutdatedDefinitionsThatTheNodeDoesNotMark` and `restoresCheckThatNamesARelationWithoutItsSchema` failed before the fix. Each case was also dumped from a real node of 0.2.0, before and after.
 
-**Regression.** Another tester showed that a CHECK with `'pg_class'::regclass` became `NOT VALID` too. Such names are now exempt (`DumpTest.restoresCheckThatNamesASystemRelation`).
+**Regression.** Another tester showed that a CHECK with `'pg_class'::regclass` became `NOT VALID` too. Such names are now exempt (`DumpTest.restoresCheckThatNamesASystemRelation`). Exempting the prefix `pg_` was wrong, as the next tester showed with a user's `pg_search_documents`.

@@ -338,16 +338,18 @@ class DumpTest {
   }
 
   /** Release 0.2.0 stored no schema in such a constant, even if the relation existed. */
-  @Test
-  void restoresCheckThatNamesARelationWithoutItsSchema() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"p", "pg_search_documents"})
+  void restoresCheckThatNamesARelationWithoutItsSchema(String name) throws Exception {
     runSql(
         """
-        CREATE TABLE t (a text CHECK (a <> 'p'::regclass::text));
+        CREATE TABLE t (a text CHECK (a <> '%1$s'::regclass::text));
         CREATE SCHEMA other;
-        CREATE TABLE other.p (id integer);
+        CREATE TABLE other.%1$s (id integer);
         SET search_path = public, other;
         INSERT INTO t VALUES ('a');
-        DROP SCHEMA other CASCADE""");
+        DROP SCHEMA other CASCADE"""
+            .formatted(name));
     assertSameAfterRestore("SELECT a || conname FROM t, pg_constraint WHERE contype = 'c'");
   }
 

@@ -63,9 +63,8 @@ final class SchemaReader {
   private static final String RELEASE_3_QUERY =
       "SELECT 1 WHERE to_regclass('kindb.doomed_keys') IS NULL";
 
-  /** The relations of pg_catalog resolve under every search path. */
   private static final Pattern UNQUALIFIED_REGCLASS =
-      Pattern.compile("('(?!pg_)(\\w+|\"[^\"']+\")')::regclass", Pattern.UNICODE_CHARACTER_CLASS);
+      Pattern.compile("('(\\w+|\"[^\"']+\")')::regclass", Pattern.UNICODE_CHARACTER_CLASS);
 
   private record TableConstraint(
       long oid, long tableOid, long indexOid, String type, boolean validated, String definition) {
@@ -96,6 +95,9 @@ final class SchemaReader {
    */
   private final boolean isRelease3;
 
+  /** The names in pg_catalog, as string literals. They resolve under every search path. */
+  private final List<String> systemRelationLiterals;
+
   private final SequenceDefinitions sequences;
   private final Map<ColumnId, String> defaultsByColumn;
   private final List<TableConstraint> constraints;
@@ -104,6 +106,9 @@ final class SchemaReader {
   SchemaReader(SnapshotReader snapshot) throws SQLException {
     this.snapshot = snapshot;
     isRelease3 = !snapshot.queryStrings(RELEASE_3_QUERY).isEmpty();
+    systemRelationLiterals =
+        snapshot.queryStrings(
+            "SELECT quote_literal(relname::text) FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = 'pg_catalog'");
     sequences = new SequenceDefinitions(snapshot);
     defaultsByColumn =
         snapshot.queryMap(
@@ -354,11 +359,15 @@ final class SchemaReader {
    * A check that names an index follows that index, and so the rows, and becomes NOT VALID. So does
    * one that names a relation without its schema, which only the writer's search path resolves.
    */
-  private static TableConstraint readConstraint(ResultSet row, List<String> indexConstants)
+  private TableConstraint readConstraint(ResultSet row, List<String> indexConstants)
       throws SQLException {
     String storedDefinition = row.getString(6);
     String definition =
-        UNQUALIFIED_REGCLASS.matcher(storedDefinition).replaceAll("$1::text::regclass");
+        UNQUALIFIED_REGCLASS
+            .matcher(storedDefinition)
+            .replaceAll(
+                match ->
+                    systemRelationLiterals.contains(match.group(1)) ? "$0" : "$1::text::regclass");
     boolean validated = row.getBoolean(5) && !definition.endsWith(OutdatedDefinitions.MARKER);
     if (validated
         && namesRelation(definition)
