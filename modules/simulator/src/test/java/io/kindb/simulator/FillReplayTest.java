@@ -96,6 +96,19 @@ class FillReplayTest {
     assertAllRowsAreFilled();
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, COMMIT", "-5, 40001"})
+  void replayEnforcesTheCheckOfADroppedColumn(int amount, String expectedResult) {
+    other.query("CREATE TABLE fees (id int PRIMARY KEY, amount int)");
+    migration.query(
+        "BEGIN; ALTER TABLE fees ADD scratch int CHECK (scratch > 0), ADD total int; UPDATE fees SET scratch = amount");
+    other.query("INSERT INTO fees VALUES (1, %d)".formatted(amount));
+    migration.query("UPDATE fees SET total = coalesce(scratch, 0); ALTER TABLE fees DROP scratch");
+
+    assertThat(RowLockTestBase.format(migration.awaitResult("COMMIT"))).isEqualTo(expectedResult);
+    assertThat(other.query("SELECT FROM fees WHERE to_jsonb(fees)->>'total' = '0'")).isEmpty();
+  }
+
   @Test
   @ExpectedFailure("the key is validated before the replay fills the inserted rows")
   void uniqueKeyOnAFilledColumnAcceptsInsertedRows() {

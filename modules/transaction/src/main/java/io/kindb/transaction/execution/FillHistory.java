@@ -35,6 +35,9 @@ final class FillHistory {
   /** {@code inputIds} include the columns that {@code formula} reads. */
   record Fill(RowFormula formula, BitSet columnIds, BitSet inputIds) {}
 
+  /** A fill, and the table definitions whose dropped checks its results had to satisfy. */
+  record ReplayStep(RowFormula formula, List<Table> checkedDefinitions) {}
+
   /** The fills of one table, in the order of their statements. */
   static final class TableFills {
     final int tableId;
@@ -46,8 +49,10 @@ final class FillHistory {
 
     private final int baseColumnCount;
 
-    // The constraints that have existed at any time since the first fill.
-    private final Set<Integer> checkIds = new TreeSet<>();
+    /** For each fill, the definitions with distinct checks that have existed until the next. */
+    private final List<List<Table>> definitionsByFill = new ArrayList<>();
+
+    // The other constraints that have existed at any time since the first fill.
     private final Set<Integer> notNullColumnIds = new TreeSet<>();
     private final Set<Integer> uniqueIndexIds = new TreeSet<>();
     private final Set<Integer> foreignKeyIds = new TreeSet<>();
@@ -73,7 +78,11 @@ final class FillHistory {
       Table definition = table.getTable();
       return scope.isReadableIn(table)
           && !hasKeyOnAddedColumn(table)
-          && listCheckIds(definition).containsAll(checkIds)
+          && streamDroppedChecks(definition)
+              .allMatch(
+                  check ->
+                      check.columnIds().stream()
+                          .anyMatch(id -> !definition.columns().get(id).isVisible()))
           && listNotNullColumnIds(definition).containsAll(notNullColumnIds)
           && listUniqueIndexIds(definition).containsAll(uniqueIndexIds)
           && listForeignKeyIds(table).containsAll(foreignKeyIds)
@@ -81,8 +90,20 @@ final class FillHistory {
               .allMatch(check -> check.validated() || initialCheckIds.contains(check.id()));
     }
 
+    private Stream<CheckConstraint> streamDroppedChecks(Table table) {
+      List<Integer> checkIds = listCheckIds(table);
+      return definitionsByFill.stream()
+          .flatMap(List::stream)
+          .flatMap(definition -> definition.checks().stream())
+          .filter(check -> !checkIds.contains(check.id()));
+    }
+
     private void recordConstraints(TableSchema table) {
-      checkIds.addAll(listCheckIds(table.getTable()));
+      List<Table> definitions = definitionsByFill.getLast();
+      if (definitions.isEmpty()
+          || !definitions.getLast().checks().equals(table.getTable().checks())) {
+        definitions.add(table.getTable());
+      }
       notNullColumnIds.addAll(listNotNullColumnIds(table.getTable()));
       uniqueIndexIds.addAll(listUniqueIndexIds(table.getTable()));
       foreignKeyIds.addAll(listForeignKeyIds(table));
@@ -101,17 +122,26 @@ final class FillHistory {
     }
 
     /** Omits the fills that no column of {@code table} depends on, as after a ROLLBACK TO. */
-    List<RowFormula> listUsedFormulas(TableSchema table) {
+    List<ReplayStep> listReplaySteps(TableSchema table) {
       var usedIds = new BitSet();
       table.getTable().columns().forEach(column -> usedIds.set(column.id(), column.isVisible()));
-      var formulas = new ArrayList<RowFormula>();
-      for (Fill fill : fills.reversed()) {
+      streamDroppedChecks(table.getTable())
+          .forEach(check -> check.columnIds().forEach(usedIds::set));
+      List<Integer> checkIds = listCheckIds(table.getTable());
+      var steps = new ArrayList<ReplayStep>();
+      for (int index = fills.size() - 1; index >= 0; index--) {
+        Fill fill = fills.get(index);
         if (fill.columnIds.intersects(usedIds)) {
           usedIds.or(fill.inputIds);
-          formulas.add(fill.formula);
+          steps.add(
+              new ReplayStep(
+                  fill.formula,
+                  definitionsByFill.get(index).stream()
+                      .filter(definition -> !checkIds.containsAll(listCheckIds(definition)))
+                      .toList()));
         }
       }
-      return formulas.reversed();
+      return steps.reversed();
     }
   }
 
@@ -163,6 +193,7 @@ final class FillHistory {
     TableFills tableFills =
         fillsByTableId.computeIfAbsent(
             table.getId(), _ -> new TableFills(table.getTable(), base.getTable().columns().size()));
+    tableFills.definitionsByFill.add(new ArrayList<>());
     tableFills.recordConstraints(table);
     tableFills.fills.add(fill);
     tableFills.scope.addScope(scope);

@@ -11,7 +11,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.RowCursor;
-import io.kindb.transaction.RowFormula;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.WaitPolicy;
@@ -132,7 +131,7 @@ final class FillReplay {
     private final RowAccess statement;
     private final TableFills fills;
     private final TableSchema table;
-    private final List<RowFormula> formulas;
+    private final List<FillHistory.ReplayStep> steps;
     private final Consumer<@Nullable Object[]> validator;
 
     /** The assigned columns that the block has not dropped. */
@@ -142,7 +141,7 @@ final class FillReplay {
       this.statement = statement;
       this.fills = fills;
       table = statement.getSchema().getTable(fills.tableId);
-      formulas = fills.listUsedFormulas(table);
+      steps = fills.listReplaySteps(table);
       validator = state.getErrors().createRowValidator(table.getTable());
       IntStream.range(0, table.getTable().columns().size())
           .filter(id -> isVisible(id) && fills.assignsColumn(id))
@@ -150,7 +149,7 @@ final class FillReplay {
     }
 
     Promise<Unit> replayScope(Snapshot snapshot) {
-      if (formulas.isEmpty()) {
+      if (steps.isEmpty()) {
         return Promise.done();
       }
       List<byte[]> rowKeys = fills.scope.listKeys();
@@ -182,9 +181,21 @@ final class FillReplay {
         return Promise.done();
       }
       List<@Nullable Object[]> results = rows.stream().map(this::createUnfilledValues).toList();
-      return runInOrder(
-              formulas, formula -> formula.applyToRows(results, statement, settings.cancellation()))
+      return runInOrder(steps, step -> runStep(step, results))
           .then(_ -> storeDifferences(rows, results));
+    }
+
+    private Promise<Unit> runStep(FillHistory.ReplayStep step, List<@Nullable Object[]> rows) {
+      return step.formula()
+          .applyToRows(rows, statement, settings.cancellation())
+          .map(
+              unit -> {
+                step.checkedDefinitions()
+                    .forEach(
+                        definition ->
+                            rows.forEach(state.getErrors().createRowValidator(definition)));
+                return unit;
+              });
     }
 
     private @Nullable Object[] createUnfilledValues(Row row) {
