@@ -97,6 +97,25 @@ class FillReplayTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    ADD c int DEFAULT 1 CHECK (c IS NOT NULL); ALTER TABLE fees DROP c | COMMIT
+    ADD c int DEFAULT 50 CHECK (c > a); ALTER TABLE fees DROP c | 40001
+    ADD CHECK (a < 0) NOT VALID; ALTER TABLE fees DROP a | COMMIT
+    ADD e int; UPDATE fees SET e = 1; ALTER TABLE fees ADD CHECK (a < 50); ALTER TABLE fees DROP a, DROP e | 40001
+    """)
+  void droppedCheckAfterTheFillsAppliesAsItDid(String alteration, String expectedResult) {
+    other.query("CREATE TABLE fees (id int PRIMARY KEY, amount int)");
+    migration.query("BEGIN; ALTER TABLE fees ADD a int, ADD b int; UPDATE fees SET a = amount");
+    other.query("INSERT INTO fees VALUES (1, 99)");
+    migration.query("UPDATE fees SET b = amount; ALTER TABLE fees " + alteration);
+
+    assertThat(RowLockTestBase.format(migration.awaitResult("COMMIT"))).isEqualTo(expectedResult);
+  }
+
+  @ParameterizedTest
   @CsvSource({"5, COMMIT", "-5, 40001"})
   void replayEnforcesTheCheckOfADroppedColumn(int amount, String expectedResult) {
     other.query("CREATE TABLE fees (id int PRIMARY KEY, amount int)");

@@ -86,7 +86,7 @@ final class FillHistory {
           && listNotNullColumnIds(definition).containsAll(notNullColumnIds)
           && listUniqueIndexIds(definition).containsAll(uniqueIndexIds)
           && listForeignKeyIds(table).containsAll(foreignKeyIds)
-          && definition.checks().stream()
+          && Stream.concat(definition.checks().stream(), streamDroppedChecks(definition))
               .allMatch(check -> check.validated() || initialCheckIds.contains(check.id()));
     }
 
@@ -131,14 +131,13 @@ final class FillHistory {
       var steps = new ArrayList<ReplayStep>();
       for (int index = fills.size() - 1; index >= 0; index--) {
         Fill fill = fills.get(index);
-        if (fill.columnIds.intersects(usedIds)) {
+        List<Table> checkedDefinitions =
+            definitionsByFill.get(index).stream()
+                .filter(definition -> !checkIds.containsAll(listCheckIds(definition)))
+                .toList();
+        if (fill.columnIds.intersects(usedIds) || !checkedDefinitions.isEmpty()) {
           usedIds.or(fill.inputIds);
-          steps.add(
-              new ReplayStep(
-                  fill.formula,
-                  definitionsByFill.get(index).stream()
-                      .filter(definition -> !checkIds.containsAll(listCheckIds(definition)))
-                      .toList()));
+          steps.add(new ReplayStep(fill.formula, checkedDefinitions));
         }
       }
       return steps.reversed();
@@ -226,6 +225,13 @@ final class FillHistory {
       TableSchema table = schema.findTable(fills.tableId);
       if (table != null) {
         fills.recordConstraints(table);
+        // A later column can be dropped again, and its check needs its value.
+        @Nullable Object[] values = table.getRowCodec().resizeValues(new Object[0]);
+        for (int id = fills.baseColumnCount; id < values.length; id++) {
+          if (table.getTable().columns().get(id).isVisible()) {
+            fills.initialValuesById.putIfAbsent(id, values[id]);
+          }
+        }
       }
     }
   }
