@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -128,7 +129,7 @@ public final class LocalCluster {
       stoppedNodes.forEach(
           node -> node.launch(definition.budget(), definition.nodeCount(), joinAddresses));
       if (!definition.initialized()) {
-        initialize();
+        initialize(stoppedNodes);
       }
       for (LocalNode node : nodes) {
         node.waitUntilServing();
@@ -139,8 +140,11 @@ public final class LocalCluster {
     }
   }
 
-  private void initialize() throws InterruptedException {
-    for (LocalNode node : getNodes()) {
+  private void initialize(List<LocalNode> launchedNodes) throws InterruptedException {
+    var nodes = new ArrayList<>(getNodes());
+    // During its exec, a process has no arguments, so only its launcher can identify it.
+    launchedNodes.forEach(node -> nodes.set(node.getIndex(), node));
+    for (LocalNode node : nodes) {
       node.waitUntilListening();
     }
     try (var client = new AdminClient(getNodes().getFirst().getAddress(), "")) {
