@@ -8,13 +8,13 @@ and `VALUES ($1, $1)` for a date and a timestamp, which PostgreSQL refuses.
 **Cause.** The first use of an untyped parameter decides its type, and the planner bound the clauses in another order than PostgreSQL.
 
 **Fix.** The select list precedes `WHERE`, and `HAVING` precedes `ORDER BY`. `RETURNING` precedes the `SET` of an `UPDATE`, and the `SET` of `ON CONFLICT` precedes its `WHERE`.
-PostgreSQL binds `OVER` clauses last, so a query with a parameter in one still binds `WHERE` first.
+An `OVER` clause with a parameter or a subquery follows `GROUP BY`, apart from its call. Each result of a `CASE` precedes the next condition.
 A `VALUES` row or `SET` clause that assigns one parameter as two types gives 42P08, unless the first is an integer, `numeric` or a string.
 
 **Regression.** Another independent model tester showed that `date($1)` in the select list then truncated the `$1` of `WHERE`. Its argument is now a `timestamptz`, as in PostgreSQL.
 
 **Cost.** A statement that only the old order could type, and that PostgreSQL refuses, now needs a cast.
 
-**Open.** A query with a parameter in an `OVER` clause still has the bug. A fix would bind a window call apart from its keys, which was not attempted. Inside an expression, as in `(due_on, sent_at) > ($1, $1)`, the first type wins where PostgreSQL gives 42P08. Raising it in `ParameterTypes.inferType` was rejected: it would also refuse harmless statements that 0.2.0 accepted.
+**Open.** PostgreSQL binds `LIMIT` and `OFFSET` before the `OVER` clauses, so a parameter in both is a `bigint` there. Inside an expression, as in `(due_on, sent_at) > ($1, $1)`, the first type wins where PostgreSQL gives 42P08. Raising it in `ParameterTypes.inferType` was rejected: it would also refuse harmless statements that 0.2.0 accepted, and would miss a row comparison, whose pairs are bound one after another.
 
 **Tests.** `ParameterOrderTest`.

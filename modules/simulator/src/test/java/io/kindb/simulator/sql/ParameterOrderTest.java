@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.type.SqlType;
 import io.kindb.testing.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,12 +75,65 @@ class ParameterOrderTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("with a parameter in an OVER clause, WHERE is bound before the select list")
   void selectListPrecedesWhereBesideAWindowParameter() {
     client.prepare(
         "", "SELECT $1::timestamp, rank() OVER (ORDER BY id + $2) FROM tasks WHERE due_on <= $1");
 
     assertThat(client.session.describeStatement("").parameterTypes()).startsWith(SqlType.TIMESTAMP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT rank() OVER (ORDER BY due_on <= $1), $1::timestamp FROM tasks",
+        "SELECT count(sent_at <= $1) OVER (PARTITION BY due_on <= $1) FROM tasks",
+        "SELECT rank() OVER (ORDER BY due_on <= $1) FROM tasks ORDER BY sent_at <= $1",
+        "SELECT rank() OVER (ORDER BY max(due_on) <= $1) FROM tasks GROUP BY sent_at <= $1"
+      })
+  void bindsOverClausesLast(String sql) {
+    client.prepare("", sql);
+
+    assertThat(client.session.describeStatement("").parameterTypes())
+        .containsExactly(SqlType.TIMESTAMP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CASE WHEN id = 1 THEN $1::timestamp WHEN due_on <= $1 THEN sent_at END",
+        "CASE sent_at WHEN $1 THEN 1 WHEN $1::date THEN 2 END",
+        "CASE sent_at WHEN $1 THEN $1::date END"
+      })
+  void bindsCaseBranchesInOrder(String expression) {
+    client.prepare("", "SELECT " + expression + " FROM tasks");
+
+    assertThat(client.session.describeStatement("").parameterTypes())
+        .containsExactly(SqlType.TIMESTAMP);
+  }
+
+  @Test
+  @ExpectedFailure("LIMIT is bound after the OVER clauses, so the parameter is an integer")
+  void limitPrecedesOverClauses() {
+    client.prepare("", "SELECT rank() OVER (ORDER BY id + $1) FROM tasks LIMIT $1");
+
+    assertThat(client.session.describeStatement("").parameterTypes())
+        .containsExactly(SqlType.BIGINT);
+  }
+
+  @Test
+  void evaluatesEachWindowWithItsOwnParameter() {
+    client.executeQuery("INSERT INTO tasks VALUES (1), (2)");
+    client.prepare(
+        "",
+        """
+        SELECT DISTINCT rank() OVER (ORDER BY id * $1), rank() OVER (ORDER BY id * $2),
+          sum(id) OVER (PARTITION BY max(id) * $1), count(*) OVER ()
+        FROM tasks GROUP BY id ORDER BY rank() OVER (ORDER BY id * $2)""");
+
+    client.executePrepared("", /* syncFollows= */ true, 1L, -1L);
+
+    assertThat(client.rows)
+        .containsExactly(List.of("2", "1", "2", "2"), List.of("1", "2", "1", "2"));
   }
 
   @Test

@@ -299,18 +299,28 @@ public final class ExpressionBinder {
   private BoundExpression bindCase(Expression.Case choice) {
     BoundExpression subject =
         choice.operand() == null ? null : coercer.resolveUnknown(bind(choice.operand()));
-    List<Expression> conditionNodes =
-        choice.branches().stream().map(Expression.Case.When::condition).toList();
-    List<BoundExpression> tests =
-        subject == null ? bindConditions(conditionNodes, "CASE/WHEN") : bindAll(conditionNodes);
+    var tests = new ArrayList<BoundExpression>();
+    var results = new ArrayList<BoundExpression>();
+    // The first use of a parameter decides its type, so the branches are bound in textual order.
+    for (Expression.Case.When branch : choice.branches()) {
+      BoundExpression test =
+          subject == null
+              ? bindCondition(branch.condition(), "CASE/WHEN")
+              : bind(branch.condition());
+      if (subject != null
+          && test instanceof BoundParameter parameter
+          && parameterTypes.isUntyped(parameter)) {
+        test = comparisons.convertPair(ComparisonOperator.EQUAL, subject, test).getLast();
+      }
+      tests.add(test);
+      results.add(bind(branch.result()));
+    }
     var conditions =
         new ArrayDeque<>(
             subject == null
                 ? tests.stream().map(List::of).toList()
                 : comparisons.convertPairs(new BoundSimpleCase.Subject(subject.type()), tests));
     // The ELSE result comes first, because it has the most weight in the choice of the type.
-    List<BoundExpression> results =
-        bindAll(choice.branches().stream().map(Expression.Case.When::result).toList());
     results.addFirst(
         bind(Objects.requireNonNullElse(choice.elseResult(), Expression.Literal.NULL)));
     List<BoundExpression> converted = coercer.coerceToCommonType(results, "CASE");

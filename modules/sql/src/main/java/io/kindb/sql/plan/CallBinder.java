@@ -4,6 +4,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.SortKey;
+import io.kindb.sql.ddl.StoredExpressions;
 import io.kindb.sql.execution.AggregateCall;
 import io.kindb.sql.execution.RowOrder;
 import io.kindb.sql.execution.SleepCall;
@@ -198,6 +199,30 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
 
   private BoundExpression bindWindow(
       Expression.FunctionCall call, Expression.FunctionCall.Window window, ClauseBinder binder) {
+    if (hasParameterOrSubquery(window)) {
+      return calls.addDeferredWindow(
+          bindWindowFunction(call, binder), window, () -> bindWindowKeys(window, binder));
+    }
+    CallCollector.WindowKeys keys = bindWindowKeys(window, binder);
+    return calls.addWindow(bindWindowFunction(call, binder), keys);
+  }
+
+  /** A subquery counts because the nodes of its parameters are not among its children. */
+  private static boolean hasParameterOrSubquery(Expression.FunctionCall.Window window) {
+    return Stream.concat(
+            window.partitionBy().stream(), window.orderBy().stream().map(SortKey::expression))
+        .flatMap(StoredExpressions::streamNodes)
+        .anyMatch(
+            node ->
+                node instanceof Expression.Parameter
+                    || node instanceof Expression.Exists
+                    || node instanceof Expression.ScalarSubquery
+                    || node instanceof Expression.ArraySubquery
+                    || node instanceof Expression.SubqueryComparison);
+  }
+
+  private static CallCollector.WindowKeys bindWindowKeys(
+      Expression.FunctionCall.Window window, ClauseBinder binder) {
     List<SortKey> keys =
         Stream.concat(
                 window.partitionBy().stream().map(key -> new SortKey(key, false, false)),
@@ -205,8 +230,7 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
             .toList();
     var sortExpressions = new ArrayList<BoundExpression>();
     RowOrder order = appendSortKeys(keys, binder, sortExpressions);
-    return calls.addWindow(
-        bindWindowFunction(call, binder), sortExpressions, window.partitionBy().size(), order);
+    return new CallCollector.WindowKeys(sortExpressions, window.partitionBy().size(), order);
   }
 
   private static WindowFunction bindWindowFunction(

@@ -1,5 +1,6 @@
 package io.kindb.sql.plan;
 
+import io.kindb.sql.ast.Expression;
 import io.kindb.sql.execution.Aggregate;
 import io.kindb.sql.execution.AggregateCall;
 import io.kindb.sql.execution.Operator;
@@ -20,18 +21,23 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The aggregate, window and set-returning calls of one query block. Each call gets a column after
  * those of the FROM clause and the grouping keys, and expressions read its result from there.
  */
 final class CallCollector {
+  /** A bound OVER clause, whose first {@code partitionKeyCount} keys are those of PARTITION BY. */
+  record WindowKeys(List<BoundExpression> sortExpressions, int partitionKeyCount, RowOrder order) {}
+
+  /** {@code keys} is empty while {@code deferredClause} is not null. */
   private record WindowCall(
       WindowFunction function,
-      List<BoundExpression> sortExpressions,
-      int partitionKeyCount,
-      RowOrder order) {}
+      WindowKeys keys,
+      Expression.FunctionCall.@Nullable Window deferredClause) {}
 
   /**
    * The calls of one kind, each with its column. Equal calls share one, unless they are volatile.
@@ -46,6 +52,7 @@ final class CallCollector {
   private final CallColumns<WindowCall> windowIndexes = new CallColumns<>();
   private final CallColumns<BoundSetCall> setCallIndexes = new CallColumns<>();
   private final Map<Integer, Integer> firstColumnsByRepeatedColumn = new HashMap<>();
+  private final Map<Integer, Supplier<WindowKeys>> keyBindersByColumn = new HashMap<>();
   private int ordinalityIndex = -1;
   private int columnCount;
 
@@ -57,18 +64,44 @@ final class CallCollector {
     return allocateColumn(aggregateIndexes, call, call.aggregate().type(), isVolatile(call));
   }
 
-  BoundColumn addWindow(
+  BoundColumn addWindow(WindowFunction function, WindowKeys keys) {
+    return allocateWindowColumn(new WindowCall(function, keys, null));
+  }
+
+  /**
+   * Adds a call whose {@code clause} must not type a parameter before the query's other clauses.
+   */
+  BoundColumn addDeferredWindow(
       WindowFunction function,
-      List<BoundExpression> sortExpressions,
-      int partitionKeyCount,
-      RowOrder order) {
+      Expression.FunctionCall.Window clause,
+      Supplier<WindowKeys> keyBinder) {
+    var emptyKeys = new WindowKeys(List.of(), 0, new RowOrder(List.of()));
+    BoundColumn column = allocateWindowColumn(new WindowCall(function, emptyKeys, clause));
+    keyBindersByColumn.putIfAbsent(column.index(), keyBinder);
+    return column;
+  }
+
+  /** Binds the clauses of {@link #addDeferredWindow}, which can add aggregates. */
+  void bindDeferredWindows() {
+    for (int index = 0; index < windowIndexes.calls.size(); index++) {
+      Supplier<WindowKeys> keyBinder =
+          keyBindersByColumn.remove(windowIndexes.columnIndexes.get(index));
+      if (keyBinder != null) {
+        WindowFunction function = windowIndexes.calls.get(index).function;
+        windowIndexes.calls.set(index, new WindowCall(function, keyBinder.get(), null));
+      }
+    }
+  }
+
+  private BoundColumn allocateWindowColumn(WindowCall window) {
+    WindowFunction function = window.function;
     SqlType type =
         function instanceof WindowFunction.Aggregation(AggregateCall call)
             ? call.aggregate().type()
             : SqlType.BIGINT;
     return allocateColumn(
         windowIndexes,
-        new WindowCall(function, sortExpressions, partitionKeyCount, order),
+        window,
         type,
         function instanceof WindowFunction.Aggregation(AggregateCall call) && isVolatile(call));
   }
@@ -148,7 +181,7 @@ final class CallCollector {
   List<BoundExpression> listGroupedExpressions() {
     var expressions = new ArrayList<BoundExpression>();
     for (WindowCall window : windowIndexes.calls) {
-      expressions.addAll(window.sortExpressions);
+      expressions.addAll(window.keys.sortExpressions);
       if (window.function instanceof WindowFunction.Aggregation(AggregateCall call)) {
         expressions.addAll(call.inputs());
         expressions.add(call.filter());
@@ -205,9 +238,9 @@ final class CallCollector {
           new Window(
               operator,
               call.function,
-              call.sortExpressions,
-              call.partitionKeyCount,
-              call.order,
+              call.keys.sortExpressions,
+              call.keys.partitionKeyCount,
+              call.keys.order,
               windowIndexes.columnIndexes.get(index),
               new RetainedColumns(readColumns, columnCount));
     }

@@ -5,7 +5,6 @@ import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.SortKey;
-import io.kindb.sql.ddl.StoredExpressions;
 import io.kindb.sql.execution.Filter;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.RowOrder;
@@ -51,8 +50,7 @@ final class SelectPlanner {
     from = fromBinder.bindClause(select.from());
     correlation = environment.getArguments().isEmpty() ? environment.correlation() : null;
     // The first use of a parameter decides its type. PostgreSQL binds the select list, then WHERE,
-    // HAVING and ORDER BY, and the OVER clauses last.
-    List<BoundExpression> earlyConjuncts = hasWindowParameter() ? bindWhere() : null;
+    // HAVING, ORDER BY and GROUP BY, and the OVER clauses last.
     calls = new CallCollector(fromBinder.getColumnCount() + select.groupBy().size());
     select.items().forEach(item -> refuseConditionalSetCalls(item.expression(), false));
     keyExpressions =
@@ -69,27 +67,7 @@ final class SelectPlanner {
             from.scope(), "SELECT", calls, EnumSet.allOf(CallBinder.Kind.class), keyExpressions);
     outputs = new OutputList(binder, binder.bindItems(select.items()));
     keyExpressions.endSelectList();
-    conjuncts = earlyConjuncts != null ? earlyConjuncts : bindWhere();
-  }
-
-  private List<BoundExpression> bindWhere() {
-    return new ClauseBinder(from.scope(), "WHERE").bindConjuncts(select.where());
-  }
-
-  private boolean hasWindowParameter() {
-    return select.items().stream()
-        .flatMap(item -> StoredExpressions.streamNodes(item.expression()))
-        .flatMap(SelectPlanner::streamWindowKeys)
-        .flatMap(StoredExpressions::streamNodes)
-        .anyMatch(Expression.Parameter.class::isInstance);
-  }
-
-  private static Stream<Expression> streamWindowKeys(Expression node) {
-    return node instanceof Expression.FunctionCall call && call.window() != null
-        ? Stream.concat(
-            call.window().partitionBy().stream(),
-            call.window().orderBy().stream().map(SortKey::expression))
-        : Stream.empty();
+    conjuncts = new ClauseBinder(from.scope(), "WHERE").bindConjuncts(select.where());
   }
 
   QueryPlan planSelect() {
@@ -103,6 +81,8 @@ final class SelectPlanner {
             .bindConjuncts(select.having());
     RowOrder order = outputs.resolveOrder(query.orderBy());
     List<BoundColumn> distinctColumns = resolveDistinctColumns(order);
+    List<BoundExpression> keys = select.groupBy().stream().map(this::bindGroupingKey).toList();
+    calls.bindDeferredWindows();
     boolean grouped =
         !calls.getAggregates().isEmpty() || !select.groupBy().isEmpty() || select.having() != null;
     if (!calls.getAggregates().isEmpty() && fromBinder.readsWorkingTable()) {
@@ -116,7 +96,6 @@ final class SelectPlanner {
       correlation.recordConjuncts(select, conjuncts);
     }
     boolean plainRows = !grouped && calls.isEmpty();
-    List<BoundExpression> keys = select.groupBy().stream().map(this::bindGroupingKey).toList();
     JoinPlanner.Partial source =
         planSource(
             collectReadColumns(keys, having),
