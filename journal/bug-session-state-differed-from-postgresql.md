@@ -20,5 +20,4 @@ Each has an expected failure in `SessionCompatibilityTest`. None loses a write, 
 | A `FETCH` that is abandoned at an Execute's row limit moves its cursor by fewer rows | A buffer for all rows of the `FETCH` |
 | A prepared `timestamptz` literal without a zone follows a later `SET TimeZone` | Plans for each zone, although sessions share them |
 | An update of a child's primary key takes a key-share lock on its parent | Another way to order the row's new reverse-index entry with a delete of that parent |
-| `= ANY` gives 22008 if an array of another date or time type has an element after the year 294276. A model found this in a comparison with PostgreSQL | The saturating cast of scalar comparisons for each element |
 | `pg_index.indkey::int2[]` starts at index 1 instead of 0 | Arrays with lower bounds |

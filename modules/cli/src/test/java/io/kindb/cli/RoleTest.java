@@ -3,6 +3,7 @@ package io.kindb.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kindb.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -75,6 +76,19 @@ class RoleTest {
     }
     try (Connection analyst = connect("analyst", "reads")) {
       assertThat(queryText(analyst, "SELECT title FROM tasks WHERE id = 1")).isEqualTo("first");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("SET ROLE and SET SESSION AUTHORIZATION check membership, but change no role")
+  void setRoleChangesTheCurrentUser() throws SQLException {
+    cluster.execute("CREATE USER schema_owner PASSWORD 'p' IN ROLE kindb");
+    try (Connection session = connect("schema_owner", "p")) {
+      execute(session, "SET ROLE kindb");
+
+      assertThat(queryText(session, "SELECT current_user")).isEqualTo("kindb");
+    } finally {
+      cluster.execute("DROP ROLE schema_owner");
     }
   }
 

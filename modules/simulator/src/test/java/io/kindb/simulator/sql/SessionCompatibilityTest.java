@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.session.ResultColumn;
 import io.kindb.testing.ExpectedFailure;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,7 +82,6 @@ class SessionCompatibilityTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("ANY casts its whole array to the type of the comparison")
   void comparesATimestampWithAnArrayOfLaterDates() {
     assertThatCode(
             () -> client.executeQuery("SELECT localtimestamp = ANY (ARRAY[date '5000000-01-01'])"))
@@ -96,6 +97,79 @@ class SessionCompatibilityTest extends TwoSessionTestBase {
             client.executeQuery(
                 "SELECT (indkey::int2[])[1] FROM pg_index WHERE indrelid = 'pairs'::regclass"))
         .containsExactly(List.of("2"));
+  }
+
+  @Test
+  void laterArrayElementsSortBetweenTheLastTimestampAndInfinity() {
+    assertThat(
+            client.executeQuery(
+                """
+                SELECT t < ALL (dates), t > ANY (dates), t = ANY (dates), t = ANY (dates || NULL::date)
+                FROM (VALUES (timestamp '294276-12-31'), ('infinity')) v (t),
+                  (VALUES (ARRAY[date '5000000-01-01'])) a (dates)
+                ORDER BY t"""))
+        .containsExactly(Arrays.asList("t", "f", "f", null), Arrays.asList("f", "t", "f", null));
+  }
+
+  @Test
+  void userKeywordsNameTheirColumns() {
+    client.prepare("", "SELECT current_role, user, current_user");
+
+    assertThat(client.session.describeStatement("").columns())
+        .extracting(ResultColumn::name)
+        .containsExactly("current_role", "user", "current_user");
+    assertThat(client.queryValue("SELECT current_role || user")).isEqualTo("kindbkindb");
+  }
+
+  @Test
+  void stringArraysHaveTheDefaultCollation() {
+    client.executeQuery("CREATE TABLE posts (tags text[], scores int[])");
+
+    assertThat(
+            client.executeQuery(
+                """
+                SELECT attcollation, typcollation FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+                WHERE attrelid = 'posts'::regclass AND attnum > 0 ORDER BY attnum"""))
+        .containsExactly(List.of("100", "100"), List.of("0", "0"));
+  }
+
+  @Test
+  void rangeCatalogHasTheColumnsThatAsyncpgReads() {
+    assertThat(client.executeQuery("SELECT rngtypid, rngsubtype, rngmultitypid FROM pg_range"))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("pg_collation has only the default collation")
+  void nameTypeHasTheCCollation() {
+    assertThat(client.queryValue("SELECT typcollation FROM pg_type WHERE typname = 'name'"))
+        .isEqualTo("950");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"VACUUM t", "CREATE INDEX CONCURRENTLY ON t (id)"})
+  @ExpectedFailure(
+      "VACUUM and CONCURRENTLY have no effect, and are accepted in a transaction block")
+  void refusesNontransactionalStatementsAfterAPipelinedWrite(String sql) {
+    client.executeQuery("CREATE TABLE t (id int)");
+    executeWithoutSync("INSERT INTO t VALUES (1)");
+
+    assertFails(SqlState.ACTIVE_SQL_TRANSACTION, () -> executeWithoutSync(sql));
+  }
+
+  @Test
+  @ExpectedFailure("CREATE INDEX CONCURRENTLY is part of the transaction of its pipeline")
+  void concurrentIndexSurvivesALaterErrorInItsPipeline() {
+    client.executeQuery("CREATE TABLE t (id int)");
+    executeWithoutSync("CREATE INDEX CONCURRENTLY by_id ON t (id)");
+    assertThatCode(() -> client.executeQuery("SELECT 1 / 0")).hasMessage("division by zero");
+
+    assertThat(other.executeQuery("SELECT FROM pg_class WHERE relname = 'by_id'")).hasSize(1);
+  }
+
+  private void executeWithoutSync(String sql) {
+    client.prepare("", sql);
+    client.executePrepared("", /* syncFollows= */ false);
   }
 
   private void executeWithLimit(String sql, int rowLimit) {

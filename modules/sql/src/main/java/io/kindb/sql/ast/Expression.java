@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  *       like_escape(pattern, escape)}.
  *   <li>{@code type 'text'} is a {@link Cast}. A minus sign before a number is part of the literal.
  *   <li>COALESCE, NULLIF, GREATEST and LEAST are function calls, as are {@code current_timestamp},
- *       {@code current_date}, {@code localtimestamp}, {@code current_user}, {@code session_user},
- *       {@code current_schema} and {@code current_catalog}.
+ *       {@code current_date}, {@code localtimestamp}, {@code current_user}, {@code current_role},
+ *       {@code user}, {@code session_user}, {@code current_schema} and {@code current_catalog}.
  *   <li>Keyword arguments become positional: {@code extract('field', x)}, {@code position(string,
  *       substring)}, {@code substring(string, start, count)}, {@code btrim}, {@code ltrim}, {@code
  *       rtrim}, and {@code timezone(zone, x)} for AT TIME ZONE.

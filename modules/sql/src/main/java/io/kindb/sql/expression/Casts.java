@@ -140,7 +140,7 @@ final class Casts {
         (value, context) -> convertElements((List<?>) value, elementCast.conversion, context));
   }
 
-  private static List<@Nullable Object> convertElements(
+  static List<@Nullable Object> convertElements(
       List<?> elements, Conversion conversion, EvaluationContext context) {
     var results = new ArrayList<@Nullable Object>(elements.size());
     var digits = new DigitCounter();

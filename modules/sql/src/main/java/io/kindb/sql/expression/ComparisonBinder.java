@@ -8,6 +8,7 @@ import io.kindb.sql.type.ValueOrder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Binds comparisons. It converts an operand only if its values differ in class or order from the
@@ -53,9 +54,7 @@ public final class ComparisonBinder {
     SqlType elementType = array.type().isArray() ? array.type().getElementType() : SqlType.UNKNOWN;
     SqlType type = resolveComparisonType(operator, left.type(), elementType);
     BoundExpression convertedArray =
-        sharesOrder(elementType, type)
-            ? array
-            : coercer.coerce(array, type.getArrayType(), CastContext.IMPLICIT);
+        sharesOrder(elementType, type) ? array : coerceWithSaturation(array, type.getArrayType());
     return ConstantFolder.fold(
         new BoundArrayComparison(
             operator, requiresAll, convertOperand(left, type), convertedArray));
@@ -212,13 +211,19 @@ public final class ComparisonBinder {
     if (sharesOrder(operand.type(), type)) {
       return operand;
     }
+    return coerceWithSaturation(operand, type);
+  }
+
+  /** A value or element after the last timestamp has no cast, but it sorts just before infinity. */
+  private BoundExpression coerceWithSaturation(BoundExpression operand, SqlType type) {
     BoundExpression converted = coercer.coerce(operand, type, CastContext.IMPLICIT);
+    SqlType source = operand.type().getScalarType();
     if (coercer.hasOlderSemantics()
-        || (operand.type() != SqlType.DATE && operand.type() != SqlType.TIMESTAMP)
-        || !(converted instanceof BoundCast cast)) {
+        || (source != SqlType.DATE && source != SqlType.TIMESTAMP)
+        || !(converted instanceof BoundCast)) {
       return converted;
     }
-    // A value after the last timestamp has no cast, but it sorts just before infinity.
+    Casts.Cast cast = Objects.requireNonNull(Casts.findCast(source, type.getScalarType()));
     Conversion conversion =
         (value, context) -> {
           try {
@@ -230,7 +235,13 @@ public final class ComparisonBinder {
             return ((Number) value).longValue() < 0 ? Long.MIN_VALUE + 1 : Long.MAX_VALUE - 1;
           }
         };
-    return new BoundCast(operand, type, -1, conversion);
+    return new BoundCast(
+        operand,
+        type,
+        -1,
+        type.isArray()
+            ? (value, context) -> Casts.convertElements((List<?>) value, conversion, context)
+            : conversion);
   }
 
   private static boolean areEqual(Arguments arguments) {

@@ -21,7 +21,7 @@ final class SessionFunctions {
   private SessionFunctions() {}
 
   static void register(FunctionRegistry registry) {
-    for (String name : List.of("current_user", "session_user")) {
+    for (String name : List.of("current_user", "current_role", "user", "session_user")) {
       registry.addStable(
           Signature.of(name, NAME), arguments -> arguments.getContext().getUserName());
     }

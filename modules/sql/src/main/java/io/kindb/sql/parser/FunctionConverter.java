@@ -8,7 +8,6 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BOTH;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CAST;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COALESCE;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CURRENT_ROLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CURRENT_TIME;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CURRENT_TIMESTAMP;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DISTINCT;
@@ -42,7 +41,6 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_wi
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SUBSTRING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TRAILING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TRIM;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.USER;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WHERE;
 
 import io.kindb.sql.ast.Expression;
@@ -153,8 +151,7 @@ final class FunctionConverter {
     if (node.peekRule() == RULE_cast_specification) {
       return node.readNextRule(FunctionConverter::convertCast);
     }
-    return FunctionCall.of(
-        node.acceptAnyToken(USER, CURRENT_ROLE) ? "current_user" : node.readText(), List.of());
+    return FunctionCall.of(node.readText(), List.of());
   }
 
   private static Expression convertCast(SyntaxNode node) {

@@ -57,6 +57,8 @@ public final class SqlFormatter {
           "localtime",
           "localtimestamp",
           "current_user",
+          "current_role",
+          "user",
           "session_user",
           "current_schema",
           "current_catalog");

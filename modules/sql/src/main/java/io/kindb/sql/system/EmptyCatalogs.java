@@ -23,7 +23,7 @@ final class EmptyCatalogs {
           "pg_publication oid pubname:name puballtables:bool",
           "pg_publication_namespace oid pnpubid pnnspid",
           "pg_publication_rel oid prpubid prrelid prqual:text prattrs:int2vector",
-          "pg_range rngtypid rngsubtype",
+          "pg_range rngtypid rngsubtype rngmultitypid",
           "pg_statistic_ext oid stxrelid stxname:name stxnamespace stxstattarget:int4 stxkind:_char",
           "pg_trigger oid tgrelid tgparentid tgname:name tgenabled:char tgisinternal:bool tgconstraint",
           "pg_views schemaname:name viewname:name definition:text");

@@ -56,7 +56,8 @@ final class Oids {
   }
 
   static long getCollationOid(SqlType type) {
-    return type.getCategory() == TypeCategory.STRING && type != SqlType.INTERNAL_CHAR
+    SqlType scalarType = type.getScalarType();
+    return scalarType.getCategory() == TypeCategory.STRING && scalarType != SqlType.INTERNAL_CHAR
         ? DEFAULT_COLLATION
         : 0;
   }
