@@ -6,4 +6,4 @@
 - **Fix:** It also compiles the constant elements under `ANY` and `ALL`, and the literals of a computed pattern that end in `\Q`.
 - **Rejected:** Keeping the older rules for every computed pattern would leave valid indexes unreadable.
 - **Cost:** None. Any other pattern that is computed from a row is tested only by the existing rows.
-- **Test:** Four conditions of `OutdatedDefinitionTest.bindsUnderTheOlderRules`.
+- **Test:** Four conditions of `OutdatedDefinitionTest.bindsUnderTheOlderRules`. `indexWithAComputedPatternKeepsTheOlderRules` is an expected failure.

@@ -8,6 +8,7 @@ import io.kindb.testing.ExpectedFailure;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -68,6 +69,12 @@ class OutdatedDefinitionTest extends TwoSessionTestBase {
         "json DEFAULT json_build_array('%s%s'::json)".formatted("[".repeat(500), "]".repeat(500)));
   }
 
+  @Test
+  @ExpectedFailure("each computed value of an assignment has the limits of input")
+  void defaultConvertsAnArrayBeyondTheDigitLimit() {
+    assertOlderDefaultInserts("text[] DEFAULT %s::numeric[]".formatted(LARGE_ARRAY));
+  }
+
   private void assertOlderDefaultInserts(String definition) {
     client.executeQuery("SET kindb.outdated_expressions = on");
     client.executeQuery("CREATE TABLE t (a %s)".formatted(definition));
@@ -91,5 +98,34 @@ class OutdatedDefinitionTest extends TwoSessionTestBase {
     client.executeQuery("ALTER TABLE t ALTER a SET DEFAULT " + dumpedText);
     assertThat(other.queryValue("INSERT INTO t DEFAULT VALUES RETURNING cardinality(a)"))
         .isEqualTo("9");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"text, [%s], jsonb", "json, [%s], jsonb", "text[], {%s}, numeric[]"})
+  void oversizedDefaultOfAnotherTypeIsListedAndRestored(
+      String columnType, String literalFormat, String castType) {
+    String literal = literalFormat.formatted("1e131071,".repeat(8) + "0");
+    client.executeQuery("SET kindb.outdated_expressions = on; SET kindb.dumping = on");
+    client.executeQuery(
+        "CREATE TABLE t (a %s DEFAULT '%s'::%s)".formatted(columnType, literal, castType));
+
+    assertThat(other.queryValue(DEFAULT_QUERY)).contains(literal);
+    String dumpedText = client.queryValue(DEFAULT_QUERY);
+    assertThat(dumpedText).contains(literal).endsWith(OutdatedDefinitions.MARKER);
+    client.executeQuery("ALTER TABLE t ALTER a SET DEFAULT " + dumpedText);
+    assertThat(client.queryValue(DEFAULT_QUERY)).isEqualTo(dumpedText);
+  }
+
+  @Test
+  @ExpectedFailure("only existing rows test a pattern that is computed from a row")
+  void indexWithAComputedPatternKeepsTheOlderRules() {
+    client.executeQuery("SET kindb.outdated_expressions = on");
+    client.executeQuery("CREATE TABLE t (code text)");
+    client.executeQuery("CREATE INDEX ON t (code) WHERE code ~ ('\\Q#' || code || '\\E')");
+    other.executeQuery("BEGIN; INSERT INTO t VALUES ('1'); ROLLBACK");
+    simulation.runFor(10_000); // The cluster rebuilds the index.
+
+    assertThatCode(() -> other.executeQuery("INSERT INTO t VALUES ('1')"))
+        .doesNotThrowAnyException();
   }
 }

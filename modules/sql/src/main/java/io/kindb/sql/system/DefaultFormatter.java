@@ -3,6 +3,8 @@ package io.kindb.sql.system;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Column;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression.Cast;
 import io.kindb.sql.ast.Expression.Literal;
 import io.kindb.sql.ddl.OutdatedDefinitions;
@@ -26,7 +28,6 @@ final class DefaultFormatter {
   private DefaultFormatter() {}
 
   static @Nullable String formatDefault(AttributeEntry attribute, EvaluationContext context) {
-    OutputStyle style = context.getOutputStyle();
     String text = attribute.findDefault();
     if (text == null) {
       return null;
@@ -35,9 +36,17 @@ final class DefaultFormatter {
     if (OutdatedDefinitions.isDumping(context) && OutdatedDefinitions.hasOutdatedDefault(column)) {
       return text + OutdatedDefinitions.MARKER;
     }
-    if (OutdatedDefinitions.hasOversizedDefault(column)) {
-      return text;
+    try {
+      return formatExpression(text, attribute, context.getOutputStyle());
+    } catch (SqlException error) {
+      if (error.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        throw error;
+      }
+      return text; // A literal of cluster version 3 may exceed the limits of input.
     }
+  }
+
+  private static String formatExpression(String text, AttributeEntry attribute, OutputStyle style) {
     return switch (SqlParser.parseExpression(text)) {
       case Literal literal when literal.kind() == Literal.Kind.STRING ->
           formatConstant(literal.text(), new ModifiedType(attribute.type(), -1), style);
