@@ -3,6 +3,7 @@ package io.kindb.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.Disk;
+import io.kindb.testing.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -59,6 +60,16 @@ final class DamagedStoreTest {
           byte[] content = disk.readFile(name);
           content[0] ^= 0x10;
           disk.replaceFile(name, content);
+        });
+  }
+
+  @Test
+  @ExpectedFailure("without an end marker, which 0.2.0 does not write, the loss is a torn write")
+  void truncatedWalOfRelease3LosesNoWrite() {
+    assertNoWriteIsLost(
+        disk -> {
+          disk.listStamps("replication/wal-end").forEach(disk::deleteStamp);
+          disk.replaceFile(SEGMENT_NAME, readPrefix(disk, 1_000));
         });
   }
 
