@@ -6,4 +6,4 @@
 - **Fix:** Once all targets have been read and validated, a repetition at that timestamp has no uncertainty, and keeps only those targets.
 - **Rejected:** Ignoring only the uncertainty. The validation would have moved the snapshot instead, and without both, a slow clock could add a target.
 - **Cost:** None.
-- **Test:** That one, unchanged.
+- **Test:** That one, unchanged. `RepeatedSelectionTest` scripts the row that a slow clock would add.
