@@ -5,6 +5,7 @@ import io.kindb.replication.host.LoopHost;
 import io.kindb.replication.host.NodeServices;
 import io.kindb.replication.peer.PeerMonitor;
 import io.kindb.replication.snapshot.SnapshotFile;
+import io.kindb.replication.store.CheckpointStore;
 import io.kindb.replication.store.DivergenceMarkers;
 import io.kindb.replication.store.RecoveredStore;
 import io.kindb.replication.store.StampRenewer;
@@ -128,6 +129,15 @@ public final class ReplicationNode implements AutoCloseable {
     if (StoreIdentity.lacksWalAndEndMarker(disk)) {
       throw new InvalidStoreException("WAL ends at position=0, but the node has replicas");
     }
+  }
+
+  /**
+   * Blocks to check a store without storage, before an empty one is created.
+   *
+   * @throws InvalidStoreException if the store has had a checkpoint
+   */
+  public static void checkEmptyStorageAllowed(Disk disk) {
+    CheckpointStore.verifyReplayPosition(disk, /* storedPosition= */ 0);
   }
 
   /** Returns whether the store has started as a copy since {@link #recordRestoreReport}. */

@@ -47,10 +47,17 @@ public final class CheckpointStore {
   }
 
   static long readReplayPosition(Disk disk, StorageReader reader) {
+    byte[] stored = reader.get(POSITION_KEY);
+    return verifyReplayPosition(disk, stored == null ? 0 : POSITION_FORMAT.decode(stored).position);
+  }
+
+  /**
+   * Blocks to return the published position. Throws {@link InvalidStoreException} if it is beyond
+   * {@code storedPosition}, that of the storage's checkpoint.
+   */
+  public static long verifyReplayPosition(Disk disk, long storedPosition) {
     ReplayPosition published = POSITION_FORMAT.readFile(disk, POSITION_FILE);
     long position = published == null ? 0 : published.position;
-    byte[] stored = reader.get(POSITION_KEY);
-    long storedPosition = stored == null ? 0 : POSITION_FORMAT.decode(stored).position;
     if (storedPosition < position) {
       throw new InvalidStoreException(
           "storage has the checkpoint at position=%d, expected position=%d"

@@ -5,6 +5,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.pgwire.PgServer;
 import io.kindb.pgwire.PgServerOptions;
+import io.kindb.replication.ReplicationNode;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Unit;
@@ -22,6 +23,7 @@ import io.kindb.storage.rocksdb.RocksStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -51,6 +53,9 @@ final class Server implements AutoCloseable {
   Server(ServerOptions options, DataDirectory directory, Consumer<Throwable> fatalErrorHandler) {
     this.options = options;
     this.directory = directory;
+    if (Files.notExists(directory.getStoragePath())) {
+      ReplicationNode.checkEmptyStorageAllowed(directory.getDisk());
+    }
     ResourceBudget budget = options.budget();
     var runtimeOptions =
         new RuntimeOptions(

@@ -32,7 +32,7 @@ class ServerOptionsTest {
         .doesNotContain("opensesame");
   }
 
-  private static ServerOptions createOptions(String listenAddress, Credentials credentials) {
+  static ServerOptions createOptions(String listenAddress, Credentials credentials) {
     return new ServerOptions(
         Path.of("unused"),
         new NodeAddress("localhost", 5433),
