@@ -1,7 +1,9 @@
-# Partial messages of thousands of sessions exhaust the direct memory (open)
+# Partial messages of thousands of sessions exhausted the direct memory
 
 - **Found by:** An independent model tester (operator procedures).
-- **Symptom:** 3,262 sessions that had each sent part of a 31 kB query halted a node of 512 MB with status 70, "Cannot reserve 65536 bytes of direct buffer memory". No acknowledged row was lost. Release 0.2.0 does the same.
-- **Cause:** `FrontendDecoder` holds a partial message in a direct buffer, here of 64 kB. A message below 32 kB reserves nothing from `client_input`.
-- **Options, rejected without an implementation:** Reserving for short messages would refuse ordinary statements that span two reads whenever large ones fill `client_input`. A heap buffer moves the failure to the heap, and an exact buffer only doubles the number of sessions. A fix needs a memory class of its own, or a connection limit that follows from `--memory`.
-- **Test:** `FrontendDecoderTest.limitsPartialMessagesOfAllConnectionsToTheBudget`, an expected failure.
+- **Symptom:** 3,262 sessions that had each sent part of a 31 kB query halted a node of 512 MB with status 70, "Cannot reserve 65536 bytes of direct buffer memory". So did 3,263 with part of a TLS record. No acknowledged row was lost. Release 0.2.0 halts too.
+- **Cause:** `FrontendDecoder` and the TLS handler kept incomplete input in its read buffer, here of 64 kB. Nothing counted it unless the message had a reservation in `client_input`.
+- **Fix:** Once a batch of reads has ended, the remainder moves to a buffer of its own size. Remainders above 2 kB share a limit of a quarter of the memory budget, apart from all classes. Beyond it, a message is skipped with 40001, and a startup packet or TLS record ends its connection.
+- **Rejected, not built:** A reservation in any class would refuse ordinary statements that span two reads whenever large ones fill the budget. A heap buffer moves the failure to the heap. A connection limit that follows from `--memory` would refuse idle sessions.
+- **Cost:** One copy of each remainder. On 512 MB, refusals begin at about 650 partial queries of 30 kB, where 3,200 used to fit.
+- **Tests:** `FrontendDecoderTest`, whose `limitsPartialMessagesOfAllConnectionsToTheBudget` was an expected failure, and `BoundedSslHandlerTest`.

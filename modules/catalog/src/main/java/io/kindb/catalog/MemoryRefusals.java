@@ -34,6 +34,12 @@ public final class MemoryRefusals {
         SqlState.SERIALIZATION_FAILURE, CONTENTION_MESSAGE_PREFIX + describeUse(memoryClass));
   }
 
+  /** Returns the error for an incomplete message that the node has no room to retain. */
+  public static SqlException createPartialInputRefusal() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE, CONTENTION_MESSAGE_PREFIX + "partly received messages");
+  }
+
   private static void checkLimit(MemoryReservation reservation, long byteCount) {
     if (byteCount > reservation.getLimitBytes()) {
       throw createLimitError(reservation.getMemoryClass(), reservation.getLimitBytes());

@@ -3,6 +3,7 @@ package io.kindb.pgwire;
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.MemoryBudget;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.OptionalSslHandler;
@@ -25,12 +26,14 @@ final class ClientTls {
 
   private final Channel channel;
   private final @Nullable SslContext sslContext;
+  private final MemoryBudget budget;
   private @Nullable SslHandler handler;
   private boolean isDirect;
 
-  ClientTls(Channel channel, @Nullable SslContext sslContext) {
+  ClientTls(Channel channel, @Nullable SslContext sslContext, MemoryBudget budget) {
     this.channel = channel;
     this.sslContext = sslContext;
+    this.budget = budget;
   }
 
   /** Makes the pipeline recognize a direct handshake. Called before the first read. */
@@ -90,7 +93,7 @@ final class ClientTls {
   }
 
   private SslHandler createHandler(SslContext tls) {
-    handler = tls.newHandler(channel.alloc());
+    handler = new BoundedSslHandler(tls.newEngine(channel.alloc()), budget);
     SSLParameters parameters = handler.engine().getSSLParameters();
     parameters.setApplicationProtocols(new String[] {APPLICATION_PROTOCOL});
     handler.engine().setSSLParameters(parameters);

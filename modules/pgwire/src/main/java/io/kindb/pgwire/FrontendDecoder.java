@@ -26,8 +26,10 @@ final class FrontendDecoder extends ByteToMessageDecoder {
 
   private static final int DATA_EXPANSION = 2;
 
-  /** A shorter message is never refused. */
+  /** A shorter message needs no reservation. */
   private static final int MIN_LARGE_MESSAGE_BYTES = 32 << 10;
+
+  private final PartialInput partialInput;
 
   /** That of the largest message since the connection was last idle. */
   private final MemoryReservation memory;
@@ -39,7 +41,11 @@ final class FrontendDecoder extends ByteToMessageDecoder {
 
   private boolean receivingLargeMessage;
 
+  /** Is set only while an incomplete message that cannot be retained is decoded again. */
+  private @Nullable SqlException partialInputRefusal;
+
   FrontendDecoder(MemoryBudget budget) {
+    partialInput = new PartialInput(budget);
     memory = budget.createReservation(MemoryClass.CLIENT_INPUT);
   }
 
@@ -53,6 +59,21 @@ final class FrontendDecoder extends ByteToMessageDecoder {
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) {
     memory.close();
+    partialInput.releaseMemory();
+  }
+
+  /** Counts an incomplete message without a reservation, or refuses it at the node's limit. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    int byteCount = receivingLargeMessage ? 0 : actualReadableBytes();
+    if (!partialInput.tryResize(byteCount)) {
+      partialInputRefusal = MemoryRefusals.createPartialInputRefusal();
+    }
+    if (byteCount > 0) {
+      channelRead(context, PartialInput.extractRemainder(context, internalBuffer()));
+      partialInputRefusal = null;
+    }
+    super.channelReadComplete(context);
   }
 
   /** Raises the size limit, which is low until the client has authenticated. */
@@ -98,6 +119,9 @@ final class FrontendDecoder extends ByteToMessageDecoder {
     int length = input.getInt(input.readerIndex());
     if (length < 2 * Integer.BYTES || length > MAX_HANDSHAKE_MESSAGE_BYTES) {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid length of startup packet");
+    }
+    if (partialInputRefusal != null) {
+      throw partialInputRefusal;
     }
     if (input.readableBytes() < length) {
       return null;
@@ -147,6 +171,9 @@ final class FrontendDecoder extends ByteToMessageDecoder {
 
   /** Reserves the message's memory, or returns the reason for refusing it. */
   private @Nullable SqlException admitMessage(char type, int length) {
+    if (partialInputRefusal != null) {
+      return partialInputRefusal;
+    }
     if (length > maxMessageBytes) {
       return new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

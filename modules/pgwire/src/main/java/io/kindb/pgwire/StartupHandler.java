@@ -70,7 +70,7 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
     this.admission = admission;
     this.sessionFactory = sessionFactory;
     decoder = new FrontendDecoder(admission.memoryBudget());
-    tls = new ClientTls(channel, admission.sslContext());
+    tls = new ClientTls(channel, admission.sslContext(), admission.memoryBudget());
     writer = new BackendWriter(new OutputBuffer(channel));
     timeout = loop.schedule(TIMEOUT_MILLIS, () -> Channels.close(channel));
   }

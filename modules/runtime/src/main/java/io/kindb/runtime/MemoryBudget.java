@@ -34,6 +34,7 @@ public final class MemoryBudget {
   private final long capacityBytes;
   private final Map<MemoryClass, Account> accounts = new EnumMap<>(MemoryClass.class);
   private long reservedBytes;
+  private long partialInputBytes;
 
   public MemoryBudget(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -57,6 +58,19 @@ public final class MemoryBudget {
    */
   public long getCacheBytes() {
     return capacityBytes / 16;
+  }
+
+  /**
+   * Changes the total size of the partly received client input that has no reservation, unless it
+   * would exceed a quarter of the capacity. It is outside the heap, so no class competes with it. A
+   * negative {@code deltaBytes} always succeeds.
+   */
+  public synchronized boolean tryAddPartialInput(long deltaBytes) {
+    if (partialInputBytes + deltaBytes > capacityBytes / 4) {
+      return false;
+    }
+    partialInputBytes += deltaBytes;
+    return true;
   }
 
   /** Returns the class's share, which also limits one reservation unless it is guaranteed. */
