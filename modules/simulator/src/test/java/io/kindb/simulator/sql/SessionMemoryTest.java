@@ -4,6 +4,7 @@ import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.testing.ExpectedFailure;
 import java.lang.ref.WeakReference;
@@ -237,6 +238,26 @@ class SessionMemoryTest extends MemoryTestBase {
     assertThatCode(() -> client.executeQuery("BEGIN;" + updates + "COMMIT"))
         .doesNotThrowAnyException();
     assertThat(client.queryValue("SELECT task_count FROM projects")).isEqualTo("100");
+  }
+
+  @Test
+  @ExpectedFailure("the first 128 kB of each session reserve no memory")
+  void settingsOfAllSessionsAreLimitedToTheBudget() {
+    String value = "x".repeat(30_000);
+    long capacityBytes = cluster.getMachine(0).getProcess().getMemoryBudget().getCapacityBytes();
+    var clients = new ArrayList<RecordingClient>();
+    try {
+      assertThatCode(
+              () -> {
+                while (clients.size() <= capacityBytes / value.length()) {
+                  clients.add(new RecordingClient(simulation, cluster.getSessionFactory(0)));
+                  clients.getLast().executeQuery("SET app.value = '%s'".formatted(value));
+                }
+              })
+          .isInstanceOf(SqlException.class);
+    } finally {
+      clients.forEach(opened -> opened.session.close());
+    }
   }
 
   private void verifySuccessBesideIdleCursors(String query) {
