@@ -46,6 +46,11 @@ public interface ClusterView {
     return Promise.of(SchemaChangeOwner.NONE);
   }
 
+  /** Returns whether {@code nodeId} is being decommissioned, and has no replica left. */
+  default boolean isNodeDrained(int nodeId) {
+    return false;
+  }
+
   /** Returns whether {@code nodeId} has exceeded the dead-node timeout or has left the cluster. */
   default boolean isNodeDeadOrRemoved(int nodeId) {
     return false;

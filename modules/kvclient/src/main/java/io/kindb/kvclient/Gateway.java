@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * The transaction services of one event loop.
  *
- * @param pinCount the pinned snapshots that its sessions read
+ * @param pinCount the open snapshots that its sessions pinned before the node was drained
  */
 public record Gateway(
     EventLoop loop,

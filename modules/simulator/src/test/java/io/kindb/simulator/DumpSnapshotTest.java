@@ -87,6 +87,20 @@ class DumpSnapshotTest {
   }
 
   @Test
+  void laterSnapshotsDoNotDelayTheDecommissionOfTheirNode() {
+    startDecommission();
+    SimulatedConnection laterReader = cluster.connect(3);
+    laterReader.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM tasks");
+    cluster.getSimulation().runFor(2_000);
+    assertSnapshotIsReadable();
+
+    reader.query("COMMIT");
+    cluster.getSimulation().runFor(10_000);
+
+    assertThat(cluster.isRemoved(3)).isTrue();
+  }
+
+  @Test
   void delaysTheDecommissionOfAStoppedNodeByAMinute() {
     startDecommission();
     cluster.killNode(3);

@@ -73,6 +73,11 @@ public final class ImageFetcher implements ClusterView {
   }
 
   @Override
+  public boolean isNodeDrained(int nodeId) {
+    return store.getTopology().isDrained(nodeId);
+  }
+
+  @Override
   public boolean mayHaveVersion1Cascades() {
     return store.getTopology().mayHaveVersion1Cascades();
   }

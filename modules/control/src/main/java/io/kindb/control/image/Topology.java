@@ -64,6 +64,14 @@ public record Topology(
     return (int) assignments.stream().filter(assignment -> assignment.involvesNode(nodeId)).count();
   }
 
+  /** Returns whether {@code nodeId} is a leaving member without assignments. */
+  public boolean isDrained(int nodeId) {
+    Member member = members.get(nodeId);
+    return member != null
+        && member.state() == Member.State.LEAVING
+        && countAssignments(nodeId) == 0;
+  }
+
   public Topology applyChange(ImageDelta.TopologyChange change) {
     var newMembers = new TreeMap<>(members);
     change.members().forEach(member -> newMembers.put(member.nodeId(), member));

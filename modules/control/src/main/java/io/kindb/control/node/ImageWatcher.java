@@ -87,8 +87,6 @@ final class ImageWatcher {
     Member self = topology.findMemberByStoreId(identity.storeId());
     return topology.clusterVersion() >= 4
         && self != null
-        && (self.state() != Member.State.LEAVING
-            || topology.countAssignments(self.nodeId()) > 0
-            || pinCheck.getAsBoolean());
+        && (!topology.isDrained(self.nodeId()) || pinCheck.getAsBoolean());
   }
 }

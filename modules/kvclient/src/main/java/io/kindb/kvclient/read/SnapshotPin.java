@@ -38,6 +38,7 @@ final class SnapshotPin {
   private EventLoop.Timer timer;
   private @Nullable Promise<Unit> acquisition;
   private boolean released;
+  private boolean delaysDecommission;
 
   SnapshotPin(Gateway gateway, long timestamp, int partitionCount, boolean includesTombstones) {
     this.includesTombstones = includesTombstones;
@@ -92,7 +93,11 @@ final class SnapshotPin {
       return Promise.done();
     }
     if (acquisition == null) {
-      gateway.pinCount().incrementAndGet();
+      // Otherwise overlapping snapshots would keep a drained node in the cluster without a limit.
+      delaysDecommission = !gateway.cluster().isNodeDrained(gateway.network().getLocalNodeId());
+      if (delaysDecommission) {
+        gateway.pinCount().incrementAndGet();
+      }
       timer.cancel();
       timer = gateway.loop().schedule(RENEWAL_INTERVAL_MILLIS, this::renew);
       acquisition = Parallel.forEachPartition(nodeIds.length - 1, this::pinPartition);
@@ -109,7 +114,7 @@ final class SnapshotPin {
     owners.remove(owner);
     if (!released && owners.isEmpty()) {
       released = true;
-      if (acquisition != null) {
+      if (delaysDecommission) {
         gateway.pinCount().decrementAndGet();
       }
       timer.cancel();
