@@ -100,7 +100,7 @@ final class SetNullTransaction {
     }
     var context =
         new LockContext(
-            new AttemptFence(gateway, tag), LockSettings.DEFAULT, true, false, () -> {});
+            new AttemptFence(gateway, tag), LockSettings.DEFAULT, true, false, false, () -> {});
     List<LockTarget> lockTargets =
         indexesByRowKey.keySet().stream()
             .map(rowKey -> new LockTarget(rowKey, RowLockMode.UPDATE))

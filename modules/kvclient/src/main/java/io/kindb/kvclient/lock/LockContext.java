@@ -9,6 +9,7 @@ import io.kindb.kvclient.Gateway;
  * @param restartable whether the attempt can be repeated without the client noticing, which makes
  *     it the preferred victim of a deadlock
  * @param stagesSchema whether the transaction has staged schema changes, for which others may wait
+ * @param endsSchemaWaits whether it is such a transaction, or a batch of one's fill
  * @param cancellationCheck runs before each request, and throws to prevent it
  */
 public record LockContext(
@@ -16,6 +17,7 @@ public record LockContext(
     LockSettings settings,
     boolean restartable,
     boolean stagesSchema,
+    boolean endsSchemaWaits,
     Runnable cancellationCheck) {
   /**
    * Returns {@code stagesSchema} in the form that the active cluster version allows in a request.

@@ -133,7 +133,7 @@ final class LockWaiter {
                 MIN_DEADLOCK_INTERVAL_MILLIS,
                 MAX_DEADLOCK_INTERVAL_MILLIS);
     Promise<?> schemaWaitsEnded =
-        context.stagesSchema()
+        context.endsSchemaWaits()
             ? DeadlockSearch.endSchemaWaits(gateway.lockRegistry(), wait)
             : Promise.done();
     return schemaWaitsEnded

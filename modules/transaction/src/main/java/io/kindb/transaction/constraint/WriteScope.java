@@ -50,6 +50,7 @@ public record WriteScope(
                 LockSettings.DEFAULT,
                 false,
                 false,
+                false,
                 cancellation::throwIfCancelled),
             false,
             _ -> false),

@@ -101,8 +101,12 @@ final class TransactionSchema implements SchemaStaging {
     return base != null;
   }
 
+  boolean belongsToStagingBlock() {
+    return isStaging() || blockVersion != 0;
+  }
+
   boolean followsLatestVersion() {
-    return !isStaging() && blockVersion == 0 && !retainsCatalog();
+    return !belongsToStagingBlock() && !retainsCatalog();
   }
 
   /** Returns the schema of the REPEATABLE READ snapshot, or null before the first statement. */

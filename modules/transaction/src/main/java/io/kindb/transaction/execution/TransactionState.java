@@ -306,7 +306,12 @@ final class TransactionState {
   AttemptLocks createAttemptLocks(AttemptFence fence, Runnable cancellationCheck) {
     var context =
         new LockContext(
-            fence, lockSettings, restartable, transactionSchema.isStaging(), cancellationCheck);
+            fence,
+            lockSettings,
+            restartable,
+            transactionSchema.isStaging(),
+            transactionSchema.belongsToStagingBlock(),
+            cancellationCheck);
     return new AttemptLocks(this::getLocks, context, locking, this::hasAwaitedRow);
   }
 
