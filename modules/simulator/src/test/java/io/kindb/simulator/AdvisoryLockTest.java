@@ -11,10 +11,11 @@ import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
-import io.kindb.testing.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -383,7 +384,6 @@ class AdvisoryLockTest {
   }
 
   @Test
-  @ExpectedFailure("only another setval supersedes a delayed one")
   void setvalWithAnUnknownOutcomeDoesNotFollowTheNextHolder() {
     cluster.waitUntilLatestVersionIsActive();
     holder.query("CREATE SEQUENCE s; SELECT pg_advisory_lock(7)");
@@ -403,6 +403,76 @@ class AdvisoryLockTest {
     cluster.getSimulation().runFor(60_000);
 
     assertThat(contender.query("SELECT nextval('s')")).isNotEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nextval('s')", "last_value FROM pg_sequences", "setval('s', 2000)"})
+  void delayedSetvalOfARestartedNodeDoesNotFollowTheNextHolder(String selectList) {
+    cluster.waitUntilLatestVersionIsActive();
+    holder.query("CREATE SEQUENCE s START 1000; SELECT nextval('s'), pg_advisory_lock(7)");
+    delayRequests(PartitionRequest.SetSequenceValue.class, 20_000);
+    holder.execute("SELECT setval('s', 1)");
+    cluster.getSimulation().runFor(100);
+    cluster.getSimulation().setCallDelay(_ -> 0);
+    cluster.killNode(3);
+    cluster.startNode(3);
+
+    assertNextHolderSeesNoLateSetval(selectList, () -> {});
+  }
+
+  @Test
+  void runningStatementDoesNotSetASequenceAfterItsLockWasTaken() {
+    cluster.waitUntilLatestVersionIsActive();
+    cluster
+        .getSimulation()
+        .await(cluster.callAdmin(new AdminRequest.Configure(null, null, 20, null, null)));
+    holder.query("CREATE SEQUENCE s START 1000; SELECT pg_advisory_lock(7)");
+    Promise<SqlResult> setval =
+        holder.execute("SELECT setval('s', 1 + length(pg_sleep(40)::text))");
+    cluster.getSimulation().runFor(1_000);
+    cluster.getMachine(3).pause();
+
+    assertNextHolderSeesNoLateSetval("nextval('s')", cluster.getMachine(3)::resume);
+
+    assertThat(setval.getValue().getSqlState()).isEqualTo(SqlState.CONNECTION_FAILURE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, , 500001", "700, , 500001", "4500, SERIALIZATION_FAILURE, 1"})
+  void setvalUnderALockTakesEffectAtMostOnceDuringConcurrentNextval(
+      long delayMillis, @Nullable SqlState expectedState, long expectedFirstValue) {
+    cluster.waitUntilLatestVersionIsActive();
+    holder.query("CREATE SEQUENCE s; SELECT pg_advisory_lock(7)");
+    delayRequests(PartitionRequest.SetSequenceValue.class, delayMillis);
+    var values = new ArrayList<Object>();
+
+    Promise<SqlResult> setval = holder.execute("SELECT setval('s', 500000)");
+    while (!setval.isDone()) {
+      values.addAll(contender.query("SELECT nextval('s')").getFirst());
+    }
+    cluster.getSimulation().runFor(10_000);
+    values.addAll(contender.query("SELECT nextval('s')").getFirst());
+
+    SqlResult result = setval.getValue();
+    assertThat(result.error() == null ? null : result.getSqlState()).isEqualTo(expectedState);
+    assertThat(values).doesNotHaveDuplicates().contains(expectedFirstValue);
+    assertThat(queryFlag(contender, "nextval('s') > 500000")).isEqualTo(expectedState == null);
+  }
+
+  @Test
+  void cancelledSetvalReleasesItsSequenceLock() {
+    cluster.waitUntilLatestVersionIsActive();
+    holder.query("CREATE SEQUENCE s; SELECT pg_advisory_lock(7)");
+    holder.query("SET statement_timeout = 50");
+    delayRequests(PartitionRequest.LockSequence.class, 1_000);
+    Promise<SqlResult> setval = holder.execute("SELECT setval('s', 100)");
+    cluster.getSimulation().runFor(1_050);
+
+    Promise<SqlResult> nextval = contender.execute("SELECT 1 WHERE nextval('s') = 1");
+    cluster.getSimulation().runFor(100);
+
+    assertThat(setval.getValue().getSqlState()).isEqualTo(SqlState.QUERY_CANCELED);
+    assertThat(nextval.getValue().requireSuccess().getRowCount()).isEqualTo(1);
   }
 
   @Test
@@ -504,6 +574,26 @@ class AdvisoryLockTest {
                             || envelope.request() instanceof PartitionRequest.RecoverVote)
                     ? delayMillis
                     : 0);
+  }
+
+  private void delayRequests(Class<? extends PartitionRequest> requestType, long delayMillis) {
+    cluster
+        .getSimulation()
+        .setCallDelay(
+            call ->
+                call instanceof PartitionRequest.Envelope envelope
+                        && requestType.isInstance(envelope.request())
+                    ? delayMillis
+                    : 0);
+  }
+
+  private void assertNextHolderSeesNoLateSetval(String selectList, Runnable afterTakeover) {
+    contender.query("SELECT pg_advisory_lock(7)");
+    var expected = contender.query("SELECT " + selectList);
+    afterTakeover.run();
+    cluster.getSimulation().runFor(60_000);
+
+    assertThat(contender.query("SELECT last_value FROM pg_sequences")).isEqualTo(expected);
   }
 
   private void assertNextHolderSeesNoLateInsert() {

@@ -29,13 +29,18 @@ public interface Database {
   /** Discards this node's cached values if a {@code setval} has followed their allocation. */
   Promise<Unit> verifyCachedValues(Sequence sequence);
 
-  /** Implements {@code setval}. Other nodes keep their cached values until they verify them. */
+  /**
+   * Implements {@code setval}. Other nodes keep their cached values until they verify them. From
+   * cluster version 4 on, the call does not take effect under the next holder of the locks of
+   * {@code guard}.
+   */
   Promise<Unit> setValue(
       Sequence sequence,
       long catalogVersion,
       long value,
       boolean isCalled,
-      Runnable cancellationCheck);
+      Runnable cancellationCheck,
+      CommitGuard guard);
 
   /** Tries to take the cluster-wide lock on {@code key} for the session {@code processId}. */
   Promise<AdvisoryLocks.Acquisition> tryAdvisoryLock(AdvisoryKey key, int processId);

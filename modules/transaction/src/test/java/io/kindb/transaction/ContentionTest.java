@@ -81,7 +81,7 @@ class ContentionTest extends IntegrityTestBase {
                 index -> (index % 2 == 0 ? client : otherClient).database.getNextValue(sequence, 1))
             .toList();
     assertThat(await(Promise.all(values))).doesNotHaveDuplicates();
-    await(client.database.setValue(sequence, 1, 998, true, () -> {}));
+    await(client.database.setValue(sequence, 1, 998, true, () -> {}, CommitGuard.NONE));
     assertThat(await(client.database.getNextValue(sequence, 1))).isEqualTo(1_000);
     client.awaitError(
         SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED, client.database.getNextValue(sequence, 1));

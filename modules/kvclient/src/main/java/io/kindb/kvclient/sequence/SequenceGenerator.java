@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,11 @@ import org.jspecify.annotations.Nullable;
  * RetryException} if a later version has dropped it.
  */
 public final class SequenceGenerator {
+  /** The bounds of a sequence lock's timeout, which doubles with each attempt of a call. */
+  private static final long MIN_LOCK_TIMEOUT_MILLIS = 250;
+
+  private static final long MAX_LOCK_TIMEOUT_MILLIS = 4_000;
+
   private sealed interface Call {}
 
   private record NextValue(
@@ -40,6 +46,7 @@ public final class SequenceGenerator {
       long value,
       boolean isCalled,
       Runnable sendCheck,
+      @Nullable Supplier<Promise<Unit>> lockConfirmation,
       Promise<Unit> result)
       implements Call {}
 
@@ -85,13 +92,18 @@ public final class SequenceGenerator {
     return call.result;
   }
 
-  /** {@code cancellationCheck} ends the call only until the value is sent, as it does a commit. */
+  /**
+   * {@code cancellationCheck} ends the call only until the value is sent, as it does a commit.
+   *
+   * @param lockConfirmation fails if the session has lost an advisory lock; null if it holds none
+   */
   public Promise<Unit> setValue(
       Sequence sequence,
       long catalogVersion,
       long value,
       boolean isCalled,
-      Runnable cancellationCheck) {
+      Runnable cancellationCheck,
+      @Nullable Supplier<Promise<Unit>> lockConfirmation) {
     if (!sequence.isInBounds(value)) {
       return Promise.failed(
           new SqlException(
@@ -105,7 +117,15 @@ public final class SequenceGenerator {
           cancellationCheck.run();
           isSent[0] = true;
         };
-    var call = new SetValue(sequence, catalogVersion, value, isCalled, sendCheck, new Promise<>());
+    var call =
+        new SetValue(
+            sequence,
+            catalogVersion,
+            value,
+            isCalled,
+            sendCheck,
+            lockConfirmation,
+            new Promise<>());
     enqueueCall(sequence, call);
     return gateway
         .router()
@@ -215,33 +235,80 @@ public final class SequenceGenerator {
     return completeBatch(first, results.subList(usedCount, results.size()));
   }
 
-  /** The request names its generation, so a duplicate of it cannot set the sequence back. */
   private Promise<Unit> storeValue(SetValue call) {
+    if (call.lockConfirmation != null && gateway.clusterVersion().getActive() >= 4) {
+      return storeValueUnderLock(call, call.lockConfirmation, MIN_LOCK_TIMEOUT_MILLIS);
+    }
+    return readCounter(gateway, call.sequence)
+        .then(current -> sendCounter(call, current.generation(), /* lockToken= */ 0))
+        .map(_ -> Unit.VALUE);
+  }
+
+  /**
+   * Confirms the session's advisory locks while the sequence is locked. Nothing observes the
+   * counter between that confirmation and the write, so a write precedes the next holder's calls.
+   */
+  private Promise<Unit> storeValueUnderLock(
+      SetValue call, Supplier<Promise<Unit>> lockConfirmation, long timeoutMillis) {
     Sequence sequence = call.sequence;
-    return readCounter(gateway, sequence)
+    if (timeoutMillis > MAX_LOCK_TIMEOUT_MILLIS) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "setval of sequence \"%s\" under an advisory lock did not reach its partition within %d ms"
+              .formatted(sequence.name(), MAX_LOCK_TIMEOUT_MILLIS));
+    }
+    int partitionId = getPartitionId(gateway, sequence);
+    long requestId = gateway.loop().getRandom().nextLong();
+    return gateway
+        .router()
+        .sendOrRefuse(
+            partitionId, new PartitionRequest.LockSequence(sequence, requestId, timeoutMillis))
+        .map(PartitionResponse.SequenceLocked.class::cast)
         .then(
-            current -> {
-              call.sendCheck.run();
-              var counter =
-                  new SequenceCounter(call.value, call.isCalled, current.generation() + 1);
-              return gateway
-                  .router()
-                  .send(
-                      getPartitionId(gateway, sequence),
-                      new PartitionRequest.SetSequenceValue(sequence, call.catalogVersion, counter))
-                  .handle(
-                      response -> {
-                        throwIfRefused(sequence, response);
-                        cache.beginGeneration(sequence, counter);
-                        return Promise.done();
-                      },
-                      failure ->
-                          Promise.failed(
-                              new SqlException(
-                                  SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                                  "setval of sequence \"%s\" has an unknown outcome: %s"
-                                      .formatted(sequence.name(), failure.getMessage()))));
-            });
+            lock ->
+                Promise.start(lockConfirmation)
+                    .then(_ -> sendCounter(call, lock.generation(), lock.lockToken()))
+                    .recover(
+                        failure -> {
+                          // If this request fails too, the lock ends after timeoutMillis.
+                          var unlock =
+                              new PartitionRequest.UnlockSequence(sequence.id(), lock.lockToken());
+                          gateway.router().send(partitionId, unlock);
+                          return Promise.failed(failure);
+                        }))
+        .then(
+            response ->
+                response instanceof PartitionResponse.TimedOut
+                    ? storeValueUnderLock(call, lockConfirmation, 2 * timeoutMillis)
+                    : Promise.done());
+  }
+
+  /** The request names its generation, so a duplicate of it cannot set the sequence back. */
+  private Promise<PartitionResponse> sendCounter(
+      SetValue call, long previousGeneration, long lockToken) {
+    Sequence sequence = call.sequence;
+    call.sendCheck.run();
+    var counter = new SequenceCounter(call.value, call.isCalled, previousGeneration + 1);
+    return gateway
+        .router()
+        .send(
+            getPartitionId(gateway, sequence),
+            new PartitionRequest.SetSequenceValue(
+                sequence, call.catalogVersion, counter, lockToken))
+        .handle(
+            response -> {
+              throwIfRefused(sequence, response);
+              if (response instanceof PartitionResponse.Done) {
+                cache.beginGeneration(sequence, counter);
+              }
+              return Promise.of(response);
+            },
+            failure ->
+                Promise.failed(
+                    new SqlException(
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                        "setval of sequence \"%s\" has an unknown outcome: %s"
+                            .formatted(sequence.name(), failure.getMessage()))));
   }
 
   /** A request that is repeated or gets no answer at worst leaves a gap. */

@@ -1,6 +1,7 @@
 package io.kindb.partition.leader;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.Sequence;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.lock.RowLockTable;
 import io.kindb.partition.protocol.FenceTag;
@@ -219,9 +220,14 @@ public final class PartitionLeader {
       case PartitionRequest.ReleaseLocks release -> rowLocks.releaseLocks(release);
       case PartitionRequest.DescribeLocks(TransactionId owner) -> rowLocks.describeLocks(owner);
       case PartitionRequest.AllocateSequenceValues allocate ->
-          dispatchAfterLoading(
-              storage -> storage.get(sequences.createKey(allocate.sequence())),
-              () -> allocateSequenceValues(allocate));
+          dispatchWhenUnlocked(
+              allocate.sequence(), allocate, () -> allocateSequenceValues(allocate));
+      case PartitionRequest.LockSequence lock ->
+          dispatchWhenUnlocked(lock.sequence(), lock, () -> sequences.lockSequence(lock));
+      case PartitionRequest.UnlockSequence(int sequenceId, long lockToken) -> {
+        sequences.getLocks().releaseLock(sequenceId, lockToken);
+        yield Promise.of(PartitionResponse.DONE);
+      }
       case PartitionRequest.SetSequenceValue set ->
           dispatchAfterLoading(
               storage -> storage.get(sequences.createKey(set.sequence())),
@@ -282,6 +288,19 @@ public final class PartitionLeader {
             ? fence.findRefusal(FenceTag.forTransaction(request.catalogVersion()))
             : null;
     return refusal != null ? Promise.of(refusal) : sequences.allocateValues(request);
+  }
+
+  /** Runs {@code handler} once the counter is in memory and no other request has locked it. */
+  private Promise<PartitionResponse> dispatchWhenUnlocked(
+      Sequence sequence, PartitionRequest request, Supplier<Promise<PartitionResponse>> handler) {
+    return dispatchAfterLoading(
+        storage -> storage.get(sequences.createKey(sequence)),
+        () -> {
+          Promise<Unit> release = sequences.getLocks().findConflict(sequence.id(), request);
+          return release == null
+              ? handler.get()
+              : dispatchAfter(release, () -> dispatchWhenUnlocked(sequence, request, handler));
+        });
   }
 
   /** Runs {@code handler}, which cannot be repeated, once what {@code reads} reads is in memory. */

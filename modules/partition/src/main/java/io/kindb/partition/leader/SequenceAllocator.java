@@ -57,10 +57,24 @@ final class SequenceAllocator {
   }
 
   private final Leadership leadership;
+  private final SequenceLockTable locks;
   private final Map<Integer, ActiveSequence> sequencesById = new HashMap<>();
 
   SequenceAllocator(Leadership leadership) {
     this.leadership = leadership;
+    locks = new SequenceLockTable(leadership.context.loop());
+  }
+
+  SequenceLockTable getLocks() {
+    return locks;
+  }
+
+  Promise<PartitionResponse> lockSequence(PartitionRequest.LockSequence request) {
+    ActiveSequence active = activateSequence(request.sequence());
+    var response =
+        new PartitionResponse.SequenceLocked(
+            locks.acquireLock(request), active.counter.generation());
+    return active.counterApplied.then(_ -> leadership.confirmResponse(response));
   }
 
   Promise<PartitionResponse> allocateValues(PartitionRequest.AllocateSequenceValues request) {
@@ -87,11 +101,17 @@ final class SequenceAllocator {
     return active.counterApplied.then(_ -> leadership.confirmResponse(response));
   }
 
+  Promise<PartitionResponse> setValue(PartitionRequest.SetSequenceValue request) {
+    Promise<PartitionResponse> response = replaceCounter(request);
+    locks.releaseLock(request.sequence().id(), request.lockToken());
+    return response;
+  }
+
   /**
    * A request for an earlier generation is a duplicate, or lost against a concurrent request. In
    * the second case it counts as having taken effect just before that one.
    */
-  Promise<PartitionResponse> setValue(PartitionRequest.SetSequenceValue request) {
+  private Promise<PartitionResponse> replaceCounter(PartitionRequest.SetSequenceValue request) {
     Sequence newest = findNewestDefinition(request.sequence(), request.catalogVersion());
     if (newest == null) {
       return refuseVersion(request.catalogVersion());
@@ -102,6 +122,10 @@ final class SequenceAllocator {
       if (mayLackBounds(request.catalogVersion())
           || !newest.allowsValue(request.counter().value())) {
         return refuseVersion(request.catalogVersion());
+      }
+      if (request.lockToken() != 0
+          && !locks.isTokenValid(request.sequence().id(), request.lockToken())) {
+        return leadership.confirmResponse(new PartitionResponse.TimedOut());
       }
       active.counter = request.counter();
       releaseReservedValues(active);

@@ -507,8 +507,32 @@ public sealed interface PartitionRequest {
   /**
    * Stores {@code counter} if its generation is the next one. Yields {@code Done}, or {@code
    * SenderBehind} as above.
+   *
+   * @param lockToken 0, or the token of a {@link LockSequence}, whose lock the request releases. If
+   *     that lock has ended before the counter is stored, the response is {@code TimedOut}
    */
   @Tag(41)
-  record SetSequenceValue(Sequence sequence, long catalogVersion, SequenceCounter counter)
+  record SetSequenceValue(
+      Sequence sequence, long catalogVersion, SequenceCounter counter, @Since(4) long lockToken)
+      implements PartitionRequest {
+    public SetSequenceValue(Sequence sequence, long catalogVersion, SequenceCounter counter) {
+      this(sequence, catalogVersion, counter, 0);
+    }
+  }
+
+  /**
+   * Makes the other requests that read, advance or lock {@code sequence} wait for this lock, which
+   * ends after {@code timeoutMillis} or with the leadership. Yields {@code SequenceLocked}.
+   *
+   * @param requestId a random number, so that a duplicate does not wait for its own lock
+   */
+  @Tag(42)
+  @Since(4)
+  record LockSequence(Sequence sequence, long requestId, long timeoutMillis)
       implements PartitionRequest {}
+
+  /** Releases the lock of a {@link LockSequence}, unless it has ended. Yields {@code Done}. */
+  @Tag(43)
+  @Since(4)
+  record UnlockSequence(int sequenceId, long lockToken) implements PartitionRequest {}
 }

@@ -209,6 +209,11 @@ public sealed interface PartitionResponse {
   @Tag(40)
   record SequenceValues(SequenceCounter previous, long count) implements PartitionResponse {}
 
+  /** A lock on a sequence whose counter has {@code generation}. */
+  @Tag(42)
+  @Since(4)
+  record SequenceLocked(long lockToken, long generation) implements PartitionResponse {}
+
   /** A running root, with the rows that its finished steps have changed under this leader. */
   record TombstoneStatus(Tombstone tombstone, long ageMillis, long rowCount) {}
 

@@ -157,7 +157,8 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
                               schema.getVersion(),
                               value,
                               called,
-                              frame.getExecution()::checkRunning);
+                              frame.getExecution()::checkRunning,
+                              frame.getSession().getAdvisoryLocks());
                         }))
         .map(
             _ ->

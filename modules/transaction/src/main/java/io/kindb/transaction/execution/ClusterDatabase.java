@@ -7,6 +7,7 @@ import io.kindb.kvclient.advisory.AdvisoryLocks;
 import io.kindb.kvclient.sequence.SequenceGenerator;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.CommitGuard;
 import io.kindb.transaction.Database;
 import io.kindb.transaction.IsolationLevel;
 import io.kindb.transaction.StatementBody;
@@ -65,8 +66,15 @@ public final class ClusterDatabase implements Database {
       long catalogVersion,
       long value,
       boolean isCalled,
-      Runnable cancellationCheck) {
-    return sequences.setValue(sequence, catalogVersion, value, isCalled, cancellationCheck);
+      Runnable cancellationCheck,
+      CommitGuard guard) {
+    return sequences.setValue(
+        sequence,
+        catalogVersion,
+        value,
+        isCalled,
+        cancellationCheck,
+        guard.listConditions().isEmpty() ? null : guard::confirmLocks);
   }
 
   @Override
