@@ -49,6 +49,7 @@ public final class Node implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
   private static final long HAND_OVER_TIMEOUT_MILLIS = 2_000;
+  private static final long LOCK_ERASURE_TIMEOUT_MILLIS = 5_000;
 
   private final NodeRuntime runtime;
   private final Storage storage;
@@ -156,6 +157,29 @@ public final class Node implements AutoCloseable {
                     .getHost(runtime.getEventLoop(index))
                     .handOverLeaderships(HAND_OVER_TIMEOUT_MILLIS))
         .map(_ -> Unit.VALUE);
+  }
+
+  /**
+   * Waits until the advisory locks of the closed sessions stay free without this node, or until a
+   * timeout. On loop 0.
+   */
+  public Promise<Unit> awaitAdvisoryLockErasures() {
+    return LoopCalls.callAll(
+            runtime,
+            index ->
+                engines
+                    .get(index)
+                    .database()
+                    .awaitAdvisoryLockErasures(LOCK_ERASURE_TIMEOUT_MILLIS))
+        .map(
+            results -> {
+              if (results.contains(false)) {
+                LOGGER.warn(
+                    "advisory locks are still stored after timeoutMillis={}; they last until this node restarts or is declared dead",
+                    LOCK_ERASURE_TIMEOUT_MILLIS);
+              }
+              return Unit.VALUE;
+            });
   }
 
   /** Closes the log's files. Called after the loops have stopped. */

@@ -556,12 +556,53 @@ class AdvisoryLockTest {
     assertThat(queryFlag(contender, "pg_try_advisory_lock(7)")).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shutdownFreesTheLocksOfClosedSessions(boolean hasUnknownOutcome) {
+    holder.query("CREATE TABLE t (id int PRIMARY KEY)");
+    holder.query("SELECT pg_advisory_lock(g) FROM generate_series(1, 20) g");
+    delayCommitRequests(hasUnknownOutcome ? 26_000 : 0);
+    assertThat(holder.awaitResult("INSERT INTO t VALUES (3)").error() != null)
+        .isEqualTo(hasUnknownOutcome);
+    delayCommitRequests(500);
+
+    stopHolderNode();
+
+    cluster.getSimulation().setCallDelay(_ -> 0);
+    assertThat(
+            queryFlag(contender, "bool_and(pg_try_advisory_lock(g)) FROM generate_series(1, 20) g"))
+        .isTrue();
+  }
+
+  @Test
+  void shutdownEndsAlthoughALockCannotBeErased() {
+    holder.query("SELECT pg_advisory_lock(7)");
+    delayCommitRequests(60_000);
+
+    stopHolderNode();
+
+    cluster.getSimulation().setCallDelay(_ -> 0);
+    assertThat(queryFlag(contender, "pg_try_advisory_lock(7)")).isFalse();
+  }
+
   @Test
   void sessionHoldsAtMost1000Locks() {
     holder.query("SELECT pg_advisory_lock(g) FROM generate_series(1, 1000) g");
 
     assertThat(holder.awaitResult("SELECT pg_advisory_lock(0)").getSqlState())
         .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
+  /** Takes the steps of a server after SIGTERM. */
+  private void stopHolderNode() {
+    holder.close();
+    cluster.getSimulation().await(cluster.getNode(3).handOverLeaderships());
+    Promise<?> erasures = cluster.getNode(3).awaitAdvisoryLockErasures();
+    for (int step = 0; step < 600 && !erasures.isDone(); step++) {
+      cluster.getSimulation().runFor(10);
+    }
+    assertThat(erasures.isDone()).isTrue();
+    cluster.killNode(3);
   }
 
   private void delayCommitRequests(long delayMillis) {

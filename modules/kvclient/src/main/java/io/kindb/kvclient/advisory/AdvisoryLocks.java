@@ -48,6 +48,7 @@ public final class AdvisoryLocks {
       new Service<>(39, RecordCodec.create(Holder.class), RecordCodec.create(HolderStatus.class));
   private static final long QUERY_TIMEOUT_MILLIS = 1_000;
   private static final long ERASE_RETRY_DELAY_MILLIS = 1_000;
+  private static final long ERASE_POLL_MILLIS = 10;
 
   /** The bits that all tokens of one run of a loop share. */
   private static final long RUN_MASK = -1L << 36;
@@ -86,6 +87,9 @@ public final class AdvisoryLocks {
   /** The acquisitions that are held or in progress. */
   private final Map<Holder, Integer> processIdsByHolder = new HashMap<>();
 
+  /** The number of released holders whose erasure is in progress. */
+  private int pendingErasureCount;
+
   /** The latest token, or 0 before the first. */
   private long lastToken;
 
@@ -119,6 +123,24 @@ public final class AdvisoryLocks {
               releaseLock(holder);
               return Promise.failed(failure);
             });
+  }
+
+  /**
+   * Yields true once no lock is held and no erasure is in progress, or false after {@code
+   * timeoutMillis}.
+   */
+  public Promise<Boolean> awaitErasures(long timeoutMillis) {
+    long deadlineMillis = gateway.loop().getMonotonicMillis() + timeoutMillis;
+    return Promise.repeatWhile(
+            () ->
+                hasHolders() && gateway.loop().getMonotonicMillis() < deadlineMillis
+                    ? gateway.loop().sleep(ERASE_POLL_MILLIS).map(_ -> true)
+                    : Promise.of(false))
+        .map(_ -> !hasHolders());
+  }
+
+  private boolean hasHolders() {
+    return !processIdsByHolder.isEmpty() || pendingErasureCount > 0;
   }
 
   private Promise<HolderStatus> describeHolder(Holder holder) {
@@ -166,6 +188,7 @@ public final class AdvisoryLocks {
         // As one of an earlier run, the stored holder makes its successor change the key stamp.
         processIdsByHolder.remove(holder);
         lastToken = 0;
+        pendingErasureCount++;
         eraseExpiredHolder(holder);
       } else {
         releaseLock(holder);
@@ -311,7 +334,9 @@ public final class AdvisoryLocks {
    */
   private void releaseLock(Holder holder) {
     processIdsByHolder.remove(holder);
-    InternalRows.executeWithRetries(gateway, rows -> replaceHolder(rows, holder, List.of(), 0));
+    pendingErasureCount++;
+    InternalRows.executeWithRetries(gateway, rows -> replaceHolder(rows, holder, List.of(), 0))
+        .andFinally(() -> pendingErasureCount--);
   }
 
   /**
@@ -328,7 +353,9 @@ public final class AdvisoryLocks {
                         gateway, rows -> replaceHolder(rows, holder, List.of(), 1)))
         .onComplete(
             (isErased, _) -> {
-              if (!Boolean.TRUE.equals(isErased)) {
+              if (Boolean.TRUE.equals(isErased)) {
+                pendingErasureCount--;
+              } else {
                 gateway.loop().schedule(ERASE_RETRY_DELAY_MILLIS, () -> eraseExpiredHolder(holder));
               }
             });

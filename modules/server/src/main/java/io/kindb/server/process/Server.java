@@ -110,13 +110,20 @@ final class Server implements AutoCloseable {
     return exit;
   }
 
-  /** Lets running statements and transactions finish, then hands over all leaderships. */
+  /**
+   * Lets running statements and transactions finish, hands over all leaderships, and then ends the
+   * remaining sessions and frees their advisory locks.
+   */
   void drain() {
     draining = true;
     if (sqlServer != null) {
       sqlServer.drain(DRAIN_TIMEOUT_MILLIS);
     }
     LoopFutures.startOperation(runtime.getEventLoop(0), node::handOverLeaderships).join();
+    if (sqlServer != null) {
+      sqlServer.close();
+    }
+    LoopFutures.startOperation(runtime.getEventLoop(0), node::awaitAdvisoryLockErasures).join();
   }
 
   @Override

@@ -238,6 +238,11 @@ public final class SimulatedCluster {
     simulation.runUntil(() -> runningNodes.values().stream().allMatch(running -> running.ready));
   }
 
+  /** Returns the node of a running process. */
+  public Node getNode(int nodeIndex) {
+    return requireNonNull(runningNodes.get(nodeIndex)).node;
+  }
+
   /** Returns the session factory of the first loop of a running node. */
   public SessionFactory getSessionFactory(int nodeIndex) {
     RunningNode running = requireNonNull(runningNodes.get(nodeIndex));

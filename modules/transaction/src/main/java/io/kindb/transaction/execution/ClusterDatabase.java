@@ -44,6 +44,11 @@ public final class ClusterDatabase implements Database {
     return resources.statementQueue().getWaiterCount();
   }
 
+  /** See {@link AdvisoryLocks#awaitErasures}. */
+  public Promise<Boolean> awaitAdvisoryLockErasures(long timeoutMillis) {
+    return advisoryLocks.awaitErasures(timeoutMillis);
+  }
+
   @Override
   public Transaction beginTransaction(IsolationLevel isolationLevel) {
     return new TransactionBlock(
