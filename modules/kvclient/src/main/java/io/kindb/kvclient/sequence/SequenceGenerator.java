@@ -72,7 +72,7 @@ public final class SequenceGenerator {
     return readCounter(gateway, sequence)
         .map(
             counter -> {
-              cache.beginGeneration(sequence, counter);
+              beginGeneration(sequence, counter);
               return Unit.VALUE;
             });
   }
@@ -136,6 +136,12 @@ public final class SequenceGenerator {
                 cancellationCheck.run();
               }
             });
+  }
+
+  /** A session's first use of a sequence adds its cache entry here. */
+  private void beginGeneration(Sequence sequence, SequenceCounter counter) {
+    cache.evictDroppedSequences(gateway.getLatestSchema().getCatalog().sequences());
+    cache.beginGeneration(sequence, counter);
   }
 
   private @Nullable Long takeCachedValue(Sequence sequence) {
@@ -299,7 +305,7 @@ public final class SequenceGenerator {
             response -> {
               throwIfRefused(sequence, response);
               if (response instanceof PartitionResponse.Done) {
-                cache.beginGeneration(sequence, counter);
+                beginGeneration(sequence, counter);
               }
               return Promise.of(response);
             },
