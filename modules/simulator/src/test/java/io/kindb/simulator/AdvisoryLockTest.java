@@ -460,6 +460,16 @@ class AdvisoryLockTest {
   }
 
   @Test
+  void setvalPrecedesAnUnlockInItsSelectList() {
+    cluster.waitUntilLatestVersionIsActive();
+    holder.query("CREATE SEQUENCE s START 1000; SELECT pg_advisory_lock(7)");
+    delayRequests(PartitionRequest.SetSequenceValue.class, 700);
+    holder.execute("SELECT setval('s', 1), pg_advisory_unlock(7)");
+
+    assertNextHolderSeesNoLateSetval("nextval('s')", () -> {});
+  }
+
+  @Test
   void cancelledSetvalReleasesItsSequenceLock() {
     cluster.waitUntilLatestVersionIsActive();
     holder.query("CREATE SEQUENCE s; SELECT pg_advisory_lock(7)");

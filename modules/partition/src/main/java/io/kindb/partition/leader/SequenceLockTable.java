@@ -1,6 +1,7 @@
 package io.kindb.partition.leader;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.EventLoop;
@@ -58,7 +59,7 @@ final class SequenceLockTable {
   /** Runs the waiting requests in their order. Has no effect unless {@code token} is valid. */
   void releaseLock(int sequenceId, long token) {
     if (isTokenValid(sequenceId, token)) {
-      SequenceLock lock = locksBySequenceId.remove(sequenceId);
+      SequenceLock lock = requireNonNull(locksBySequenceId.remove(sequenceId));
       lock.timer.cancel();
       lock.release.complete(Unit.VALUE);
     }
