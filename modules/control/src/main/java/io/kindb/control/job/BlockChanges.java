@@ -4,6 +4,7 @@ import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.ColumnRenamer;
@@ -29,6 +30,7 @@ import io.kindb.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +116,7 @@ final class BlockChanges implements StagedChanges {
               history.subList(savepoint, history.size()).clear();
               history.add(restored);
               lastIsSavepoint = true;
+              staging.discardDroppedKeysAfter(savepoint);
               staging.prepareReversal();
               return setCatalog(restored.view());
             });
@@ -190,12 +193,23 @@ final class BlockChanges implements StagedChanges {
               }
               history.add(plan.staged());
               lastIsSavepoint = false;
+              recordDroppedKeys(plan, previousView);
               return getJob()
                   .runBatch(plan.batch(), settings, cancellation)
                   .then(
                       _ ->
                           staging.runValidation(() -> runLocalWorks(plan, previousView, settings)));
             });
+  }
+
+  private void recordDroppedKeys(StatementStage.Plan plan, Catalog previousView) {
+    var droppedIds = new TreeSet<Integer>();
+    previousView.foreignKeys().stream()
+        .filter(ForeignKey::isDeferrable)
+        .forEach(key -> droppedIds.add(key.id()));
+    plan.staged().view().foreignKeys().forEach(key -> droppedIds.remove(key.id()));
+    plan.replacedKeys().forEach(key -> droppedIds.remove(key.oldId()));
+    droppedIds.forEach(id -> staging.recordDroppedKey(id, history.size() - 1));
   }
 
   /** Any other block fails at its commit if another session has written a filled table. */

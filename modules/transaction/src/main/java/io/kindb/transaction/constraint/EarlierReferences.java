@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,13 @@ public final class EarlierReferences {
    * The values of the keys whose deferred check is pending. Ids that were rolled back never recur.
    */
   private final SortedMap<Integer, List<@Nullable Object[]>> pendingValuesByKeyId = new TreeMap<>();
+
+  private final DroppedKeyChecks droppedKeyChecks;
+
+  /** {@code baseIdResolver} maps a table's id to its id before the block's rewrites. */
+  public EarlierReferences(IntUnaryOperator baseIdResolver) {
+    droppedKeyChecks = new DroppedKeyChecks(baseIdResolver);
+  }
 
   /**
    * Locks the parents that the buffered references on {@code edge} have, as their writes would
@@ -65,6 +73,18 @@ public final class EarlierReferences {
     return Promise.done();
   }
 
+  /** Adds the deferred checks of a key in the scope's schema to the {@link DroppedKeyChecks}. */
+  public void recordDroppedKey(WriteScope scope, int foreignKeyId, int savepoint) {
+    Edge edge = scope.schema().getEdge(foreignKeyId);
+    if (scope.timing().isDeferred(edge.getForeignKey())) {
+      droppedKeyChecks.addChecks(savepoint, edge, listPendingValues(scope, edge));
+    }
+  }
+
+  public void discardDroppedKeysAfter(int savepoint) {
+    droppedKeyChecks.rollbackToSavepoint(savepoint);
+  }
+
   private List<@Nullable Object[]> listPendingValues(WriteScope scope, Edge edge) {
     var keyValues =
         new ArrayList<>(pendingValuesByKeyId.getOrDefault(edge.getForeignKey().id(), List.of()));
@@ -91,8 +111,22 @@ public final class EarlierReferences {
         }
         checked = checked.then(_ -> checkValues(scope, edge, keyValues));
       }
+      if (!key.validated() && !droppedKeyChecks.isEmpty()) {
+        checked = checked.then(_ -> runInheritedChecks(scope, key, isCommit));
+      }
     }
     return checked;
+  }
+
+  /** The checks have the timing of {@code key} if it is deferrable, or else of the dropped key. */
+  private Promise<Unit> runInheritedChecks(WriteScope scope, ForeignKey key, boolean isCommit) {
+    Edge edge = scope.schema().getEdge(key.id());
+    List<@Nullable Object[]> keyValues =
+        droppedKeyChecks.listInheritedValues(
+            edge,
+            droppedKey ->
+                isCommit || !scope.timing().isDeferred(key.isDeferrable() ? key : droppedKey));
+    return checkValues(scope, edge, keyValues);
   }
 
   private static Promise<Unit> checkValues(

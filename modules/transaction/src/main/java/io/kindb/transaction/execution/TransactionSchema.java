@@ -421,7 +421,9 @@ final class TransactionSchema implements SchemaStaging {
     Schema schema = compileCatalog(catalog, Set.of());
     adoptSchema(schema);
     base = schema;
-    earlierReferences = new EarlierReferences();
+    earlierReferences =
+        new EarlierReferences(
+            id -> getCopySources().isTracked(id) ? getCopySources().getBaseId(id) : id);
     copySources = new CopySources(Row.generateStamp(state.getGateway().loop().getRandom()));
     if (hasReadBeforeStaging) {
       copySources.getFillHistory().discardFills();
@@ -500,6 +502,20 @@ final class TransactionSchema implements SchemaStaging {
     state.setTiming(state.getTiming().withReplacedKey(key.oldId(), key.newId()));
     return checkBuffer(
         settings, scope -> requireNonNull(earlierReferences).transferChecks(scope, key));
+  }
+
+  @Override
+  public void recordDroppedKey(int foreignKeyId, int savepoint) {
+    if (state.getBuffer().getSize() > 0) {
+      requireNonNull(earlierReferences)
+          .recordDroppedKey(
+              state.createWriteScope(getCurrent(), new Cancellation()), foreignKeyId, savepoint);
+    }
+  }
+
+  @Override
+  public void discardDroppedKeysAfter(int savepoint) {
+    requireNonNull(earlierReferences).discardDroppedKeysAfter(savepoint);
   }
 
   @Override
