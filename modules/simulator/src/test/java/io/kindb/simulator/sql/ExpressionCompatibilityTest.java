@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.session.ResultColumn;
 import io.kindb.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,5 +59,64 @@ class ExpressionCompatibilityTest extends TwoSessionTestBase {
   @ExpectedFailure("a cast or operator after a chain of predicates hides the chain from the parser")
   void refusesChainedPredicatesBeforeACastOrOperator(String sql) {
     assertFails(SqlState.SYNTAX_ERROR, () -> client.executeQuery(sql));
+  }
+
+  @Test
+  @ExpectedFailure("OVER clauses are compared after binding, and in PostgreSQL by their syntax")
+  void refusesDistinctWithADifferentlySpelledWindowInOrderBy() {
+    assertFails(
+        SqlState.INVALID_COLUMN_REFERENCE,
+        () ->
+            client.executeQuery(
+                """
+            SELECT DISTINCT rank() OVER (ORDER BY id) FROM (VALUES (1)) v (id)
+            ORDER BY rank() OVER (ORDER BY v.id)"""));
+  }
+
+  @Test
+  @ExpectedFailure("a derived table evaluates the scalar subquery of an unused column")
+  void skipsTheSubqueryOfAnUnusedColumn() {
+    client.executeQuery(
+        "CREATE TABLE tasks (id int PRIMARY KEY); INSERT INTO tasks VALUES (1), (2)");
+
+    assertThatCode(
+            () ->
+                client.executeQuery(
+                    """
+            SELECT count(*) FROM (SELECT id, (SELECT id FROM tasks b WHERE b.id >= a.id) FROM tasks a) s"""))
+        .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT coalesce(title, title) FROM tasks",
+        "SELECT greatest(title, title) FROM tasks",
+        "SELECT CASE WHEN id = 1 THEN title ELSE title END FROM tasks",
+        "SELECT title FROM tasks UNION SELECT title FROM tasks"
+      })
+  @ExpectedFailure("the common type of several values has no modifier")
+  void keepsACommonTypeModifier(String sql) {
+    client.executeQuery("CREATE TABLE tasks (id int PRIMARY KEY, title varchar(8))");
+    client.prepare("", sql);
+
+    assertThat(client.session.describeStatement("").columns())
+        .extracting(ResultColumn::typeModifier)
+        .containsExactly(12);
+  }
+
+  @Test
+  @ExpectedFailure("type names are resolved without the tables, which gives 42704")
+  void reportsTheRowTypeOfATableAsUnsupported() {
+    client.executeQuery("CREATE TABLE tasks (id int PRIMARY KEY)");
+
+    assertFails(SqlState.FEATURE_NOT_SUPPORTED, () -> client.executeQuery("SELECT NULL::tasks"));
+  }
+
+  @Test
+  void readsOnlyAsciiEscapesAsInternalChar() {
+    assertThat(client.queryValue("SELECT '\\000'::\"char\"")).isEmpty();
+    assertFails(
+        SqlState.FEATURE_NOT_SUPPORTED, () -> client.executeQuery("SELECT '\\377'::\"char\""));
   }
 }

@@ -143,4 +143,12 @@ class ParameterOrderTest extends TwoSessionTestBase {
         SqlState.AMBIGUOUS_PARAMETER,
         () -> client.prepare("", "SELECT FROM tasks WHERE (due_on, sent_at) > ($1, $1)"));
   }
+
+  @Test
+  @ExpectedFailure("a bare parameter in the select list takes the type that OVER infers")
+  void refusesABareParameterThatAnOverClauseAlsoUses() {
+    assertFails(
+        SqlState.AMBIGUOUS_PARAMETER,
+        () -> client.prepare("", "SELECT $1, rank() OVER (ORDER BY id + $1) FROM tasks"));
+  }
 }

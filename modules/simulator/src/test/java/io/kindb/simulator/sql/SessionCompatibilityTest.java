@@ -27,6 +27,44 @@ class SessionCompatibilityTest extends TwoSessionTestBase {
     assertThat(other.queryValue("SELECT count(*) FROM t")).isEqualTo("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"request.jwt.sub", "request.\"JWT\".claim.role", "local.a.b"})
+  void settingNameHasMoreThanTwoParts(String name) {
+    client.executeQuery("SET %s = '7'".formatted(name));
+    client.executeQuery("BEGIN; SET LOCAL %s TO 8".formatted(name));
+    assertThat(client.queryValue("SELECT current_setting('%s')".formatted(name.replace("\"", ""))))
+        .isEqualTo("8");
+    client.executeQuery("COMMIT");
+    assertThat(client.queryValue("SHOW " + name)).isEqualTo("7");
+
+    client.executeQuery("RESET " + name);
+
+    assertThat(client.queryValue("SHOW " + name)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SHOW", "SET LOCAL", "SHOW a.b.", "SHOW a.b.'c'", "CREATE SCHEMA a b"})
+  void refusesAMalformedName(String sql) {
+    assertFails(SqlState.SYNTAX_ERROR, () -> client.executeQuery(sql));
+  }
+
+  @Test
+  void reportsSchemaElementsAsUnsupported() {
+    assertFails(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        () -> client.executeQuery("CREATE SCHEMA archive CREATE TABLE notes (id int)"));
+  }
+
+  @Test
+  @ExpectedFailure("the parsed search path, which also resolves names, omits pg_catalog")
+  void currentSchemasIncludeAnExplicitPgCatalog() {
+    client.executeQuery("SET search_path = absent, pg_catalog, public");
+    assertThat(client.queryValue("SELECT current_schema")).isEqualTo("pg_catalog");
+
+    client.executeQuery("SET search_path = public, pg_catalog");
+    assertThat(client.queryValue("SELECT current_schemas(true)")).isEqualTo("{public,pg_catalog}");
+  }
+
   @Test
   void autocommitQueryCannotLeaveReadOnlyMode() {
     client.executeQuery("SET default_transaction_read_only = on");

@@ -71,7 +71,9 @@ final class TokenRewriter {
       case SET -> {
         expandParameterShorthand(tokens);
         separateTransactionModes(tokens);
+        joinParameterNameParts(tokens);
       }
+      case SQLParser.SHOW, SQLParser.RESET -> joinParameterNameParts(tokens);
       case CREATE, ALTER -> {
         respellSequenceType(tokens);
         ConstraintAttributeOrder.sortClauses(tokens);
@@ -201,6 +203,28 @@ final class TokenRewriter {
       tokens.set(keywordIndex, new SqlToken(SQLParser.Identifier, parameter, keyword));
       tokens.add(keywordIndex + 1, new SqlToken(TO, "to", keyword));
     }
+  }
+
+  /**
+   * Rewrites the parameter {@code a.b.c} as {@code a."b.c"}, since the grammar allows two parts.
+   */
+  private static void joinParameterNameParts(List<SqlToken> tokens) {
+    int scope = tokens.get(1).getType();
+    int index = (scope == LOCAL || scope == SESSION) && tokens.get(2).getType() != DOT ? 4 : 3;
+    while (index + 2 < tokens.size()
+        && isNameAfterDot(tokens, index)
+        && isNameAfterDot(tokens, index + 2)) {
+      SqlToken part = tokens.get(index);
+      String name = part.getText() + "." + tokens.get(index + 2).getText();
+      tokens.set(index, new SqlToken(SQLParser.Identifier, name, part));
+      tokens.subList(index + 1, index + 3).clear();
+    }
+  }
+
+  private static boolean isNameAfterDot(List<SqlToken> tokens, int index) {
+    int type = tokens.get(index).getType();
+    return tokens.get(index - 1).getType() == DOT
+        && (type == SQLParser.Identifier || type == SQLParser.QuotedIdentifier);
   }
 
   /** Gives each option after STDIN or STDOUT the one spelling that the grammar has. */

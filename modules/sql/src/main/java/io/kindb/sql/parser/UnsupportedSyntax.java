@@ -30,6 +30,9 @@ final class UnsupportedSyntax {
       Pattern.compile(
           " (group by (?:all|distinct)|is (?:not )?(?:\\S+ )?normalized|for read only|only \\(|all in tablespace|restart|for \\? from|in \\( \\( select) ");
 
+  private static final Pattern SCHEMA_ELEMENT =
+      Pattern.compile("create schema .+ (?:create|grant) ");
+
   private UnsupportedSyntax() {}
 
   /** Returns the 0A000 error for {@code tokens}, or else {@code syntaxError}. */
@@ -41,6 +44,9 @@ final class UnsupportedSyntax {
       return tokens
           .getFirst()
           .addPosition(SqlException.createUnsupported(statement.group(1).toUpperCase(Locale.ROOT)));
+    }
+    if (SCHEMA_ELEMENT.matcher(outline).lookingAt()) {
+      return SqlException.createUnsupported("CREATE SCHEMA with schema elements");
     }
     Matcher clause = CLAUSE.matcher(outline);
     return clause.find()

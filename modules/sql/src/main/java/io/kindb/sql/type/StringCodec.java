@@ -1,5 +1,6 @@
 package io.kindb.sql.type;
 
+import io.kindb.catalog.SqlException;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.sql.text.Utf8;
@@ -59,12 +60,20 @@ record StringCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec
       }
       case NAME -> Utf8.truncateText(text, MAX_NAME_BYTES);
       case INTERNAL_CHAR ->
-          !hasOlderSemantics && text.matches("\\\\(?!000)[01][0-7]{2}")
-              ? text.translateEscapes()
+          !hasOlderSemantics && text.matches("\\\\[0-3][0-7]{2}")
+              ? decodeOctalEscape(text)
               : Utf8.truncateText(text, 1);
       case VOID -> "";
 
       default -> text;
     };
+  }
+
+  private static String decodeOctalEscape(String escape) {
+    String character = escape.translateEscapes();
+    if (character.charAt(0) > Byte.MAX_VALUE) {
+      throw SqlException.createUnsupported("a \"char\" value outside ASCII");
+    }
+    return character.equals("\0") ? "" : character;
   }
 }
