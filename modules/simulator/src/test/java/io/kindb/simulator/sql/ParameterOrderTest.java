@@ -75,6 +75,16 @@ class ParameterOrderTest extends TwoSessionTestBase {
   }
 
   @Test
+  void windowOrderPrecedesItsPartition() {
+    client.prepare(
+        "",
+        "SELECT rank() OVER (PARTITION BY due_on <= $1 ORDER BY sent_at <= $1::timestamp) FROM tasks");
+
+    assertThat(client.session.describeStatement("").parameterTypes())
+        .containsExactly(SqlType.TIMESTAMP);
+  }
+
+  @Test
   void selectListPrecedesWhereBesideAWindowParameter() {
     client.prepare(
         "", "SELECT $1::timestamp, rank() OVER (ORDER BY id + $2) FROM tasks WHERE due_on <= $1");

@@ -228,8 +228,10 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
                 window.partitionBy().stream().map(key -> new SortKey(key, false, false)),
                 window.orderBy().stream())
             .toList();
-    var sortExpressions = new ArrayList<BoundExpression>();
-    RowOrder order = appendSortKeys(keys, binder, sortExpressions);
+    // As in PostgreSQL, ORDER BY gives a repeated parameter its type.
+    var sortExpressions = new ArrayList<>(bindSortKeys(window.orderBy(), binder));
+    sortExpressions.addAll(0, bindSortKeys(keys.subList(0, window.partitionBy().size()), binder));
+    RowOrder order = createOrder(keys, sortExpressions);
     return new CallCollector.WindowKeys(sortExpressions, window.partitionBy().size(), order);
   }
 
@@ -253,13 +255,23 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
   /** Appends the expressions of {@code keys} to {@code values}, and returns their order there. */
   private static RowOrder appendSortKeys(
       List<SortKey> keys, ClauseBinder binder, List<BoundExpression> values) {
+    values.addAll(bindSortKeys(keys, binder));
+    return createOrder(keys, values);
+  }
+
+  private static List<BoundExpression> bindSortKeys(List<SortKey> keys, ClauseBinder binder) {
+    return keys.stream()
+        .map(key -> binder.getContext().requireComparable(binder.bindExpression(key.expression())))
+        .toList();
+  }
+
+  /** Returns the order by {@code keys}, whose expressions are the last of {@code values}. */
+  private static RowOrder createOrder(List<SortKey> keys, List<BoundExpression> values) {
     var orderKeys = new ArrayList<RowOrder.Key>();
     for (SortKey key : keys) {
-      BoundExpression value =
-          binder.getContext().requireComparable(binder.bindExpression(key.expression()));
+      int index = values.size() - keys.size() + orderKeys.size();
       orderKeys.add(
-          new RowOrder.Key(values.size(), value.type(), key.descending(), key.nullsFirst()));
-      values.add(value);
+          new RowOrder.Key(index, values.get(index).type(), key.descending(), key.nullsFirst()));
     }
     return new RowOrder(orderKeys);
   }
