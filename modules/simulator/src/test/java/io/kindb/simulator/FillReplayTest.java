@@ -466,6 +466,31 @@ class FillReplayTest {
   }
 
   @Test
+  @ExpectedFailure("a self-assignment is no fill, so its read excludes the replay")
+  void writeBetweenTwoFillsReachesBothBeforeASelfAssignment() {
+    migration.query(BEGIN_BLOCK + FIRST_FILL);
+    other.query("INSERT INTO tasks VALUES (0, 0, 102)");
+    migration.query(SECOND_FILL + "; UPDATE tasks SET second = second; COMMIT");
+
+    assertAllRowsAreFilled();
+  }
+
+  @Test
+  @ExpectedFailure("the DDL gets 55P03 after 30 s")
+  void deadlockBetweenFillAndQueuedDdlIsDetected() {
+    migration.query(BEGIN_BLOCK);
+    other.query("BEGIN; SELECT FROM tasks WHERE id = 1 FOR UPDATE");
+    Promise<SqlResult> ddl = other.execute("CREATE TABLE awards (points int)");
+    simulation.runFor(500);
+    Promise<SqlResult> fill = migration.execute(FIRST_FILL + "; COMMIT");
+    SqlResult ddlResult = simulation.await(ddl);
+    other.query("ROLLBACK");
+
+    assertThat(List.of(ddlResult.getSqlState(), simulation.await(fill).getSqlState()))
+        .containsExactlyInAnyOrder(SqlState.SUCCESSFUL_COMPLETION, SqlState.DEADLOCK_DETECTED);
+  }
+
+  @Test
   @ExpectedFailure("the deadlock lasts until the DDL gets 55P03 after 30 s")
   void deadlockBetweenCommitAndQueuedDdlIsDetected() {
     migration.query(BEGIN_BLOCK + FIRST_FILL);

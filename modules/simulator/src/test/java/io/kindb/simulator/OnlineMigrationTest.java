@@ -123,6 +123,33 @@ class OnlineMigrationTest {
   }
 
   @Test
+  @ExpectedFailure("the batches time out on the block's lock, and their rows fill its buffer")
+  void fillOfAReferenceToALockedParentHasNoSizeLimit() {
+    migration.query("ALTER TABLE tasks ADD body text");
+    for (int projectId = 0; projectId < 10; projectId++) {
+      migration.query("UPDATE tasks SET body = repeat('x', 8000) WHERE project_id = " + projectId);
+    }
+    migration.query("BEGIN; SELECT FROM projects WHERE id = 1 FOR UPDATE");
+    migration.query("ALTER TABLE tasks ADD origin_id int REFERENCES projects");
+
+    SqlResult fill = migration.awaitResult("UPDATE tasks SET origin_id = 1");
+    migration.query("ROLLBACK");
+
+    assertThat(fill.error()).isNull();
+  }
+
+  @Test
+  @ExpectedFailure("the fill exceeds the limit for rows that are read together, and gets 54000")
+  void fillBesideAWideAddedDefaultHasNoSizeLimit() {
+    migration.query("ALTER TABLE tasks ADD body text DEFAULT repeat('x', 8000)");
+
+    SqlResult fill =
+        migration.awaitResult("ALTER TABLE tasks ADD rank int; UPDATE tasks SET rank = 1");
+
+    assertThat(fill.error()).isNull();
+  }
+
+  @Test
   void fillWaitsForLockedRowAndKeepsItsUpdate() {
     other.query("BEGIN; UPDATE tasks SET points = 5 WHERE id = 7");
     migration.query(

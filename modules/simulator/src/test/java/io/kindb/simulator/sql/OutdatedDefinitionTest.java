@@ -75,6 +75,16 @@ class OutdatedDefinitionTest extends TwoSessionTestBase {
     assertOlderDefaultInserts("text[] DEFAULT %s::numeric[]".formatted(LARGE_ARRAY));
   }
 
+  @Test
+  @ExpectedFailure("the digit limit also applies to the output of a stored array")
+  void storedArrayBeyondTheDigitLimitIsPrinted() {
+    client.executeQuery("SET kindb.outdated_expressions = on");
+    client.executeQuery("CREATE TABLE t (a numeric[] DEFAULT %s)".formatted(LARGE_ARRAY));
+    other.executeQuery("INSERT INTO t DEFAULT VALUES");
+
+    assertThatCode(() -> other.queryValue("SELECT a::text FROM t")).doesNotThrowAnyException();
+  }
+
   private void assertOlderDefaultInserts(String definition) {
     client.executeQuery("SET kindb.outdated_expressions = on");
     client.executeQuery("CREATE TABLE t (a %s)".formatted(definition));
