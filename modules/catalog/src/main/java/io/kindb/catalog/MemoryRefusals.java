@@ -77,6 +77,7 @@ public final class MemoryRefusals {
       case SESSIONS -> "prepared statements, settings and savepoints";
       case SNAPSHOTS -> "old row versions";
       case CLIENT_INPUT -> "large messages";
+      case SYNTAX_TREES -> "syntax trees and plans";
       case CLIENT_OUTPUT, PEER_OUTPUT -> "unsent output";
       case COMMITS, PREPARED, CASCADES, CASCADE_WRITES -> "replicated writes";
     };

@@ -69,7 +69,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     this.input = input;
     endpoint = new SessionEndpoint(this, channel, writer, input);
     session = openSession.apply(endpoint);
-    processor = new QueryProcessor(session, endpoint, writer, input);
+    processor =
+        new QueryProcessor(session, endpoint, writer, input, budget.getDecodedInputLimitBytes());
     flushTask = writer.output()::flush;
     acknowledgementTimer = new AcknowledgementTimer(channel);
     timer = new ClientTimer(channel, loop, this::terminate);

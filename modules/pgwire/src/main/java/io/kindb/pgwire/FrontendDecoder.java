@@ -86,6 +86,22 @@ final class FrontendDecoder extends ByteToMessageDecoder {
     return bytesToSkip > 0 || memory.getSizeBytes() > 0 || actualReadableBytes() > 0;
   }
 
+  /**
+   * Returns how much of the decoded parameters of {@code bind} the reservation covers. If that is
+   * below the message's expansion, as at the class's limit, the shortfall is deducted.
+   */
+  long computeCoveredBytes(FrontendMessage.Bind bind) {
+    if (memory.getSizeBytes() == 0) {
+      return 0;
+    }
+    long expandedBytes = 0;
+    for (byte[] parameter : bind.parameters()) {
+      expandedBytes += parameter == null ? 0 : (long) DATA_EXPANSION * parameter.length;
+    }
+    long shortfallBytes = expandedBytes - memory.getSizeBytes();
+    return Math.clamp(memory.getSizeBytes() - shortfallBytes, 0, expandedBytes);
+  }
+
   /** Returns the total size of the messages emitted so far. */
   long getDecodedByteCount() {
     return decodedByteCount;

@@ -19,7 +19,8 @@ final class InputQueue {
   private long consumedByteCount;
 
   /**
-   * Whether the session may retain the syntax tree of a Parse, for an Execute that has not come.
+   * Whether the session may retain the syntax tree of a Parse or the parameters of a Bind, for an
+   * Execute that has not come.
    */
   private boolean awaitsExecute;
 
@@ -45,7 +46,7 @@ final class InputQueue {
       FrontendMessage message = messages.remove();
       awaitsExecute =
           switch (message) {
-            case FrontendMessage.Parse _ -> true;
+            case FrontendMessage.Parse _, FrontendMessage.Bind _ -> true;
             case FrontendMessage.Execute _,
                 FrontendMessage.Sync _,
                 FrontendMessage.Flush _,
@@ -97,6 +98,11 @@ final class InputQueue {
   /** Called after {@link #poll} has returned null. Returns whether the client owes more bytes. */
   boolean isInputIncomplete() {
     return decoder.isMessagePending();
+  }
+
+  /** See {@link FrontendDecoder#computeCoveredBytes}. */
+  long computeCoveredBytes(FrontendMessage.Bind bind) {
+    return decoder.computeCoveredBytes(bind);
   }
 
   int getMessageCount() {

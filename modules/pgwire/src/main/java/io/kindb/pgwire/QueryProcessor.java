@@ -36,6 +36,7 @@ final class QueryProcessor {
   private final SessionEndpoint endpoint;
   private final BackendWriter writer;
   private final InputQueue input;
+  private final long maxParameterBytes;
   private boolean skipsUntilSync;
   private boolean isReady = true;
   private boolean needsFlush;
@@ -44,7 +45,12 @@ final class QueryProcessor {
   private int announcedBindCount;
 
   QueryProcessor(
-      Session session, SessionEndpoint endpoint, BackendWriter writer, InputQueue input) {
+      Session session,
+      SessionEndpoint endpoint,
+      BackendWriter writer,
+      InputQueue input,
+      long maxParameterBytes) {
+    this.maxParameterBytes = maxParameterBytes;
     this.input = input;
     this.session = session;
     this.endpoint = endpoint;
@@ -140,9 +146,13 @@ final class QueryProcessor {
   }
 
   private Promise<Unit> startBind(FrontendMessage.Bind bind) {
+    ParameterMemory memory;
     @Nullable Object[] parameters;
     try {
-      parameters = decodeParameters(bind);
+      memory =
+          new ParameterMemory(
+              maxParameterBytes, session.isReadOnlyQuery(bind.statementName()), bind);
+      parameters = decodeParameters(bind, memory);
     } catch (SqlException error) {
       return session.confirmDescription(bind.statementName()).then(_ -> Promise.failed(error));
     }
@@ -150,24 +160,31 @@ final class QueryProcessor {
       announcedBindCount--;
     } else if (input.getMessageCount() >= MIN_GROUP_MESSAGE_COUNT
         && session.isInsert(bind.statementName())) {
-      return announceBinds(bind).then(_ -> bindPortal(bind, parameters));
+      return announceBinds(bind, parameters, memory).then(_ -> bindPortal(bind, parameters));
     }
     return bindPortal(bind, parameters);
   }
 
   private Promise<Unit> bindPortal(FrontendMessage.Bind bind, @Nullable Object[] parameters) {
-    session.bind(bind.portalName(), bind.statementName(), parameters, bind.resultFormats());
+    session.bind(
+        bind.portalName(),
+        bind.statementName(),
+        parameters,
+        bind.resultFormats(),
+        input.computeCoveredBytes(bind));
     return acknowledge(EmptyMessage.BIND_COMPLETE);
   }
 
   /** Lets the session run a batch of executions together. */
-  private Promise<Unit> announceBinds(FrontendMessage.Bind first) {
+  private Promise<Unit> announceBinds(
+      FrontendMessage.Bind first, @Nullable Object[] firstParameters, ParameterMemory memory) {
     var parameterRows = new ArrayList<@Nullable Object[]>();
     for (FrontendMessage.Bind bind : input.listExecutedBinds(first, MAX_GROUP_SIZE)) {
       try {
-        parameterRows.add(decodeParameters(bind));
+        parameterRows.add(
+            parameterRows.isEmpty() ? firstParameters : decodeParameters(bind, memory));
       } catch (SqlException _) {
-        break; // That Bind reports the error when its turn comes.
+        break; // That Bind is decoded alone when its turn comes, and reports any error then.
       }
     }
     if (parameterRows.size() < 2) {
@@ -178,7 +195,7 @@ final class QueryProcessor {
   }
 
   /** Validates the whole message, so that no error in it surfaces after its write commits. */
-  private @Nullable Object[] decodeParameters(FrontendMessage.Bind bind) {
+  private @Nullable Object[] decodeParameters(FrontendMessage.Bind bind, ParameterMemory memory) {
     StatementDescription statement = session.describeStatement(bind.statementName());
     List<SqlType> types = statement.parameterTypes();
     if (bind.parameters().size() != types.size()) {
@@ -195,11 +212,13 @@ final class QueryProcessor {
     for (int index = 0; index < values.length; index++) {
       byte[] bytes = bind.parameters().get(index);
       if (bytes != null) {
-        TypeCodec codec = TypeCodec.ofParameter(types.get(index));
+        TypeCodec codec =
+            TypeCodec.ofParameter(types.get(index)).withArrayInputLimit(memory.getRemainingBytes());
         values[index] =
-            FormatCodes.isBinary(bind.parameterFormats(), index)
-                ? codec.parseBinary(bytes)
-                : codec.parseText(Utf8.decode(bytes), session.getOutputStyle().zone());
+            memory.countValue(
+                FormatCodes.isBinary(bind.parameterFormats(), index)
+                    ? codec.parseBinary(bytes)
+                    : codec.parseText(Utf8.decode(bytes), session.getOutputStyle().zone()));
       }
     }
     return values;

@@ -31,6 +31,7 @@ final class ScriptedSession implements Session {
   final Map<String, String> startupParameters;
   long streamedRowCount;
   long reservedBytes;
+  long coveredBytes;
   CancelKey cancelKey;
   TransactionStatus status = TransactionStatus.IDLE;
   ConnectionSettings settings = new ConnectionSettings(0, 0, 60_000, 60, 10, 6);
@@ -79,6 +80,17 @@ final class ScriptedSession implements Session {
   public void bind(String portalName, String statementName, Object[] values, short[] formats) {
     parameters = values;
     resultFormats = formats;
+  }
+
+  @Override
+  public void bind(
+      String portalName,
+      String statementName,
+      Object[] values,
+      short[] formats,
+      long coveredBytes) {
+    this.coveredBytes = coveredBytes;
+    bind(portalName, statementName, values, formats);
   }
 
   @Override
@@ -211,6 +223,11 @@ final class ScriptedSession implements Session {
                       operations.add("copy " + chunk.length);
                       return chunk.length > 0;
                     }));
+  }
+
+  @Override
+  public boolean isReadOnlyQuery(String statementName) {
+    return sql.equals("select");
   }
 
   @Override

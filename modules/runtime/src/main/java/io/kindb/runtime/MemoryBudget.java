@@ -60,6 +60,11 @@ public final class MemoryBudget {
     return capacityBytes / 16;
   }
 
+  /** Returns the limit on the decoded values of one client message, which is most of the heap. */
+  public long getDecodedInputLimitBytes() {
+    return getShareBytes(MemoryClass.SYNTAX_TREES);
+  }
+
   /**
    * Changes the total size of the partly received client input that has no reservation, unless it
    * would exceed a quarter of the capacity. It is outside the heap, so no class competes with it. A
@@ -83,7 +88,8 @@ public final class MemoryBudget {
     Account account = getAccount(memoryClass);
     long overflowBytes = account.overflowHolder == null ? 0 : account.overflowHolder.grantedBytes;
     return Math.min(
-        getShareBytes(memoryClass) - (account.reservedBytes - overflowBytes), getAdmissibleBytes());
+        getShareBytes(memoryClass) - (account.reservedBytes - overflowBytes),
+        getAdmissibleBytes(memoryClass));
   }
 
   public synchronized Usage getUsage(MemoryClass memoryClass) {
@@ -120,7 +126,7 @@ public final class MemoryBudget {
     if (overflowHolder != null
         && (overflowHolder.grantedBytes == 0
             || (account.reservedBytes <= getShareBytes(reservation.memoryClass)
-                && getAdmissibleBytes() >= 0))) {
+                && getAdmissibleBytes(reservation.memoryClass) >= 0))) {
       account.overflowHolder = null;
     }
     accounts.values().forEach(this::grantWaiters);
@@ -152,7 +158,8 @@ public final class MemoryBudget {
     if (reservation.equals(account.overflowHolder) || extraBytes > getFreeBytes(memoryClass)) {
       boolean fits =
           memoryClass.isGuaranteed()
-              || (byteCount <= getShareBytes(memoryClass) && extraBytes <= getAdmissibleBytes());
+              || (byteCount <= getShareBytes(memoryClass)
+                  && extraBytes <= getAdmissibleBytes(memoryClass));
       if (!fits
           || (account.overflowHolder != null && !reservation.equals(account.overflowHolder))) {
         return false;
@@ -167,11 +174,13 @@ public final class MemoryBudget {
     long extraBytes = byteCount - reservation.grantedBytes;
     reservation.grantedBytes = byteCount;
     getAccount(reservation.memoryClass).reservedBytes += extraBytes;
-    reservedBytes += extraBytes;
+    reservedBytes += reservation.memoryClass.isSeparate() ? 0 : extraBytes;
   }
 
-  private long getAdmissibleBytes() {
-    return (long) (capacityBytes * ADMISSION_SHARE) - reservedBytes;
+  private long getAdmissibleBytes(MemoryClass memoryClass) {
+    return memoryClass.isSeparate()
+        ? Long.MAX_VALUE
+        : (long) (capacityBytes * ADMISSION_SHARE) - reservedBytes;
   }
 
   private Account getAccount(MemoryClass memoryClass) {

@@ -7,6 +7,11 @@ package io.kindb.runtime;
 public enum MemoryClass {
   /** The messages of clients, while they are received, parsed and executed. */
   CLIENT_INPUT(0.375, false),
+  /**
+   * The uncached syntax trees and plans of running statements that are too short for {@link
+   * #CLIENT_INPUT}. See {@link #isSeparate}.
+   */
+  SYNTAX_TREES(0.8, false),
   /** Results that a client's socket has not accepted yet. */
   CLIENT_OUTPUT(0.25, false),
   /** The rows that scans, expressions and open portals hold, read-ahead included. */
@@ -49,6 +54,9 @@ public enum MemoryClass {
   /** Log entries, requests and responses that a peer's socket has not accepted yet. */
   PEER_OUTPUT(0.25, true);
 
+  /** The part of the heap beyond the capacity that is added to the share of a separate class. */
+  private static final long UNBUDGETED_HEAP_BYTES = 56 << 20;
+
   private final double share;
   private final boolean guaranteed;
 
@@ -59,7 +67,15 @@ public enum MemoryClass {
 
   /** Returns the class's share of a budget of {@code capacityBytes}. */
   public long computeShareBytes(long capacityBytes) {
-    return (long) (capacityBytes * share);
+    return (long) (capacityBytes * share) + (isSeparate() ? UNBUDGETED_HEAP_BYTES : 0);
+  }
+
+  /**
+   * Returns whether the class competes with no other. Its share is most of the heap, so it delays
+   * only work that would exhaust the heap by itself.
+   */
+  boolean isSeparate() {
+    return this == SYNTAX_TREES;
   }
 
   /**

@@ -175,6 +175,30 @@ class SessionMemoryTest extends MemoryTestBase {
   }
 
   @Test
+  void countsCoveredParametersOnlyOnceThePortalOutlastsItsMessage() {
+    client.executeQuery("CREATE TABLE t (body text)");
+    client.executeQuery("BEGIN");
+    client.prepare("", "INSERT INTO t VALUES ($1)");
+    Object[] parameters = {LARGE_TEXT.repeat(10)};
+
+    client.session.bind("", "", parameters, new short[0], /* coveredBytes= */ 2_000_000);
+    assertThat(getReservedBytes()).isZero();
+
+    simulation.await(client.session.sync());
+    assertThat(getReservedBytes()).isGreaterThan(1_000_000);
+  }
+
+  @Test
+  @ExpectedFailure("the unnamed portal reserves at most the share of scans")
+  void countsParametersBeyondTheShareInFull() {
+    client.prepare("", "SELECT cardinality($1::text[])");
+
+    client.session.bind("", "", new Object[] {Collections.nCopies(1_000_000, "a")}, new short[0]);
+
+    assertThat(getReservedBytes()).isGreaterThan(40_000_000);
+  }
+
+  @Test
   void finishedPortalRetainsNoParameter() {
     client.executeQuery("BEGIN");
     client.prepare("", "SELECT length($1::text)");

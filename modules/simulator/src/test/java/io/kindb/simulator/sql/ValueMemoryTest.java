@@ -3,12 +3,19 @@ package io.kindb.simulator.sql;
 import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static io.kindb.testing.Allocations.measureAllocatedBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCodec;
+import io.kindb.testing.ExpectedFailure;
 import java.lang.ref.WeakReference;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +70,57 @@ class ValueMemoryTest extends MemoryTestBase {
     assertThat(getReservedBytes()).isGreaterThan(4 << 20);
     client.copyEnd.complete(new byte[0]);
     assertFails(SqlState.BAD_COPY_FILE_FORMAT, () -> simulation.await(copy));
+  }
+
+  @Test
+  void copyInsertsWideLinesBeforeItConvertsTheRestOfTheirMessage() {
+    client.executeQuery("CREATE TABLE products (tags text[] CHECK (tags IS NULL))");
+    client.clearResults(("{" + "a,".repeat(30_000) + "a}\n").repeat(50));
+
+    long allocatedBytes =
+        measureAllocatedBytes(
+            () ->
+                assertFails(
+                    SqlState.CHECK_VIOLATION,
+                    () ->
+                        simulation.await(client.session.executeQuery("COPY products FROM STDIN"))));
+
+    assertThat(allocatedBytes).isLessThan(50 << 20);
+  }
+
+  @Test
+  void copyRefusesAnOversizedLineBeforeItsLastField() {
+    client.executeQuery(
+        "CREATE TABLE products (%s, id int)".formatted(formatList("c%d text[]", 12)));
+    client.clearResults(("{" + "a,".repeat(100_000) + "a}\t").repeat(12) + "invalid\n");
+
+    assertFails(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        () -> simulation.await(client.session.executeQuery("COPY products FROM STDIN")));
+  }
+
+  @Test
+  @ExpectedFailure(
+      "the hash set of an array takes 36 bytes of the statement's share for each value")
+  void comparesRowsWithAMillionIds() {
+    client.executeQuery(
+        "CREATE TABLE products (id bigint PRIMARY KEY); INSERT INTO products VALUES (1), (2)");
+    client.prepare("", "DELETE FROM products WHERE id <> ALL ($1::bigint[])");
+    List<Long> ids = LongStream.range(2, 1_000_000).boxed().toList();
+
+    assertThatCode(() -> client.executePrepared("", true, ids)).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedFailure("a jsonb input is normalized in several copies before any limit applies")
+  void jsonbInputAllocatesAtMostTwoCopies() {
+    String document = "[" + ("\"" + "x".repeat(100) + "\",").repeat(25_000) + "\"€\"]";
+    long textBytes = (long) Character.BYTES * document.length();
+
+    assertThat(
+            measureAllocatedBytes(
+                () -> TypeCodec.of(SqlType.JSONB).parseText(document, ZoneOffset.UTC)))
+        .isLessThan(2 * textBytes);
   }
 
   @Test

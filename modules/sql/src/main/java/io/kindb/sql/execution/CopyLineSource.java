@@ -1,7 +1,9 @@
 package io.kindb.sql.execution;
 
 import io.kindb.catalog.HeapSizes;
+import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.SqlException;
+import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.copy.RowDecoder;
 import io.kindb.sql.expression.BoundExpression;
@@ -16,16 +18,26 @@ import org.jspecify.annotations.Nullable;
  * of the first bad line. No input is appended while a batch is in use.
  */
 final class CopyLineSource implements RowSource {
+  /** A batch ends with the line that reaches this size, however long the client's message is. */
+  private static final long TARGET_BATCH_BYTES = 1 << 20;
+
   private final Frame frame;
   private final CopyInput input;
   private final RowDecoder decoder;
   private final List<BoundExpression> fieldValues;
+
+  /** Exceeds the limit of a transaction, and leaves room for the field that crosses it. */
+  private final long maxBatchBytes;
+
   private @Nullable SqlException lineError;
 
   /** The converted fields of the parts of the current line. */
   private @Nullable Object[] line;
 
   private long partBytes;
+
+  /** The size of the fields that were converted for the current batch. */
+  private long batchBytes;
 
   CopyLineSource(
       Frame frame, CopyInput input, RowDecoder decoder, List<BoundExpression> fieldValues) {
@@ -34,6 +46,8 @@ final class CopyLineSource implements RowSource {
     this.decoder = decoder;
     this.fieldValues = fieldValues;
     line = new Object[fieldValues.size() + 1];
+    maxBatchBytes =
+        frame.getExecution().getServices().loop().getMemoryBudget().getDecodedInputLimitBytes() / 2;
   }
 
   @Override
@@ -44,8 +58,12 @@ final class CopyLineSource implements RowSource {
 
   /** Yields true if it found no complete line and has appended more input. */
   private Promise<Boolean> fillBatch(List<@Nullable Object[]> lines) {
+    batchBytes = 0;
     try {
-      while (lineError == null && lines.size() < BATCH_SIZE && decoder.readRow()) {
+      while (lineError == null
+          && lines.size() < BATCH_SIZE
+          && batchBytes < TARGET_BATCH_BYTES
+          && decoder.readRow()) {
         lines.add(finishLine());
       }
       if (lineError == null && lines.isEmpty()) {
@@ -93,6 +111,10 @@ final class CopyLineSource implements RowSource {
       line[index] = decoder.getField(index);
       try {
         line[index] = fieldValues.get(index).evaluate(line, frame);
+        batchBytes += HeapSizes.estimateValueBytes(line[index]);
+        if (batchBytes > maxBatchBytes) {
+          throw MemoryRefusals.createLimitError(MemoryClass.SCANS, maxBatchBytes);
+        }
       } catch (SqlException exception) {
         throw decoder.addColumnContext(exception, index);
       }

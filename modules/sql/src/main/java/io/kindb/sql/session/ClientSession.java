@@ -125,7 +125,10 @@ final class ClientSession implements Session {
       Interruption interruption,
       Function<CachedStatement, Promise<T>> action) {
     return lastParsed != null && lastParsed.text.equals(statement.getDefinition().text())
-        ? action.apply(lastParsed.source)
+        ? engine
+            .getCache()
+            .runParsed(
+                lastParsed.text, lastParsed.source, state.mayWaitForMemory(), interruption, action)
         : engine.getCache().loadPrepared(statement, interruption, action);
   }
 
@@ -184,6 +187,16 @@ final class ClientSession implements Session {
       String statementName,
       @Nullable Object[] parameters,
       short[] resultFormats) {
+    bind(portalName, statementName, parameters, resultFormats, /* coveredBytes= */ 0);
+  }
+
+  @Override
+  public void bind(
+      String portalName,
+      String statementName,
+      @Nullable Object[] parameters,
+      short[] resultFormats,
+      long coveredBytes) {
     abortOnFailure(
         () -> {
           PreparedStatement statement = getStatement(statementName);
@@ -195,12 +208,18 @@ final class ClientSession implements Session {
           portal.setSavepointNumber(block.getLastSavepointNumber());
           objects.addPortal(portalName, portal);
           if (portalName.isEmpty()) {
-            state.getResultMemory().reserveForUnnamedPortal();
+            state.getResultMemory().reserveForUnnamedPortal(coveredBytes);
           } else {
             state.getResultMemory().reserveForNextResult();
           }
           return Unit.VALUE;
         });
+  }
+
+  @Override
+  public boolean isReadOnlyQuery(String statementName) {
+    return abortOnFailure(
+        () -> objects.getStatement(statementName).getKind() == PreparedStatement.Kind.PURE_QUERY);
   }
 
   @Override
@@ -306,7 +325,12 @@ final class ClientSession implements Session {
 
   @Override
   public Promise<Unit> flush() {
-    return startBoundQueries(null).andFinally(() -> lastParsed = null);
+    return startBoundQueries(null)
+        .andFinally(
+            () -> {
+              lastParsed = null;
+              state.getResultMemory().countCoveredBytes();
+            });
   }
 
   private <T> Promise<T> runAfterBoundQueries(

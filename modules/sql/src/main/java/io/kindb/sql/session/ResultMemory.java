@@ -17,6 +17,9 @@ final class ResultMemory {
   private final MemoryReservation reservation;
   private final List<LongSupplier> holders = new ArrayList<>();
 
+  /** Whether the reservation omits parameters that the reservation of their message covers. */
+  private boolean omitsCoveredBytes;
+
   ResultMemory(MemoryBudget budget) {
     reservation = budget.createReservation(MemoryClass.SCANS);
   }
@@ -36,14 +39,27 @@ final class ResultMemory {
         byteCount + (byteCount > MemoryReservation.UNRESERVED_BYTES ? PlanRun.BUFFER_BYTES : 0));
   }
 
-  /** Throws unless the unnamed portal is granted. One message of any permitted size fits. */
-  void reserveForUnnamedPortal() {
+  /**
+   * Throws unless the unnamed portal is granted, less the {@code coveredBytes} that its message has
+   * reserved. One message of any permitted size fits.
+   */
+  void reserveForUnnamedPortal(long coveredBytes) {
     MemoryRefusals.resizeOrRefuse(
-        reservation, Math.min(measureBytes(), reservation.getLimitBytes()));
+        reservation, Math.clamp(measureBytes() - coveredBytes, 0, reservation.getLimitBytes()));
+    omitsCoveredBytes = coveredBytes > 0;
+  }
+
+  /** Counts the whole unnamed portal, which outlasts the reservation of its message. */
+  void countCoveredBytes() {
+    if (omitsCoveredBytes) {
+      omitsCoveredBytes = false;
+      reservation.forceResize(Math.min(measureBytes(), reservation.getLimitBytes()));
+    }
   }
 
   /** Counts what the holders retain, and until the next call {@code unsentBytes} of rows. */
   void updateSize(long unsentBytes) {
+    omitsCoveredBytes = false;
     reservation.forceResize(measureBytes() + unsentBytes);
   }
 

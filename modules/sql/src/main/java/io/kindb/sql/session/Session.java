@@ -51,6 +51,22 @@ public interface Session {
       @Nullable Object[] parameters,
       short[] resultFormats);
 
+  /**
+   * Creates a portal for a caller that reserves {@code coveredBytes} of the parameters' memory
+   * until the next Execute, Sync, Flush or Query has ended.
+   */
+  default void bind(
+      String portalName,
+      String statementName,
+      @Nullable Object[] parameters,
+      short[] resultFormats,
+      long coveredBytes) {
+    bind(portalName, statementName, parameters, resultFormats);
+  }
+
+  /** Returns whether the prepared statement is a query without effects. */
+  boolean isReadOnlyQuery(String statementName);
+
   /** Returns whether {@link #executeAhead} may apply to the prepared statement. */
   boolean isInsert(String statementName);
 

@@ -369,6 +369,16 @@ final class SessionState implements SessionContext {
     return advisoryLocks;
   }
 
+  /**
+   * Returns whether a statement may wait without a timeout for memory whose holders wait for locks.
+   * The session must hold no lock, and have no {@code lock_timeout}.
+   */
+  boolean mayWaitForMemory() {
+    return !block.hasTransaction()
+        && advisoryLocks.isEmpty()
+        && settings.getCurrent().getLockTimeoutMillis() == 0;
+  }
+
   @Override
   public LockSettings getLockSettings() {
     Settings current = settings.getCurrent();

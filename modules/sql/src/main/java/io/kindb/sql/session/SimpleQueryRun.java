@@ -45,8 +45,7 @@ final class SimpleQueryRun {
     }
     return engine
         .getCache()
-        .loadStatements(StatementCache.Key.ofQuery(sql), /* reused= */ false)
-        .then(this::executeInTurn);
+        .runQuery(sql, state.mayWaitForMemory(), interruption, this::executeInTurn);
   }
 
   private Promise<Unit> executeInTurn(List<CachedStatement> statements) {

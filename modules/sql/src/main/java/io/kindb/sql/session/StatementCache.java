@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,9 @@ final class StatementCache {
 
   private static final int ENTRY_OVERHEAD_BYTES = 512;
   private static final int TREE_BYTES_PER_WORD = 48;
+
+  /** The measured heap of a running statement is 145 to 260 bytes for each of its constants. */
+  private static final int RUNNING_BYTES_PER_WORD = 240;
 
   /** The holders of the memory may wait for a row lock of the waiting session. */
   private static final long MEMORY_TIMEOUT_MILLIS = 10_000;
@@ -139,6 +143,65 @@ final class StatementCache {
                 .then(statements -> action.apply(statements.getFirst())));
   }
 
+  /**
+   * Runs {@code action} on the statements of the simple query {@code sql}. An uncached tree is
+   * reserved meanwhile.
+   *
+   * @param mayWait whether it waits for that memory, and otherwise exceeds the share
+   */
+  <T> Promise<T> runQuery(
+      String sql,
+      boolean mayWait,
+      Interruption interruption,
+      Function<List<CachedStatement>, Promise<T>> action) {
+    Supplier<Promise<T>> work =
+        () -> loadStatements(Key.ofQuery(sql), /* reused= */ false).then(action);
+    return sql.length() <= MAX_SQL_LENGTH
+        ? work.get()
+        : runWithTreeMemory(sql, mayWait, interruption, work, work);
+  }
+
+  /**
+   * As {@link #runQuery}, for the {@code source} that a Parse of {@code key} has just yielded. A
+   * wait does not retain it, so the text is then parsed again.
+   */
+  <T> Promise<T> runParsed(
+      Key key,
+      CachedStatement source,
+      boolean mayWait,
+      Interruption interruption,
+      Function<CachedStatement, Promise<T>> action) {
+    if (key.sql.length() <= MAX_SQL_LENGTH || entries.containsKey(key)) {
+      return action.apply(source);
+    }
+    return runWithTreeMemory(
+        key.sql,
+        mayWait,
+        interruption,
+        () -> action.apply(source),
+        () ->
+            loadStatements(key, /* reused= */ false)
+                .then(statements -> action.apply(statements.getFirst())));
+  }
+
+  /** Runs {@code work}, or {@code delayedWork} after a wait, with the memory for {@code sql}. */
+  private <T> Promise<T> runWithTreeMemory(
+      String sql,
+      boolean mayWait,
+      Interruption interruption,
+      Supplier<Promise<T>> work,
+      Supplier<Promise<T>> delayedWork) {
+    MemoryReservation memory = budget.createReservation(MemoryClass.SYNTAX_TREES);
+    long wordBytes = RUNNING_BYTES_PER_WORD * countWords(sql, /* skipsQuotedWords= */ true);
+    long byteCount = Math.min(2L * sql.length() + wordBytes, memory.getLimitBytes());
+    if (mayWait && !memory.tryResize(byteCount)) {
+      return memory.runWithSize(
+          loop, byteCount, interruption.getCancellation()::throwIfCancelled, delayedWork);
+    }
+    memory.forceResize(byteCount);
+    return Promise.start(work).andFinally(memory::close);
+  }
+
   /** Returns the statement of {@code template}, or null if the template does not parse. */
   @Nullable CachedStatement findTemplate(StatementTemplate template) {
     var key = new Key(template.sql(), template.getParameterTypeOids(), /* isTemplate= */ true);
@@ -157,16 +220,25 @@ final class StatementCache {
   }
 
   private static long estimateTreeBytes(String sql) {
+    return sql.length() + countWords(sql, /* skipsQuotedWords= */ false) * TREE_BYTES_PER_WORD;
+  }
+
+  /** With {@code skipsQuotedWords}, only a comma separates words in a literal, as in an array. */
+  private static long countWords(String sql, boolean skipsQuotedWords) {
     long wordCount = 0;
+    boolean isQuoted = false;
     boolean wasInWord = false;
     for (int index = 0; index < sql.length(); index++) {
       char character = sql.charAt(index);
+      isQuoted ^= skipsQuotedWords && character == '\'';
       boolean isInWord =
-          character == '_' || character == '\'' || Character.isLetterOrDigit(character);
+          isQuoted
+              ? character != ','
+              : character == '_' || character == '\'' || Character.isLetterOrDigit(character);
       wordCount += isInWord && !wasInWord ? 1 : 0;
       wasInWord = isInWord;
     }
-    return sql.length() + wordCount * TREE_BYTES_PER_WORD;
+    return wordCount;
   }
 
   private List<CachedStatement> getStatements(Key key) {

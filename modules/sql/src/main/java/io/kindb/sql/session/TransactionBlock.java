@@ -87,6 +87,10 @@ final class TransactionBlock {
     return mode == Mode.NONE;
   }
 
+  boolean hasTransaction() {
+    return transaction != null;
+  }
+
   /** Returns the block's own catalog, or null if it has not changed the schema. */
   @Nullable Schema findStagedSchema() {
     return transaction == null ? null : transaction.getSchemaStaging().findStagedSchema();

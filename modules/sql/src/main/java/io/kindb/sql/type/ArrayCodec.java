@@ -16,20 +16,27 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The formats of one-dimensional arrays, and of {@code int2vector} and {@code oidvector}. */
-record ArrayCodec(SqlType type, TypeCodec elementCodec, boolean isForDump) implements TypeCodec {
+record ArrayCodec(SqlType type, TypeCodec elementCodec, boolean isForDump, long maxInputBytes)
+    implements TypeCodec {
+  private static final long MAX_INPUT_BYTES = 64 << 20;
+
   private static final String SPECIAL_CHARACTERS = "{},\"\\" + ArrayTextParser.WHITESPACE;
 
   private static final Pattern VECTOR_ELEMENT = Pattern.compile("[^ ]+");
 
+  ArrayCodec(SqlType type, TypeCodec elementCodec, boolean isForDump) {
+    this(type, elementCodec, isForDump, MAX_INPUT_BYTES);
+  }
+
   /** Collects the elements of an input, which take up to 25 times the memory of their text. */
   private static final class InputElements {
-    private static final long MAX_HEAP_BYTES = 64 << 20;
-
     final List<@Nullable Object> values = new ArrayList<>();
     private final DigitCounter digits;
+    private final long maxHeapBytes;
     private long heapBytes;
 
-    InputElements(boolean isForDump) {
+    InputElements(boolean isForDump, long maxHeapBytes) {
+      this.maxHeapBytes = maxHeapBytes;
       digits = new DigitCounter(isForDump);
     }
 
@@ -37,18 +44,18 @@ record ArrayCodec(SqlType type, TypeCodec elementCodec, boolean isForDump) imple
       digits.countValue(element);
       values.add(element);
       heapBytes += HeapSizes.estimateValueBytes(element);
-      if (heapBytes > MAX_HEAP_BYTES) {
+      if (heapBytes > maxHeapBytes) {
         throw new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "array input exceeds %d bytes of memory at element %d"
-                .formatted(MAX_HEAP_BYTES, values.size()));
+                .formatted(maxHeapBytes, values.size()));
       }
     }
   }
 
   @Override
   public Object parseText(String text, ZoneId zone) {
-    var elements = new InputElements(isForDump);
+    var elements = new InputElements(isForDump, maxInputBytes);
     try {
       splitText(
           text,
@@ -91,6 +98,13 @@ record ArrayCodec(SqlType type, TypeCodec elementCodec, boolean isForDump) imple
   }
 
   @Override
+  public TypeCodec withArrayInputLimit(long byteCount) {
+    return byteCount < maxInputBytes
+        ? new ArrayCodec(type, elementCodec, isForDump, byteCount)
+        : this;
+  }
+
+  @Override
   public TypeCodec withDumpLimits() {
     return new ArrayCodec(type, elementCodec.withDumpLimits(), true);
   }
@@ -98,7 +112,7 @@ record ArrayCodec(SqlType type, TypeCodec elementCodec, boolean isForDump) imple
   @Override
   public Object readBinary(ByteReader reader) {
     int elementCount = readHeader(reader);
-    var elements = new InputElements(isForDump);
+    var elements = new InputElements(isForDump, maxInputBytes);
     for (int index = 0; index < elementCount; index++) {
       int length = reader.readInt();
       elements.add(length == -1 ? null : elementCodec.parseBinary(reader.readRaw(length)));

@@ -49,6 +49,11 @@ public interface TypeCodec {
     return this;
   }
 
+  /** Returns a codec that throws 54000 once the elements of an array exceed {@code byteCount}. */
+  default TypeCodec withArrayInputLimit(long byteCount) {
+    return this;
+  }
+
   /**
    * Reads a value from a reader that ends with it. Callers use {@link #parseBinary}, which checks
    * the length.

@@ -1,0 +1,20 @@
+# Batch statements that waited for a lock ended a node
+
+**Found by** an independent model tester (clients and connectors). **Partly open.**
+
+**Symptom.** 300 updates of 31 kB behind `LOCK TABLE` halted a 512 MB node with status 3, and 400 a 1 GB node.
+
+**Cause.** A message below 32 kB reserved nothing, but heap histograms showed 1.3 to 2 MB of syntax tree and plan for each.
+
+**Fix.** A statement above 8 kB whose tree is not cached reserves 240 bytes a word in `syntax_trees` while it runs. Without room it waits, and retains only its text.
+
+**Failed attempts.** The cache's estimate of 96 bytes a word still exhausted the heap. A timeout of 10 s gave 40001 to statements behind a longer lock.
+The share of `client_input` would admit only 58 of them, where 150 had succeeded.
+
+**Cost.** While about 55 such statements run on a 512 MB node, others above 8 kB wait, also for unrelated tables. An application that holds the lock until such a statement
+has ended on another connection needs a `statement_timeout` or `lock_timeout` there.
+
+**Still open.** A session that may hold locks must not wait, since the holders of the memory may wait for it, and a refusal would fail work that fits. So it exceeds the share, as does one with
+a `lock_timeout`. A cached tree, of a named or shorter statement, is not counted once it is evicted during its run.
+
+**Tests.** `SyntaxTreeMemoryTest`. Its `laterStatementOfABlockStaysWithinTheShare` is expected to fail.
