@@ -136,6 +136,11 @@ final class QueryProcessor {
       // The remainder of a COPY that has already failed.
       case FrontendMessage.CopyData _, FrontendMessage.CopyDone _, FrontendMessage.CopyFail _ ->
           Promise.done();
+      case FrontendMessage.Rejected(char type, SqlException error) when type == 'P' -> {
+        // The name was not decoded, and a later Bind must not run the earlier unnamed statement.
+        session.closeStatement("");
+        yield Promise.failed(error);
+      }
       case FrontendMessage.Rejected rejected ->
           rejected.type() == 'd' ? Promise.done() : Promise.failed(rejected.error());
       case FrontendMessage.HandshakeMessage _,

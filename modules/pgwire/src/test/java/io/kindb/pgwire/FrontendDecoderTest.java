@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.MemoryClass;
+import io.kindb.testing.ExpectedFailure;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -55,6 +56,25 @@ class FrontendDecoderTest {
     assertThat(channels.getLast().inboundMessages())
         .singleElement()
         .isInstanceOf(FrontendMessage.FramingError.class);
+  }
+
+  @Test
+  @ExpectedFailure("decoded messages that wait for their turn reserve nothing")
+  void limitsQueuedMessagesOfAllConnectionsToTheBudget() {
+    long queuedBytes = 0;
+    for (int index = 0; index < CONNECTION_COUNT; index++) {
+      EmbeddedChannel channel = openSession();
+      var queue = new InputQueue(channel, channel.pipeline().get(FrontendDecoder.class));
+      for (int count = 0; count < 20 && channel.config().isAutoRead(); count++) {
+        channel.writeInbound(encodeUnterminatedQuery(31_000), encodeTerminator());
+        FrontendMessage message = channel.readInbound();
+        queue.add(message);
+        queuedBytes += message instanceof FrontendMessage.Query(String sql) ? sql.length() : 0;
+      }
+    }
+
+    long unreservedBytes = CONNECTION_COUNT * (128L << 10);
+    assertThat(queuedBytes).isLessThanOrEqualTo(BUDGET_BYTES + unreservedBytes);
   }
 
   @Test

@@ -98,6 +98,18 @@ class QueryProtocolTest {
   }
 
   @Test
+  void rejectedParseClosesTheUnnamedStatement() {
+    assertThat(client.exchange(encodeParse("select"), SYNC)).isEqualTo("1Z");
+
+    assertThat(
+            client.exchange(encodeMessage('P', new byte[FrontendDecoder.MAX_MESSAGE_BYTES]), SYNC))
+        .isEqualTo("E(54000)Z");
+
+    assertThat(client.session.operations)
+        .containsExactly("sync", "close statement", "abort", "sync");
+  }
+
+  @Test
   void closesAfterUnknownMessageType() {
     assertThat(client.exchange(encodeMessage('?'))).isEqualTo("E(08P01)");
     assertThat(client.session.operations).containsExactly("close");
