@@ -169,6 +169,37 @@ final class LostWritesTest {
     assertThat(nodeB.invalidStore).hasMessageContaining("before the previous boot");
   }
 
+  @Test
+  void copyRejoinsAGroupThatShrinksToTwoVoters() {
+    assertCopyRejoinsShrinkingGroup(/* moveDelayMillis= */ 3_000);
+  }
+
+  @Test
+  @ExpectedFailure("the leader removes both other voters before it detects that the node is down")
+  void copyRejoinsAGroupThatShrankBeforeItsFailureWasDetected() {
+    assertCopyRejoinsShrinkingGroup(/* moveDelayMillis= */ 0);
+  }
+
+  private void assertCopyRejoinsShrinkingGroup(int moveDelayMillis) {
+    cluster.moveGroup(0, List.of(1, 2, 3, 4), 1);
+    cluster.awaitConvergence();
+    network.isolate(nodeB.machine);
+    simulation.runFor(moveDelayMillis);
+    nodeA.getHost(0).reconfigureGroup(0, 2, List.of(1, 2), 1);
+    simulation.runFor(3_000);
+    nodeB.machine.kill();
+    nodeB.machine.restoreDisk(nodeB.machine.copyDisk());
+    network.heal();
+    nodeB.start();
+    simulation.runFor(10_000);
+
+    assertThat(nodeB.getStatus(0).configuration().voters())
+        .as(cluster.describeReplicas())
+        .containsExactly(1, 2);
+    cluster.write(0, 0);
+    assertThat(cluster.getHistory(0).getCommandCount()).isEqualTo(2);
+  }
+
   private void assertSoleVoterDoesNotLead(int clusterVersion) {
     cluster.moveGroup(0, List.of(1), 1);
     DiskImage image = nodeA.machine.copyDisk();

@@ -58,7 +58,18 @@ final class MembershipPlanner {
         return createConfiguration(current.voters(), addNode(current.learners(), nodeId));
       }
     }
-    return current.learners().isEmpty() ? planVoterRemoval(current.voters()) : null;
+    Configuration removal =
+        current.learners().isEmpty() ? planVoterRemoval(current.voters()) : null;
+    return removal != null && removal.hasQuorum(this::hasAcceptedAppend) ? removal : null;
+  }
+
+  /**
+   * Returns whether {@code nodeId} is the leader, or has accepted an append since its link came up.
+   * A replica that its {@link RestoreGuard} suspends is reachable, but needs a quorum without it.
+   */
+  private boolean hasAcceptedAppend(int nodeId) {
+    return nodeId == state.localNodeId
+        || (state.isReachable(nodeId) && requireNonNull(members.findPeer(nodeId)).matchIndex > 0);
   }
 
   /**
