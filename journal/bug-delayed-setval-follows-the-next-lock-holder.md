@@ -7,3 +7,5 @@
 - **Alternatives, not built:** A condition on the counter's old value would let `nextval` starve a `setval`, and would miss a read. Ending the generation before the release needs the holder's node to survive. Recording the sequence in the lock's row costs a commit for each call and key.
 - **Cost:** Such a `setval` takes one more read for each held key. The sequence's other calls wait for two round trips, or 250 ms to 4 s if the node fails. The call gives 40001 if the round trips take over 4 s. It adds two requests to the protocol, and needs cluster version 4.
 - **Test:** `AdvisoryLockTest.setvalWithAnUnknownOutcomeDoesNotFollowTheNextHolder`, `delayedSetvalOfARestartedNodeDoesNotFollowTheNextHolder`, `runningStatementDoesNotSetASequenceAfterItsLockWasTaken`, and `SequenceLockTest`.
+
+The tester of this fix measured a further cost: if the advisory lock's partition loses its quorum during the confirmation, the sequence's other calls on that event loop wait 9.7 s.

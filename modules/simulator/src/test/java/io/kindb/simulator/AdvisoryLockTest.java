@@ -585,6 +585,23 @@ class AdvisoryLockTest {
   }
 
   @Test
+  void shutdownFreesLocksThatWereReleasedDuringAnOutage() {
+    holder.query("SELECT pg_advisory_lock(g) FROM generate_series(1, 20) g");
+    List<Integer> pausedIndexes = List.of(0, 1, 2);
+    pausedIndexes.forEach(index -> cluster.getMachine(index).pause());
+    holder.close();
+    cluster.getSimulation().runFor(30_000);
+    pausedIndexes.forEach(index -> cluster.getMachine(index).resume());
+    cluster.getSimulation().runFor(12_000);
+
+    stopHolderNode();
+
+    assertThat(
+            queryFlag(contender, "bool_and(pg_try_advisory_lock(g)) FROM generate_series(1, 20) g"))
+        .isTrue();
+  }
+
+  @Test
   void shutdownEndsAlthoughALockCannotBeErased() {
     holder.query("SELECT pg_advisory_lock(7)");
     delayCommitRequests(60_000);
