@@ -53,7 +53,8 @@ public interface Disk {
   boolean hasFingerprint(String name, long fingerprint);
 
   /**
-   * Returns whether the file {@code name} has another hard link, or is older than its directory.
+   * Returns whether the file {@code name} has another hard link, or is empty and older than its
+   * directory.
    */
   boolean isHardLinked(String name);
 

@@ -95,8 +95,7 @@ class StoreIdentityTest {
     assertThat(recordBoot().isRestored()).isTrue();
   }
 
-  @Test
-  void storeOfVersion1IsCompleteButItsCopyIsSuspected() throws Exception {
+  private void writeHistoryOfVersion1() throws IOException {
     Path saltFile = directory.resolve("replication/identity");
     long fingerprint =
         Long.rotateLeft((Long) Files.getAttribute(saltFile, "unix:ino"), 32)
@@ -105,6 +104,37 @@ class StoreIdentityTest {
         new StoreIdentity.History(fingerprint, List.of(new StoreIdentity.Boot(1L << 32, 0)), 0);
     disk.replaceFile(
         "replication/boots", new SealedCodec<>(StoreIdentity.History.class, 1).encode(history));
+  }
+
+  /** The salt is written to a temporary file before its directory is created. */
+  private void createStoreOfVersion1WithAnOlderSalt() throws Exception {
+    Path saltFile = directory.resolve("replication/identity");
+    Path temporaryFile = Files.move(saltFile, directory.resolve("salt"));
+    Files.delete(saltFile.getParent());
+    Thread.sleep(FILE_TIME_DELAY_MILLIS);
+    Files.write(temporaryFile, Files.readAllBytes(temporaryFile));
+    Files.createDirectory(saltFile.getParent());
+    Files.move(temporaryFile, saltFile);
+    writeHistoryOfVersion1();
+  }
+
+  @Test
+  void saltOfVersion1MayBeOlderThanItsDirectory() throws Exception {
+    createStoreOfVersion1WithAnOlderSalt();
+    assertThat(recordBoot().isRestored()).isFalse();
+  }
+
+  @Test
+  void copyOfHardLinksOfVersion1IsSuspectedWithoutItsOriginal(@TempDir Path copy) throws Exception {
+    createStoreOfVersion1WithAnOlderSalt();
+    openHardLinkCopy(copy);
+    Files.delete(directory.resolve("replication/identity"));
+    assertThat(recordBoot().isRestored()).isTrue();
+  }
+
+  @Test
+  void storeOfVersion1IsCompleteButItsCopyIsSuspected() throws Exception {
+    writeHistoryOfVersion1();
     Map<Path, byte[]> copy = readFiles();
 
     assertThat(recordBoot().isRestored()).isFalse();

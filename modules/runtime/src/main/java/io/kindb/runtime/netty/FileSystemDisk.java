@@ -191,7 +191,9 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
   public boolean isHardLinked(String name) {
     Path path = root.resolve(name);
     try {
-      FileTime birthTime = StampAttributes.readFrom(path).birthTime();
+      StampAttributes attributes = StampAttributes.readFrom(path);
+      // replaceFile creates a file before its directory. A link changes that file's fingerprint.
+      FileTime birthTime = attributes.hasContent() ? null : attributes.birthTime();
       var directoryBirthTime = (FileTime) Files.getAttribute(path.getParent(), "creationTime");
       return (Integer) Files.getAttribute(path, "unix:nlink") > 1
           || (birthTime != null && birthTime.compareTo(directoryBirthTime) < 0);
