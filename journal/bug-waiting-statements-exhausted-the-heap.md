@@ -10,8 +10,10 @@
 
 **Failed attempts.** The cache's estimate of 96 bytes a word still exhausted the heap. A timeout of 10 s gave 40001 to statements behind a longer lock.
 The share of `client_input` would admit only 58 of them, where 150 had succeeded.
+A tester of the fix found two more faults. One literal of 2 MB with commas took the whole share, so a statement now reserves at most 1/48 of it. And the attempt to
+skip the words of literals let an apostrophe in a comment hide the rest of a statement, so all words now count.
 
-**Cost.** While about 55 such statements run on a 512 MB node, others above 8 kB wait, also for unrelated tables. An application that holds the lock until such a statement
+**Cost.** While 48 or more long statements run on a 512 MB node, also ones that are mostly text, others above 8 kB wait, also for unrelated tables. An application that holds the lock until such a statement
 has ended on another connection needs a `statement_timeout` or `lock_timeout` there.
 
 **Still open.** A session that may hold locks must not wait, since the holders of the memory may wait for it, and a refusal would fail work that fits. So it exceeds the share, as does one with

@@ -57,6 +57,33 @@ class SyntaxTreeMemoryTest extends MemoryTestBase {
   }
 
   @Test
+  void apostropheInACommentDoesNotHideTheTree() {
+    String sql =
+        "/* the user's batch */ UPDATE tasks SET position = CASE id %s END"
+            .formatted("WHEN 1 THEN 2 ".repeat(1_000));
+
+    assertThat(measureBlockedStatement(sql)).isGreaterThan(700_000);
+  }
+
+  @Test
+  void blockedStatementWithALongLiteralLeavesMostOfTheShare() {
+    String sql = "UPDATE tasks SET position = length('%s')".formatted("a,".repeat(500_000));
+
+    assertThat(measureBlockedStatement(sql))
+        .isBetween(1L, getBudget().getShareBytes(MemoryClass.SYNTAX_TREES) / 40);
+  }
+
+  private long measureBlockedStatement(String sql) {
+    other.executeQuery("BEGIN; SELECT * FROM tasks FOR UPDATE");
+    Promise<Unit> update = client.session.executeQuery(sql);
+    simulation.runFor(1_000);
+    long reservedBytes = getBudget().getUsage(MemoryClass.SYNTAX_TREES).reservedBytes();
+    other.executeQuery("COMMIT");
+    simulation.await(update);
+    return reservedBytes;
+  }
+
+  @Test
   void statementTimeoutEndsTheWait() {
     client.executeQuery("SET statement_timeout = '1s'");
     List<MemoryReservation> holders = fillShare();

@@ -41,6 +41,11 @@ final class StatementCache {
   /** The measured heap of a running statement is 145 to 260 bytes for each of its constants. */
   private static final int RUNNING_BYTES_PER_WORD = 240;
 
+  /**
+   * So many statements always fit the share. The reservations of their messages bound larger ones.
+   */
+  private static final int MIN_RUNNING_TREE_COUNT = 48;
+
   /** The holders of the memory may wait for a row lock of the waiting session. */
   private static final long MEMORY_TIMEOUT_MILLIS = 10_000;
 
@@ -192,8 +197,9 @@ final class StatementCache {
       Supplier<Promise<T>> work,
       Supplier<Promise<T>> delayedWork) {
     MemoryReservation memory = budget.createReservation(MemoryClass.SYNTAX_TREES);
-    long wordBytes = RUNNING_BYTES_PER_WORD * countWords(sql, /* skipsQuotedWords= */ true);
-    long byteCount = Math.min(2L * sql.length() + wordBytes, memory.getLimitBytes());
+    long wordBytes = RUNNING_BYTES_PER_WORD * countWords(sql);
+    long byteCount =
+        Math.min(2L * sql.length() + wordBytes, memory.getLimitBytes() / MIN_RUNNING_TREE_COUNT);
     if (mayWait && !memory.tryResize(byteCount)) {
       return memory.runWithSize(
           loop, byteCount, interruption.getCancellation()::throwIfCancelled, delayedWork);
@@ -220,21 +226,17 @@ final class StatementCache {
   }
 
   private static long estimateTreeBytes(String sql) {
-    return sql.length() + countWords(sql, /* skipsQuotedWords= */ false) * TREE_BYTES_PER_WORD;
+    return sql.length() + countWords(sql) * TREE_BYTES_PER_WORD;
   }
 
-  /** With {@code skipsQuotedWords}, only a comma separates words in a literal, as in an array. */
-  private static long countWords(String sql, boolean skipsQuotedWords) {
+  /** Words in literals count too, since they may be the elements of an array. */
+  private static long countWords(String sql) {
     long wordCount = 0;
-    boolean isQuoted = false;
     boolean wasInWord = false;
     for (int index = 0; index < sql.length(); index++) {
       char character = sql.charAt(index);
-      isQuoted ^= skipsQuotedWords && character == '\'';
       boolean isInWord =
-          isQuoted
-              ? character != ','
-              : character == '_' || character == '\'' || Character.isLetterOrDigit(character);
+          character == '_' || character == '\'' || Character.isLetterOrDigit(character);
       wordCount += isInWord && !wasInWord ? 1 : 0;
       wasInWord = isInWord;
     }
