@@ -19,7 +19,7 @@ The class `ancestors` was rejected for this, since the holder of the lock may wa
 
 ## Cost
 
-Waiting graphs can occupy 1/16 of the budget. A statement that does not fit repeats its walk for each busy row. Keeping only the awaited locks [caused deadlocks](bug-large-write-locked-out-of-key-order.md).
+Waiting graphs can occupy 1/16 of the budget. A statement that does not fit repeats its walk for each busy row, and holds those locks out of key order, which can add deadlocks.
 On three nodes of 512 MB, the writes above take 0.2 to 0.6 s (one run).
 
 ## Test

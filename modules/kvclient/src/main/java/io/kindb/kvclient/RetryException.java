@@ -88,7 +88,7 @@ public final class RetryException extends RuntimeException implements ExpectedFa
     return new RetryException(Reason.ROW_LOCKED, target.key(), target.mode(), false);
   }
 
-  /** As {@link #forLock}, but the next attempt begins with this one's locks and {@code target}. */
+  /** As {@link #forLock}, but the next attempt begins with the lock on {@code target}. */
   public static RetryException forRetainedLock(LockTarget target) {
     return new RetryException(Reason.ROW_LOCKED, target.key(), target.mode(), true);
   }

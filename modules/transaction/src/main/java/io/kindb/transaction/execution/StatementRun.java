@@ -70,6 +70,9 @@ final class StatementRun<T> {
   /** Whether the checks have retained locks after {@code checkLockMark} from earlier attempts. */
   private boolean hasAwaitedLocks;
 
+  /** The position between those locks and the ones of the latest attempt's checks. */
+  private long attemptLockMark;
+
   StatementRun(
       TransactionState state,
       StatementKind kind,
@@ -199,8 +202,9 @@ final class StatementRun<T> {
   }
 
   private Promise<Unit> runWrites(Schema schema, BodyAttempt attempt) {
+    attemptLockMark = state.getLockMark();
     if (!hasAwaitedLocks) {
-      checkLockMark = state.getLockMark();
+      checkLockMark = attemptLockMark;
     }
     Write.PatchRow patch = attempt.findPatchToCommit();
     if (patch != null) {
@@ -358,12 +362,10 @@ final class StatementRun<T> {
       case NONE -> Promise.failed(retry.toSqlException());
       // The checks lock the written rows again, and the commit compares their versions.
       case CHECKS ->
-          retry.retainsLock()
-              ? Promise.done()
-              : state.releaseStatementLocks(
-                  retry.getReason() == Reason.LOCKS_LOST || retry.getReason() == Reason.DEADLOCK
-                      ? 0
-                      : checkLockMark);
+          state.releaseStatementLocks(
+              retry.getReason() == Reason.LOCKS_LOST || retry.getReason() == Reason.DEADLOCK
+                  ? 0
+                  : retry.retainsLock() ? attemptLockMark : checkLockMark);
       case READS -> {
         result = null;
         yield Promise.done();
