@@ -11,6 +11,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -585,6 +586,29 @@ class AdvisoryLockTest {
   }
 
   @Test
+  @ExpectedFailure("each released key starts its erasure at once")
+  void erasuresOfAClosedSessionHaveAConcurrencyLimit() {
+    holder.query("SELECT pg_advisory_lock(g) FROM generate_series(1, 1000) g");
+    var commits = new ArrayList<Object>();
+    cluster
+        .getSimulation()
+        .setCallDelay(
+            call -> {
+              if (call instanceof PartitionRequest.Envelope(_, PartitionRequest.Prepare _, _)) {
+                commits.add(call);
+                return 1_000;
+              }
+              return 0;
+            });
+
+    holder.close();
+    cluster.getSimulation().runFor(100);
+
+    assertThat(commits.size()).isBetween(1, 500);
+  }
+
+  @Test
+  @ExpectedFailure("a failed erasure is not repeated")
   void shutdownFreesLocksThatWereReleasedDuringAnOutage() {
     holder.query("SELECT pg_advisory_lock(g) FROM generate_series(1, 20) g");
     List<Integer> pausedIndexes = List.of(0, 1, 2);

@@ -186,11 +186,13 @@ public final class AdvisoryLocks {
     public void release() {
       if (hasUnknownCommit) {
         // As one of an earlier run, the stored holder makes its successor change the key stamp.
+        processIdsByHolder.remove(holder);
         lastToken = 0;
+        pendingErasureCount++;
+        eraseExpiredHolder(holder);
+      } else {
+        releaseLock(holder);
       }
-      processIdsByHolder.remove(holder);
-      pendingErasureCount++;
-      eraseHolder(holder, hasUnknownCommit);
     }
 
     @Override
@@ -339,25 +341,22 @@ public final class AdvisoryLocks {
 
   /**
    * Erases the released {@code holder} as its successor would, so that the key stays free if this
-   * node then fails. Retries after a failure, and while a schema change of an expired holder may
-   * take effect.
+   * node then fails. Retries while a schema change may take effect, and after a failure.
    */
-  private void eraseHolder(Holder holder, boolean isExpired) {
-    (isExpired ? mayChangeSchema(holder) : Promise.of(false))
+  private void eraseExpiredHolder(Holder holder) {
+    mayChangeSchema(holder)
         .then(
             isActive ->
                 isActive
                     ? Promise.of(false)
                     : InternalRows.executeWithRetries(
-                        gateway, rows -> replaceHolder(rows, holder, List.of(), isExpired ? 1 : 0)))
+                        gateway, rows -> replaceHolder(rows, holder, List.of(), 1)))
         .onComplete(
             (isErased, _) -> {
               if (Boolean.TRUE.equals(isErased)) {
                 pendingErasureCount--;
               } else {
-                gateway
-                    .loop()
-                    .schedule(ERASE_RETRY_DELAY_MILLIS, () -> eraseHolder(holder, isExpired));
+                gateway.loop().schedule(ERASE_RETRY_DELAY_MILLIS, () -> eraseExpiredHolder(holder));
               }
             });
   }
