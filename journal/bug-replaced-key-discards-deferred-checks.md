@@ -11,7 +11,10 @@ Found by an independent model tester (clients).
 **Rejected.** Running the checks at the drop, or giving 55006, would fail blocks that commit on 0.2.0: those that only drop the key, its column or its table, and those that repair the violation later.
 
 **Open.** If a key column changes its type after the drop, the checks are still discarded. The recorded values have the old type, and a `USING` expression cannot be applied to them without their rows.
+A tester of the fix found that they are also lost after a `TRUNCATE`, or a rewrite of a table that the block created or truncated, whose new id is not matched. Neither fix was attempted.
+
+**Regressions.** The checks counted held locks twice, which gave a valid block 54000, and is fixed (`pendingChecksCountHeldLocksOnce`). Checks that had already run count as pending, which can give a needless 23503, and is open (`completedCheckIsNotRepeated`).
 
 **Cost.** One pass over the write buffer for each dropped deferred key. Not measured.
 
-**Test.** `DroppedKeyCheckTest`, where `pendingCheckSurvivesATypeChangeAfterTheDrop` is expected to fail.
+**Test.** `DroppedKeyCheckTest`, where the open cases are expected to fail.

@@ -106,6 +106,29 @@ class DroppedKeyCheckTest extends TwoClientTestBase {
     assertThat(otherClient.query("SELECT * FROM kindb.check")).isEmpty();
   }
 
+  @Test
+  @ExpectedFailure("the new table id is not matched with that of the dropped key")
+  void pendingCheckSurvivesATruncatedParent() {
+    assertViolation(INSERT_ORPHAN + DROP_KEY + "TRUNCATE projects;" + ADD_KEY, "COMMIT");
+  }
+
+  @Test
+  @ExpectedFailure("every earlier write counts as pending")
+  void completedCheckIsNotRepeated() {
+    client.query("BEGIN; INSERT INTO tasks VALUES (2, 1); SET CONSTRAINTS ALL IMMEDIATE");
+    client.query("SET CONSTRAINTS ALL DEFERRED;" + DROP_KEY + DELETE_PARENT + ADD_KEY);
+
+    assertThat(client.awaitResult("COMMIT").error()).isNull();
+  }
+
+  @Test
+  void pendingChecksCountHeldLocksOnce() {
+    client.query("INSERT INTO projects SELECT generate_series(2, 27000)");
+    client.query("BEGIN; INSERT INTO tasks SELECT g, g FROM generate_series(2, 27000) g");
+
+    assertThat(client.awaitResult(REPLACE_KEY + "COMMIT").error()).isNull();
+  }
+
   private void assertViolation(String statements, String check) {
     client.query("BEGIN;" + statements);
     assertThat(client.awaitResult(check).getSqlState())

@@ -205,10 +205,13 @@ public final class EarlierReferences {
             .flatMap(parent -> parent.matches.getRows().stream())
             .filter(row -> scope.buffer().findChange(row.key()) == null)
             .toList();
-    scope.buffer().reserveLocks((long) scope.locks().getLockCount() + rows.size());
+    List<LockTarget> targets =
+        rows.stream().map(row -> new LockTarget(row, RowLockMode.KEY_SHARE)).toList();
+    long newLockCount = targets.stream().filter(target -> !scope.locks().isHeld(target)).count();
+    scope.buffer().reserveLocks(scope.locks().getLockCount() + newLockCount);
     return scope
         .locks()
-        .acquireLocks(rows.stream().map(row -> new LockTarget(row, RowLockMode.KEY_SHARE)).toList())
+        .acquireLocks(targets)
         .then(
             results ->
                 IntStream.range(0, rows.size())
