@@ -18,5 +18,7 @@ has ended on another connection needs a `statement_timeout` or `lock_timeout` th
 
 **Still open.** A session that may hold locks must not wait, since the holders of the memory may wait for it, and a refusal would fail work that fits. So it exceeds the share, as does one with
 a `lock_timeout`. A cached tree, of a named or shorter statement, is not counted once it is evicted during its run.
+The next tester found the price of both corrections: the cap undercounts statements of 400 kB (`reservesALargeTreeInFull`), and text fills the share (`wordsOfALiteralReserveNoTree`).
+Resizing the reservation to the parser's token count, without a cap, was not tried.
 
-**Tests.** `SyntaxTreeMemoryTest`. Its `laterStatementOfABlockStaysWithinTheShare` is expected to fail.
+**Tests.** `SyntaxTreeMemoryTest`. Those two and `laterStatementOfABlockStaysWithinTheShare` are expected to fail.

@@ -73,6 +73,23 @@ class SyntaxTreeMemoryTest extends MemoryTestBase {
         .isBetween(1L, getBudget().getShareBytes(MemoryClass.SYNTAX_TREES) / 40);
   }
 
+  @Test
+  @ExpectedFailure("one statement reserves at most 1/48 of the share")
+  void reservesALargeTreeInFull() {
+    String sql =
+        "UPDATE tasks SET position = 1 WHERE id IN (%s)".formatted(formatList("%d", 40_000));
+
+    assertThat(measureBlockedStatement(sql)).isGreaterThan(40_000 * 145);
+  }
+
+  @Test
+  @ExpectedFailure("each word of a literal counts as a node of the tree")
+  void wordsOfALiteralReserveNoTree() {
+    String sql = "UPDATE tasks SET position = length('%s')".formatted("word ".repeat(6_000));
+
+    assertThat(measureBlockedStatement(sql)).isLessThan(16L * sql.length());
+  }
+
   private long measureBlockedStatement(String sql) {
     other.executeQuery("BEGIN; SELECT * FROM tasks FOR UPDATE");
     Promise<Unit> update = client.session.executeQuery(sql);
