@@ -20,6 +20,8 @@
     <module>modules/cascade</module>
     <module>modules/transaction</module>
     <module>modules/control</module>
+    <module>modules/sql-parser</module>
+    <module>modules/sql-expression</module>
     <module>modules/sql</module>
     <module>modules/pgwire</module>
     <module>modules/server</module>

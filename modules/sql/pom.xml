@@ -20,24 +20,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>org.pgcodekeeper</groupId>
-      <artifactId>pgcodekeeper-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.antlr</groupId>
-      <artifactId>antlr4-runtime</artifactId>
+      <groupId>io.kindb</groupId>
+      <artifactId>kindb-sql-expression</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.google.re2j</groupId>
-      <artifactId>re2j</artifactId>
     </dependency>
     <dependency>
       <groupId>io.kindb</groupId>

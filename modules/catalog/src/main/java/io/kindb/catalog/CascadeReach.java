@@ -1,7 +1,7 @@
 package io.kindb.catalog;
 
 import io.kindb.runtime.Codec;
-import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashSet;

@@ -1,11 +1,11 @@
 package io.kindb.catalog;
 
-import io.kindb.runtime.ExpectedFailure;
+import io.kindb.runtime.OperationalFailure;
 import java.util.EnumMap;
 import java.util.Map;
 
 /** An error for the client, with PostgreSQL's SQLSTATE and optional error fields. */
-public class SqlException extends RuntimeException implements ExpectedFailure {
+public class SqlException extends RuntimeException implements OperationalFailure {
   private static final long serialVersionUID = 1;
 
   /** The optional fields of PostgreSQL's ErrorResponse message. */

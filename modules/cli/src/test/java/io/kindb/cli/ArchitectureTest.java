@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -96,6 +97,11 @@ class ArchitectureTest {
           .resideInAnyPackage(higherPackages)
           .check(CLASSES);
     }
+  }
+
+  @Test
+  void packagesHaveNoCycle() {
+    slices().matching("io.kindb.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -307,10 +307,10 @@ class BackupTest {
   }
 
   /**
-   * Note 1 is doomed through a NOT VALID key, and its other reference is excused by that. Note 2
-   * never had a parent. A second cascade starts just before the snapshot. Just after it, the root
-   * of each cascade is inserted and deleted again, and the rows that the dump must keep are
-   * deleted.
+   * Note 1 is pending deletion through a NOT VALID key, and its other reference is exempted by
+   * that. Note 2 never had a parent. A second cascade starts just before the snapshot. Just after
+   * it, the root of each cascade is inserted and deleted again, and the rows that the dump must
+   * keep are deleted.
    */
   @ParameterizedTest
   @ValueSource(strings = {"", "INSERT INTO links VALUES (1); DELETE FROM links WHERE id = 1;"})

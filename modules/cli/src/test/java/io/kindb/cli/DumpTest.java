@@ -254,7 +254,7 @@ class DumpTest {
 
   /** Without retain_catalog, the server refuses kindb.doomed_keys as it does during an upgrade. */
   @Test
-  void takesAnotherSnapshotIfTheDoomedKeysAreUnavailable() throws Exception {
+  void takesAnotherSnapshotIfThePendingDeleteKeysAreUnavailable() throws Exception {
     runSql(LINKS);
     runSql("DELETE FROM links");
     String dump =
@@ -273,7 +273,7 @@ class DumpTest {
   /** A cascade that outlasts every snapshot has the same effect as these dangling rows. */
   @Test
   @ExpectedFailure("until cluster version 4 is active, the server refuses kindb.doomed_keys")
-  void dumpsDanglingRowsIfTheDoomedKeysAreUnavailable() throws Exception {
+  void dumpsDanglingRowsIfThePendingDeleteKeysAreUnavailable() throws Exception {
     runSql(LINKS);
     StatementInterceptor interceptor =
         (statement, beginSql, snapshotNumber) -> {
@@ -316,7 +316,7 @@ class DumpTest {
   }
 
   @Test
-  void omitsDoomedRowsOfAKeyToAnIncompleteTable() throws Exception {
+  void omitsPendingDeleteRowsOfAKeyToAnIncompleteTable() throws Exception {
     runSql(
         """
         CREATE TABLE incomplete_roots (id integer PRIMARY KEY);
@@ -395,13 +395,13 @@ class DumpTest {
   }
 
   @Test
-  void omitsDoomedRowsOfAKeyWhoseParentIsAbsentAtTwoSnapshots() throws Exception {
+  void omitsPendingDeleteRowsOfAKeyWhoseParentIsAbsentAtTwoSnapshots() throws Exception {
     runSql(LINKS);
     assertThat(countLinksDumpedDuringCascades(2)).isEqualTo(1);
   }
 
   @Test
-  void omitsDoomedRowsOfAKeyThatIsCreatedAndDeletedBeforeEverySnapshot() throws Exception {
+  void omitsPendingDeleteRowsOfAKeyThatIsCreatedAndDeletedBeforeEverySnapshot() throws Exception {
     runSql(LINKS);
     assertThat(countLinksDumpedDuringCascades(Integer.MAX_VALUE)).isEqualTo(1);
   }
@@ -416,7 +416,7 @@ class DumpTest {
   }
 
   @Test
-  void omitsDoomedRowsOfAKeyThatGrowsJustBeforeTheSnapshot() throws Exception {
+  void omitsPendingDeleteRowsOfAKeyThatGrowsJustBeforeTheSnapshot() throws Exception {
     runSql(DANGLING_LINKS);
     runSql("DELETE FROM links WHERE id > 15000;\nDELETE FROM links WHERE id > 0");
     String dump =
@@ -431,14 +431,15 @@ class DumpTest {
   }
 
   @Test
-  void omitsDoomedRowsOfAConfirmedKeyWhoseCascadeIsRunning() throws Exception {
+  void omitsPendingDeleteRowsOfAConfirmedKeyWhoseCascadeIsRunning() throws Exception {
     runSql(DANGLING_LINKS);
     runSql(CHAIN);
     assertThat(countRowsDumpedAfterLateCascade("SELECT 1")).isZero();
   }
 
   @Test
-  void omitsDoomedRowsOfAConfirmedKeyWhoseCascadeEndsJustAfterTheSnapshot() throws Exception {
+  void omitsPendingDeleteRowsOfAConfirmedKeyWhoseCascadeEndsJustAfterTheSnapshot()
+      throws Exception {
     for (int index = 0; index < 5; index++) {
       runSql(DANGLING_LINKS);
       // The INSERT waits for the end of the key's cascade.
@@ -475,7 +476,7 @@ class DumpTest {
 
   /** The two keys have the same 64-bit komihash. */
   @Test
-  void omitsDoomedRowsWhoseKeyHasTheHashOfAnotherParent() throws Exception {
+  void omitsPendingDeleteRowsWhoseKeyHasTheHashOfAnotherParent() throws Exception {
     runSql(
         """
         CREATE TABLE roots (id text PRIMARY KEY);

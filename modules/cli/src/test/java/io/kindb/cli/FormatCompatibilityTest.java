@@ -8,7 +8,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import io.kindb.control.image.RecordFile;
 import io.kindb.replication.store.SealedCodec;
 import io.kindb.runtime.ClusterVersion;
-import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.codec.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

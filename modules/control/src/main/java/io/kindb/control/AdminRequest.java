@@ -1,9 +1,9 @@
 package io.kindb.control;
 
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

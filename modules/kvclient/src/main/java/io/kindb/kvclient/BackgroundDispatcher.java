@@ -20,7 +20,7 @@ import java.util.function.Supplier;
  * and bursts grow meanwhile.
  *
  * <p>Peers whose last burst has stalled get one burst at a time among them, outside the window, so
- * they block no other. The measurements are in journal/background-window.md.
+ * they block no other. The measurements are in journal/design/background-window.md.
  */
 final class BackgroundDispatcher {
   /** An older burst is waiting for a lock or a dead node, and counts as answered. */
@@ -91,7 +91,7 @@ final class BackgroundDispatcher {
   private void scheduleDispatch() {
     if (!dispatchScheduled && !(waitingPeers.isEmpty() && stalledPeers.isEmpty())) {
       dispatchScheduled = true;
-      loop.executeAtEndOfTurn(this::dispatchBursts);
+      loop.executeAtEndOfIteration(this::dispatchBursts);
     }
   }
 

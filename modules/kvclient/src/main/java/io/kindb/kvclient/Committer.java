@@ -60,7 +60,7 @@ public final class Committer {
   }
 
   /** Runs {@code attempt}, which commits {@code request}. A large one may wait for others first. */
-  public Promise<CommitOutcome> runInTurn(
+  public Promise<CommitOutcome> runSerially(
       CommitRequest request, TransactionId age, Supplier<Promise<CommitOutcome>> attempt) {
     return largeCommits.runAttempt(request, age, attempt);
   }

@@ -1,8 +1,6 @@
 package io.kindb.kvclient;
 
 import io.kindb.catalog.Schema;
-import io.kindb.kvclient.lock.LockRegistry;
-import io.kindb.kvclient.read.ClosedTimestamps;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;

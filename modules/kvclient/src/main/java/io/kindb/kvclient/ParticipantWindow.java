@@ -59,7 +59,7 @@ final class ParticipantWindow {
       sender.apply(participant).onComplete((_, _) -> released.complete(Unit.VALUE));
       released.onValue(
           _ ->
-              loop.executeNextTurn(
+              loop.executeNextIteration(
                   () -> {
                     openItemCount -= itemCount;
                     fillWindow();

@@ -359,7 +359,7 @@ public final class PartitionRouter {
       return read.get();
     }
     var result = new Promise<T>();
-    loop.executeNextTurn(() -> read.get().forwardTo(result));
+    loop.executeNextIteration(() -> read.get().forwardTo(result));
     return result;
   }
 

@@ -34,9 +34,10 @@ final class ReadBatcher {
   private static final long SUSPENSION_MILLIS = 500;
 
   /**
-   * The failure may have been the witness's. A round tries both followers, and finds the slow one.
+   * The failure may have been the confirming follower's. A round tries both followers, and finds
+   * the slow one.
    */
-  private static final long WITNESS_SUSPENSION_MILLIS = 3_000;
+  private static final long CONFIRMATION_SUSPENSION_MILLIS = 3_000;
 
   private record RowTarget(RowFetch fetch, int position) {}
 
@@ -67,8 +68,8 @@ final class ReadBatcher {
   private boolean flushScheduled;
   private boolean suspended;
 
-  /** The time from which answers may return through a witness. */
-  private long witnessAllowedMillis = Long.MIN_VALUE;
+  /** The time from which answers may return through a confirming follower. */
+  private long confirmationAllowedMillis = Long.MIN_VALUE;
 
   ReadBatcher(
       EventLoop loop,
@@ -150,7 +151,7 @@ final class ReadBatcher {
     if (!flushScheduled) {
       flushScheduled = true;
       batches = batches.length == loopCount ? batches : new Batch[loopCount];
-      loop.executeAtEndOfTurn(flushTask);
+      loop.executeAtEndOfIteration(flushTask);
     }
     int loopIndex = partitionId % batches.length;
     Batch batch = batches[loopIndex];
@@ -173,8 +174,9 @@ final class ReadBatcher {
     Batch batch = batches[loopIndex];
     if (batch != null) {
       batches[loopIndex] = null;
-      boolean allowsWitness = isRemote && loop.getMonotonicMillis() >= witnessAllowedMillis;
-      var request = new ReadBatch(batch.items, batch.rowReads, allowsWitness);
+      boolean allowsFollowerConfirmation =
+          isRemote && loop.getMonotonicMillis() >= confirmationAllowedMillis;
+      var request = new ReadBatch(batch.items, batch.rowReads, allowsFollowerConfirmation);
       loop.getMessenger()
           .call(ReadBatch.SERVICE, nodeId, batch.firstPartitionId, request, computeTimeoutMillis())
           .onComplete((answers, _) -> handleAnswers(batch, answers));
@@ -238,7 +240,7 @@ final class ReadBatcher {
   }
 
   private void suspend() {
-    witnessAllowedMillis = loop.getMonotonicMillis() + WITNESS_SUSPENSION_MILLIS;
+    confirmationAllowedMillis = loop.getMonotonicMillis() + CONFIRMATION_SUSPENSION_MILLIS;
     if (!suspended) {
       suspended = true;
       loop.schedule(SUSPENSION_MILLIS, () -> suspended = false);

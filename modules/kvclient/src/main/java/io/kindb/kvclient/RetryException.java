@@ -2,15 +2,14 @@ package io.kindb.kvclient;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.RowLockMode;
-import io.kindb.runtime.ExpectedFailure;
+import io.kindb.runtime.OperationalFailure;
 import org.jspecify.annotations.Nullable;
 
 /** Ends an attempt that changed nothing and may succeed if it is repeated. */
-public final class RetryException extends RuntimeException implements ExpectedFailure {
+public final class RetryException extends RuntimeException implements OperationalFailure {
   private static final long serialVersionUID = 1;
 
   /** Why the attempt ended, with the time after which retries stop. */

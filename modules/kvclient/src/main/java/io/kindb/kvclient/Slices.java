@@ -32,7 +32,7 @@ public final class Slices {
     int[] nextIndex = {0};
     return Promise.repeatWhile(
         () ->
-            awaitNextTurn(loop)
+            awaitNextIteration(loop)
                 .map(
                     _ -> {
                       int startIndex = nextIndex[0];
@@ -43,9 +43,9 @@ public final class Slices {
   }
 
   /** Completes after the loop has polled for I/O. */
-  public static Promise<Unit> awaitNextTurn(EventLoop loop) {
+  public static Promise<Unit> awaitNextIteration(EventLoop loop) {
     var resumed = new Promise<Unit>();
-    loop.executeNextTurn(() -> resumed.complete(Unit.VALUE));
+    loop.executeNextIteration(() -> resumed.complete(Unit.VALUE));
     return resumed;
   }
 }

@@ -14,7 +14,8 @@ import java.util.function.Supplier;
  *
  * <p>A statement counts towards the limit for at most two periods, so those that wait for a lock, a
  * cascade or an election cannot block the others. A burst is queued and served. Only a queue that
- * has not been empty for {@link #OVERLOAD_MILLIS} refuses statements. See journal/overload.md.
+ * has not been empty for {@link #OVERLOAD_MILLIS} refuses statements. See
+ * journal/design/overload.md.
  */
 public final class StatementQueue {
   static final int MAX_RUNNING_COUNT = 256;

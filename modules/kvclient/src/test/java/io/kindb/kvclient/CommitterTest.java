@@ -40,10 +40,12 @@ class CommitterTest {
     var firstOutcome = new Promise<CommitOutcome>();
     Promise<CommitOutcome> committed = Promise.of(new CommitOutcome.Committed(5, false));
     TransactionId age = committer.createTransactionId();
-    committer.runInTurn(wide, age, () -> firstOutcome);
-    Promise<CommitOutcome> second = committer.runInTurn(wide, age, () -> committed);
+    committer.runSerially(wide, age, () -> firstOutcome);
+    Promise<CommitOutcome> second = committer.runSerially(wide, age, () -> committed);
     assertThat(
-            committer.runInTurn(ScriptedCluster.createCommit(1, 2), age, () -> committed).isDone())
+            committer
+                .runSerially(ScriptedCluster.createCommit(1, 2), age, () -> committed)
+                .isDone())
         .isTrue();
     cluster.simulation.runFor(100);
     assertThat(second.isDone()).isFalse();
@@ -62,12 +64,12 @@ class CommitterTest {
     Promise<CommitOutcome> refused =
         Promise.of(new CommitOutcome.Aborted(AbortReason.OVERLOADED, null));
     Promise<CommitOutcome> committed = Promise.of(new CommitOutcome.Committed(5, false));
-    committer.runInTurn(large, olderAge, () -> refused);
-    committer.runInTurn(large, olderAge, () -> refused);
+    committer.runSerially(large, olderAge, () -> refused);
+    committer.runSerially(large, olderAge, () -> refused);
 
-    Promise<CommitOutcome> younger = committer.runInTurn(large, youngerAge, () -> committed);
+    Promise<CommitOutcome> younger = committer.runSerially(large, youngerAge, () -> committed);
     var olderOutcome = new Promise<CommitOutcome>();
-    committer.runInTurn(large, olderAge, () -> olderOutcome);
+    committer.runSerially(large, olderAge, () -> olderOutcome);
     cluster.simulation.runFor(3_000);
     assertThat(younger.isDone()).isFalse();
 

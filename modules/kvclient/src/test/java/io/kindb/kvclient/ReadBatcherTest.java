@@ -77,13 +77,13 @@ class ReadBatcherTest {
   }
 
   @Test
-  void allowsNoWitnessForAWhileAfterATimeout() {
+  void suspendsFollowerConfirmationAfterATimeout() {
     script = _ -> new Promise<>();
     readPartitions(1);
     var permissions = new ArrayList<Boolean>();
     script =
         batch -> {
-          permissions.add(batch.allowsWitness());
+          permissions.add(batch.allowsFollowerConfirmation());
           return answerAll(batch);
         };
     for (int waitMillis : List.of(1_000, 3_000)) {

@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 /**
  * By partition, the term in which this node's replica follows a leader, or 0. Thread-safe: the
  * replica's event loop writes it before any vote for a later term leaves the node, and the gateways
- * and witnesses of all loops read it.
+ * and confirming followers of all loops read it.
  */
 public final class FollowedTerms {
   private final AtomicLongArray termsByPartitionId = new AtomicLongArray(1 << 15);

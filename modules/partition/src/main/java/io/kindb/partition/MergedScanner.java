@@ -43,7 +43,7 @@ record MergedScanner(
   /** At an uncertain snapshot, a wait would usually end in a restart. */
   private Promise<Unit> repeatBlockedReads(
       ReadBatch batch, List<@Nullable PartitionResponse> responses) {
-    if (!request.isCertain() || !responses.contains(null)) {
+    if (!request.hasNoUncertaintyInterval() || !responses.contains(null)) {
       return Promise.done();
     }
     var reads = new ArrayList<Promise<Unit>>();

@@ -139,7 +139,7 @@ class ReadRetentionTest extends PartitionTestBase {
 
   private Promise<ReadBatch.Answers> sendBatch() {
     var item = new ReadBatch.Item(1, 0, createScan(TAG, ReadTime.LATEST));
-    var batch = new ReadBatch(List.of(item), List.of(), /* allowsWitness= */ false);
+    var batch = new ReadBatch(List.of(item), List.of(), /* allowsFollowerConfirmation= */ false);
     return partition.getEventLoop().getMessenger().call(ReadBatch.SERVICE, 1, 1, batch, 1_000);
   }
 

@@ -98,6 +98,7 @@ class RowPatchTest extends PartitionTestBase {
   }
 
   private Object readAt(long timestamp) {
-    return readValue(getParentKey(1), new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.CERTAIN));
+    return readValue(
+        getParentKey(1), new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.NO_UNCERTAINTY));
   }
 }

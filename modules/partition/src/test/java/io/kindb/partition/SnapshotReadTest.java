@@ -61,7 +61,7 @@ class SnapshotReadTest extends PartitionTestBase {
   }
 
   @Test
-  void certainReadIgnoresTransactionThatVotedBeforeItAndCommittedAfterIt() {
+  void globalSnapshotIgnoresTransactionThatVotedBeforeItAndCommittedAfterIt() {
     Prepare insert = insertParent(WITH_OTHERS, 1, 10);
     long voteTimestamp = prepare(insert);
     partition.call(new PartitionRequest.Resolve(insert.id(), voteTimestamp + 2));
@@ -156,7 +156,7 @@ class SnapshotReadTest extends PartitionTestBase {
   }
 
   @Test
-  void insertWhoseVoteIsForgottenIsSkippedOnlyByCertainRead() {
+  void insertWhoseVoteIsForgottenIsSkippedOnlyByGlobalSnapshot() {
     long inserted = commit(insertParent(ALONE, 1, 10));
     partition.runFor(7);
     assertThat(readValue(getParentKey(1), createSnapshot(inserted - 1))).isNull();
@@ -229,6 +229,6 @@ class SnapshotReadTest extends PartitionTestBase {
   }
 
   private static ReadTime createSnapshot(long timestamp) {
-    return new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.CERTAIN);
+    return new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.NO_UNCERTAINTY);
   }
 }

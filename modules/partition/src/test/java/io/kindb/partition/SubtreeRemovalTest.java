@@ -50,7 +50,7 @@ class SubtreeRemovalTest extends PartitionTestBase {
   void earlierSnapshotIsRefusedOnlyInTheRange() {
     long timestamp = commit(deleteRow(getParentKey(2)));
 
-    var time = new ReadTime.Snapshot(timestamp - 1, ReadTime.Snapshot.CERTAIN);
+    var time = new ReadTime.Snapshot(timestamp - 1, ReadTime.Snapshot.NO_UNCERTAINTY);
     assertThat(partition.call(new PartitionRequest.GetRows(TAG, time, List.of(lastChild.key()))))
         .isInstanceOf(PartitionResponse.SnapshotUnavailable.class);
     assertThat(readValue(createRow(TestPartition.CHILDREN, 0, 3).key(), time)).isEqualTo(3L);

@@ -218,7 +218,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   }
 
   @Override
-  public int selectWitness(int readerNodeId) {
+  public int selectConfirmingFollower(int readerNodeId) {
     return Network.NO_NODE;
   }
 

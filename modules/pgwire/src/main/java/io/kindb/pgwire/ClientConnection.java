@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * stack depth, and flushes only when it can make no further progress.
  *
  * <p>A turn writes to its clients last, so those system calls do not delay the messages to peers.
- * See journal/transport.md.
+ * See journal/design/transport.md.
  */
 final class ClientConnection extends ChannelInboundHandlerAdapter implements SessionEndpoint.Owner {
   /** From this size, an idle transaction is subject to {@code client_stall_timeout}. */
@@ -106,7 +106,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (channel.isWritable()) {
       // The event can fire inside a flush that the session itself caused.
-      loop.executeNextTurn(this::resume);
+      loop.executeNextIteration(this::resume);
     }
     long byteCount = channel.isWritable() ? 0 : BYTES_PER_UNSENT_BYTE * timer.countUnsentBytes();
     exceedsOutputMemory = !outputMemory.tryResize(byteCount);

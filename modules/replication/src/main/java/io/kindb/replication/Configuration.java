@@ -1,7 +1,7 @@
 package io.kindb.replication;
 
 import io.kindb.runtime.Codec;
-import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;

@@ -57,5 +57,5 @@ public interface Replica {
    * Returns the follower that forms a majority with this leader and is expected to pass a message
    * to {@code readerNodeId} soonest, or {@link io.kindb.runtime.Network#NO_NODE}.
    */
-  int selectWitness(int readerNodeId);
+  int selectConfirmingFollower(int readerNodeId);
 }

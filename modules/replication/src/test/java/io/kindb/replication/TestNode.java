@@ -1,5 +1,6 @@
 package io.kindb.replication;
 
+import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.simulator.runtime.SimulatedNode;

@@ -21,13 +21,13 @@ public interface EventLoop {
   void execute(Runnable task);
 
   /** Runs {@code task} after the current turn's I/O and tasks, before messages are flushed. */
-  void executeAtEndOfTurn(Runnable task);
+  void executeAtEndOfIteration(Runnable task);
 
   /** Runs {@code task} last in the current turn, after messages are flushed. */
   void executeAfterFlush(Runnable task);
 
   /** Runs {@code task} in a later turn, after the loop has polled for I/O again. */
-  void executeNextTurn(Runnable task);
+  void executeNextIteration(Runnable task);
 
   Timer schedule(long delayMillis, Runnable task);
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The memory, in bytes, that all large work of one node reserves from. Thread-safe. See
- * journal/memory-budget.md.
+ * journal/design/memory-budget.md.
  *
  * <p>The reservations of a {@link MemoryClass} have its share in common. One more, the <em>overflow
  * holder</em>, is counted apart and may grow to a share by itself. So some reservation can always

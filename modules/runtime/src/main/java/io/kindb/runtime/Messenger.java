@@ -32,7 +32,10 @@ public interface Messenger {
 
   <Q, R> void serve(Service<Q, R> service, RequestHandler<Q, R> handler);
 
-  /** Makes this loop a {@linkplain Witnessed witness}. Until then it refuses every claim. */
+  /**
+   * Makes this loop a {@linkplain FollowerConfirmed confirming follower}. Until then it refuses
+   * every claim.
+   */
   void setClaimVerifier(Predicate<long[]> verifier);
 
   /** Fails with {@link UnreachableException} on a timeout or as soon as the connection is lost. */

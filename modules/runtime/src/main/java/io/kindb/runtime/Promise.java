@@ -145,13 +145,13 @@ public sealed class Promise<T> {
   }
 
   /**
-   * Reports a failure that is not an {@link ExpectedFailure}. It precedes every callback that would
-   * otherwise discard any failure.
+   * Reports a failure that is not an {@link OperationalFailure}. It precedes every callback that
+   * would otherwise discard any failure.
    */
   public Promise<T> reportDefect(EventLoop loop, String activity) {
     onComplete(
         (_, cause) -> {
-          if (cause != null && !(cause instanceof ExpectedFailure)) {
+          if (cause != null && !(cause instanceof OperationalFailure)) {
             loop.reportDefect(activity, cause);
           }
         });

@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 
 /**
  * Names the {@link ClusterVersion} that added a record component, an enum constant or an
- * alternative of a sealed interface to a format of {@link RecordCodec}.
+ * alternative of a sealed interface to a format of {@code RecordCodec}.
  *
  * <p>A component is absent from older data, and decodes as 0, false, null, an empty value or the
  * constant with tag 0. Writing any other value, or a new constant or alternative, in an older

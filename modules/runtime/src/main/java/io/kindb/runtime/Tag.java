@@ -6,7 +6,7 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Identifies an enum constant or an alternative of a sealed interface in the output of {@link
+ * Identifies an enum constant or an alternative of a sealed interface in the output of {@code
  * RecordCodec}. A tag is part of the format: it is unique within its type and is never reassigned.
  */
 @Retention(RetentionPolicy.RUNTIME)

@@ -55,7 +55,7 @@ public final class WorkScheduler {
     queue.addTask(priority, task);
     if (!sliceScheduled) {
       sliceScheduled = true;
-      loop.executeAtEndOfTurn(this::runSlice);
+      loop.executeAtEndOfIteration(this::runSlice);
     }
   }
 
@@ -100,7 +100,7 @@ public final class WorkScheduler {
       sliceScheduled = !foregroundQueue.isEmpty() || !backgroundQueues.isEmpty();
     } while (sliceScheduled && loop.getMonotonicNanos() < endNanos);
     if (sliceScheduled) {
-      loop.executeNextTurn(this::runSlice);
+      loop.executeNextIteration(this::runSlice);
     }
   }
 

@@ -3,6 +3,7 @@ package io.kindb.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;

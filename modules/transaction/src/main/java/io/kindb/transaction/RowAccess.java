@@ -48,9 +48,10 @@ public interface RowAccess {
   ValueCursor scanValues(ScanRange range, RowProjection projection);
 
   /**
-   * Opens a scan whose calls yield the snapshot's next doomed keys, or an empty list at the end.
+   * Opens a scan whose calls yield the snapshot's next pending-delete keys, or an empty list at the
+   * end.
    */
-  Supplier<Promise<List<DoomedKey>>> scanDoomedKeys(int databaseId);
+  Supplier<Promise<List<PendingDeleteKey>>> scanPendingDeleteKeys(int databaseId);
 
   /**
    * For ON CONFLICT: returns, for each proposed row, the row that has its key, or null. Unlike
@@ -224,7 +225,7 @@ public interface RowAccess {
   void requireLocking();
 
   /** Takes a snapshot at which no read restarts the attempt. */
-  Promise<Unit> requireCertainSnapshot();
+  Promise<Unit> requireGlobalSnapshot();
 
   /**
    * Completes when a partition has confirmed the attempt's catalog version (I13). It must precede

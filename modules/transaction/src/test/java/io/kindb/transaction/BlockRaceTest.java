@@ -75,7 +75,7 @@ class BlockRaceTest extends IntegrityTestBase {
 
   @ParameterizedTest
   @EnumSource(names = {"RESTRICT", "NO_ACTION"})
-  void cascadeOfLaterStatementDoesNotExcuseBlocker(ReferentialAction action) {
+  void cascadeOfLaterStatementDoesNotExemptBlocker(ReferentialAction action) {
     startWithGrants(action);
     client.begin();
     client.execute(deleteRow("users", 7));
@@ -122,7 +122,7 @@ class BlockRaceTest extends IntegrityTestBase {
   }
 
   @Test
-  void expansionExcusesBlockerInCascadeOfEarlierStatement() {
+  void expansionIgnoresBlockerInCascadeOfEarlierStatement() {
     startWithGrants(RESTRICT);
     client.execute(insertRow("grants", 1, 21, 7));
     client.begin();
@@ -193,7 +193,7 @@ class BlockRaceTest extends IntegrityTestBase {
   }
 
   @Test
-  void insertedRowIsNotMovedIntoDoomedSubtree() {
+  void insertedRowIsNotMovedIntoPendingDeleteSubtree() {
     startTracker();
     client.begin();
     client.execute(insertRow("tasks", 113));

@@ -43,7 +43,7 @@ class CascadeRaceTest extends IntegrityTestBase {
   }
 
   @Test
-  void doomedRowIsNoDuplicateWhenItsCascadeEndsDuringTheCheck() {
+  void pendingDeleteRowIsNoDuplicateWhenItsCascadeEndsDuringTheCheck() {
     startTracker();
     deleteWithoutCascade("workspaces", 1);
     int projectsId = client.gateway.getLatestSchema().findTable("projects").getId();
@@ -237,7 +237,7 @@ class CascadeRaceTest extends IntegrityTestBase {
   }
 
   @Test
-  void insertsStopExtendingDoomedChain() {
+  void insertsStopExtendingPendingDeleteChain() {
     startCluster(
         new CatalogBuilder()
             .addTable("nodes", "parent_id")

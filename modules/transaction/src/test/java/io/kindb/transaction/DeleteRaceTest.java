@@ -99,7 +99,7 @@ class DeleteRaceTest extends IntegrityTestBase {
   }
 
   @Test
-  void excusedBlockerCannotLeaveRowThatBlockMovesIntoDeletedSubtree() {
+  void exemptBlockerCannotLeaveRowThatBlockMovesIntoDeletedSubtree() {
     startTracker(
         CatalogBuilder.createTracker()
             .addTable("boards", "project_id")
@@ -206,7 +206,7 @@ class DeleteRaceTest extends IntegrityTestBase {
   }
 
   @Test
-  void liveRowIsNotMovedIntoDoomedSubtree() {
+  void liveRowIsNotMovedIntoPendingDeleteSubtree() {
     startTracker();
     deleteWithoutCascade("workspaces", 2);
     Promise<Integer> move = client.start(setColumn("tasks", 111, "project_id", 21));
@@ -216,7 +216,7 @@ class DeleteRaceTest extends IntegrityTestBase {
   }
 
   @Test
-  void doomedRowDoesNotEscapeByMoveOrNewKey() {
+  void pendingDeleteRowDoesNotEscapeByMoveOrNewKey() {
     startTracker();
     deleteWithoutCascade("workspaces", 1);
     Promise<Integer> move = client.start(setColumn("tasks", 111, "project_id", 21));
@@ -228,7 +228,7 @@ class DeleteRaceTest extends IntegrityTestBase {
   }
 
   @Test
-  void newKeyOfDoomedRowIsNotRefusedForParentThatCascadeRemoved() {
+  void newKeyOfPendingDeleteRowIsNotRefusedForParentThatCascadeRemoved() {
     startTracker(
         CatalogBuilder.createTracker()
             .addTable("labels", "workspace_id")
@@ -249,18 +249,18 @@ class DeleteRaceTest extends IntegrityTestBase {
   }
 
   @Test
-  void keysOfDeletedAndDoomedRowsAreInsertedAfterCascade() {
+  void keysOfDeletedAndPendingDeleteRowsAreInsertedAfterCascade() {
     startTracker();
     deleteWithoutCascade("workspaces", 1);
     Promise<Integer> deletedKey = client.start(insertRow("workspaces", 1, 5));
-    Promise<Integer> doomedKey = otherClient.start(insertRow("tasks", 111, 21));
-    releaseCascadeFor(doomedKey);
-    assertThat(await(deletedKey) + await(doomedKey)).isEqualTo(2);
+    Promise<Integer> pendingDeleteKey = otherClient.start(insertRow("tasks", 111, 21));
+    releaseCascadeFor(pendingDeleteKey);
+    assertThat(await(deletedKey) + await(pendingDeleteKey)).isEqualTo(2);
     assertThat(selectAll("tasks")).containsExactly("[111, 21, null]");
   }
 
   @Test
-  void doomedBlockerDelaysDeleteInsteadOfRefusingIt() {
+  void pendingDeleteBlockerDelaysDeleteInsteadOfRefusingIt() {
     startTracker(
         CatalogBuilder.createTracker()
             .addTable("grants", "project_id", "user_id")
@@ -275,7 +275,7 @@ class DeleteRaceTest extends IntegrityTestBase {
 
   @ParameterizedTest
   @EnumSource(names = {"RESTRICT", "CASCADE"})
-  void danglingRowIsNotAdoptedIntoDoomedSubtree(ReferentialAction action) {
+  void danglingRowIsNotAdoptedIntoPendingDeleteSubtree(ReferentialAction action) {
     var catalog = CatalogBuilder.createTracker();
     startTracker(
         catalog.addForeignKey(

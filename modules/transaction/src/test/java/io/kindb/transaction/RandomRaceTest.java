@@ -45,7 +45,7 @@ class RandomRaceTest extends IntegrityTestBase {
   }
 
   @Test
-  void movesDuringDeleteLoseNoLiveRowAndSaveNoDoomedOne() {
+  void movesDuringDeleteLoseNoLiveRowAndSaveNoPendingDeleteOne() {
     int liveId = RACE_COUNT + 1;
     startRaces(liveId);
     client.execute(insertRows("tasks", RACE_COUNT, id -> new Integer[] {-id, liveId}));

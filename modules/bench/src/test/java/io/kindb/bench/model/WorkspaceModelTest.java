@@ -62,7 +62,7 @@ class WorkspaceModelTest {
   }
 
   @Test
-  void doomedRowMayBeReadableButTheDeletedRowMayNot() {
+  void pendingDeleteRowMayBeReadableButTheDeletedRowMayNot() {
     finishWrite(beginDelete(PROJECT), CASCADE_PENDING);
 
     readByKey(COMMENT, COMMENT);
@@ -155,7 +155,7 @@ class WorkspaceModelTest {
   }
 
   @Test
-  void doomedTaskCannotEscape() {
+  void pendingDeleteTaskCannotEscape() {
     finishWrite(beginDelete(PROJECT), CASCADE_PENDING);
     finishWrite(beginRequest(MOVE), APPLIED);
 

@@ -29,19 +29,19 @@ public final class Dump {
   private static final String OTHER_DATABASES_QUERY =
       "SELECT datname FROM pg_catalog.pg_database WHERE datname NOT IN (current_database(), 'postgres')";
 
-  private final SnapshotReader snapshot;
+  private final DumpSnapshotReader snapshot;
   private final Progress progress;
   private final SchemaReader schema;
   private final List<String> sequenceStatements;
   private final PendingDeletes pendingDeletes;
   private long rowCount;
-  private long doomedRowCount;
+  private long pendingDeleteRowCount;
 
   /** Takes the snapshot and searches its cascades. Nothing is written yet, so it can be retried. */
   private Dump(ConnectionSource source, Connection connection, Progress progress)
       throws SQLException, IOException, InterruptedException {
     this.progress = progress;
-    snapshot = new SnapshotReader(connection);
+    snapshot = new DumpSnapshotReader(connection);
     sequenceStatements = SequenceValues.listStatements(snapshot, source);
     schema = new SchemaReader(snapshot);
     rejectLostParents();
@@ -102,7 +102,8 @@ public final class Dump {
     output.write("\n" + DumpFormat.FOOTER + "\n");
     output.flush();
     progress.printStep(
-        "Dumped %,d rows, without %,d that running cascades delete.", rowCount, doomedRowCount);
+        "Dumped %,d rows, without %,d that running cascades delete.",
+        rowCount, pendingDeleteRowCount);
   }
 
   private void writeRows(Writer output, DumpTable table) throws SQLException, IOException {
@@ -118,7 +119,7 @@ public final class Dump {
             output.append(remainingLine.get()).append('\n');
             rowCount++;
           } else {
-            doomedRowCount++;
+            pendingDeleteRowCount++;
           }
           progress.addRows(activity, 1);
         });

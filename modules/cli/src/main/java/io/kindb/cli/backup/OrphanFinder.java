@@ -19,20 +19,20 @@ final class OrphanFinder {
   private static final long MAX_KEY_SET_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 4, 1L << 34);
 
-  private final SnapshotReader snapshot;
+  private final DumpSnapshotReader snapshot;
   private final Progress progress;
 
   private String loadedQuery = "";
   private Set<String> parentKeys = Set.of();
   private long keySetBytes;
 
-  OrphanFinder(SnapshotReader snapshot, Progress progress) {
+  OrphanFinder(DumpSnapshotReader snapshot, Progress progress) {
     this.snapshot = snapshot;
     this.progress = progress;
   }
 
   /** Passes the key of each such row. Consecutive calls for one parent share its scan. */
-  void findOrphans(DumpReference reference, SnapshotReader.LineConsumer consumer)
+  void findOrphans(DumpReference reference, DumpSnapshotReader.LineConsumer consumer)
       throws SQLException, IOException {
     String activity =
         "Checking %s for cascades from %s"

@@ -25,12 +25,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Under a validated key, each reference without a parent is an unfinished cascade step. A NOT
  * VALID key also has dangling references, so the server lists its steps, from the snapshot's
  * tombstones. The search starts at those references and follows the CASCADE edges, all at the
- * snapshot. It holds the keys of the doomed parents in memory.
+ * snapshot. It holds the keys of the pending-delete parents in memory.
  */
 final class PendingDeletes {
   private static final int LOOKUP_BATCH_SIZE = 1_000;
 
-  /** One foreign key's references to deleted or doomed rows, each as a line of COPY fields. */
+  /**
+   * One foreign key's references to deleted or pending-delete rows, each as a line of COPY fields.
+   */
   private record RemovedKeys(DumpReference reference, Set<String> keys, Deque<String> unvisited) {
     void addKey(@Nullable String key) {
       if (key != null && keys.add(key)) {
@@ -39,12 +41,12 @@ final class PendingDeletes {
     }
   }
 
-  private final SnapshotReader snapshot;
+  private final DumpSnapshotReader snapshot;
   private final Progress progress;
   private final List<RemovedKeys> foreignKeys;
 
   private PendingDeletes(
-      SnapshotReader snapshot, List<DumpReference> references, Progress progress) {
+      DumpSnapshotReader snapshot, List<DumpReference> references, Progress progress) {
     this.snapshot = snapshot;
     this.progress = progress;
     foreignKeys =
@@ -55,7 +57,7 @@ final class PendingDeletes {
   }
 
   static PendingDeletes findDeletes(
-      SnapshotReader snapshot, List<DumpReference> references, Progress progress)
+      DumpSnapshotReader snapshot, List<DumpReference> references, Progress progress)
       throws SQLException, IOException {
     var deletes = new PendingDeletes(snapshot, references, progress);
     var finder = new OrphanFinder(snapshot, progress);
@@ -69,7 +71,7 @@ final class PendingDeletes {
     }
     if (hasUnvalidatedOrphans.get()) {
       try {
-        deletes.readDoomedKeys();
+        deletes.readPendingDeleteKeys();
       } catch (SQLException exception) {
         throw convertUpgradeRefusal(exception);
       }
@@ -84,7 +86,9 @@ final class PendingDeletes {
     return deletes;
   }
 
-  /** A cluster of version 3 cannot list its doomed keys, but a later snapshot may have none. */
+  /**
+   * A cluster of version 3 cannot list its pending-delete keys, but a later snapshot may have none.
+   */
   private static SQLException convertUpgradeRefusal(SQLException exception) {
     return "55000".equals(exception.getSQLState()) || "42P01".equals(exception.getSQLState())
         ? new SQLException(
@@ -94,7 +98,7 @@ final class PendingDeletes {
         : exception;
   }
 
-  private void readDoomedKeys() throws SQLException, IOException {
+  private void readPendingDeleteKeys() throws SQLException, IOException {
     Map<Long, RemovedKeys> keysByOid =
         foreignKeys.stream().collect(Collectors.toMap(key -> key.reference().oid(), key -> key));
     int maxColumnCount =

@@ -83,8 +83,8 @@ public final class Restore {
   }
 
   private void runStatement(String sql) throws IOException, InterruptedException, SQLException {
-    StatementKind kind = StatementKind.classifyStatement(sql);
-    if (kind == StatementKind.TEXT_COPY) {
+    ScriptStatementKind kind = ScriptStatementKind.classifyStatement(sql);
+    if (kind == ScriptStatementKind.TEXT_COPY) {
       loadRows(sql);
       return;
     }
@@ -98,8 +98,10 @@ public final class Restore {
     }
     mayHaveRolledBackRows |=
         rowCount > 0
-            && (kind == StatementKind.ROLLBACK || kind == StatementKind.ROLLBACK_TO_SAVEPOINT);
-    hasComputedSetting |= kind != StatementKind.SETTING && SET_CONFIG_CALL.matcher(sql).find();
+            && (kind == ScriptStatementKind.ROLLBACK
+                || kind == ScriptStatementKind.ROLLBACK_TO_SAVEPOINT);
+    hasComputedSetting |=
+        kind != ScriptStatementKind.SETTING && SET_CONFIG_CALL.matcher(sql).find();
     if (kind.affectsSettings()) {
       pendingSettingStatements.add(sql);
     }

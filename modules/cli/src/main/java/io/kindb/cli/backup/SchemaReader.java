@@ -86,7 +86,7 @@ final class SchemaReader {
   /** {@code edge} is equal for the keys with the same columns and parent. */
   private record ForeignKey(String edge, String action, DumpReference reference) {}
 
-  private final SnapshotReader snapshot;
+  private final DumpSnapshotReader snapshot;
 
   /**
    * Whether the node runs release 0.2.0. All its definitions have the rules of cluster version 3,
@@ -103,7 +103,7 @@ final class SchemaReader {
   private final List<TableConstraint> constraints;
   private final SequencedMap<Long, DumpTable> tablesByOid = new LinkedHashMap<>();
 
-  SchemaReader(SnapshotReader snapshot) throws SQLException {
+  SchemaReader(DumpSnapshotReader snapshot) throws SQLException {
     this.snapshot = snapshot;
     isRelease3 = !snapshot.queryStrings(RELEASE_3_QUERY).isEmpty();
     systemRelationLiterals =

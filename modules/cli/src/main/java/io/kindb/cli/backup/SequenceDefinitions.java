@@ -57,7 +57,7 @@ final class SequenceDefinitions {
   private final Map<Long, Definition> definitionsByOid;
   private final Map<ColumnId, Ownership> ownershipsByColumn;
 
-  SequenceDefinitions(SnapshotReader snapshot) throws SQLException {
+  SequenceDefinitions(DumpSnapshotReader snapshot) throws SQLException {
     definitionsByOid =
         snapshot.queryMap(
             SEQUENCES_QUERY,

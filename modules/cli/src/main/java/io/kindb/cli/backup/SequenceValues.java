@@ -44,7 +44,7 @@ final class SequenceValues {
    * Returns the statements that set the snapshot's sequences. Fails with SQLSTATE 40001 if one of
    * them no longer exists, because its value may have been reclaimed before it was read.
    */
-  static List<String> listStatements(SnapshotReader snapshot, ConnectionSource source)
+  static List<String> listStatements(DumpSnapshotReader snapshot, ConnectionSource source)
       throws SQLException {
     List<Sequence> sequences =
         snapshot.queryRows(

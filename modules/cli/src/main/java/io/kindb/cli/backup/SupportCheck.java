@@ -35,7 +35,7 @@ final class SupportCheck {
     boolean inBlock = false;
     for (String sql = script.readStatement(); sql != null; sql = script.readStatement()) {
       long lineNumber = script.getLineNumber();
-      switch (StatementKind.classifyStatement(sql)) {
+      switch (ScriptStatementKind.classifyStatement(sql)) {
         case DEFINITION, SETTING ->
             definitions.add(new Definition(DumpFormat.revealLocalClause(sql), lineNumber));
         case QUERY -> {
@@ -91,8 +91,9 @@ final class SupportCheck {
       connection.setAutoCommit(false);
       statement.setEscapeProcessing(false);
       for (Definition definition : definitions) {
-        StatementKind kind = StatementKind.classifyStatement(definition.sql);
-        if (kind == StatementKind.SAVEPOINT || kind == StatementKind.ROLLBACK_TO_SAVEPOINT) {
+        ScriptStatementKind kind = ScriptStatementKind.classifyStatement(definition.sql);
+        if (kind == ScriptStatementKind.SAVEPOINT
+            || kind == ScriptStatementKind.ROLLBACK_TO_SAVEPOINT) {
           statement.execute(definition.sql);
           continue;
         }

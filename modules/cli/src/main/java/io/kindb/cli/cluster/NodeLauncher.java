@@ -2,7 +2,6 @@ package io.kindb.cli.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.cli.Main;
 import io.kindb.server.process.ResourceBudget;
 import java.io.File;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import java.util.stream.Stream;
 
 /** Starts a node in a new JVM, with the class path and the options that bin/kindb uses. */
 final class NodeLauncher {
+  private static final String MAIN_CLASS_NAME = "io.kindb.cli.Main";
   private static final Pattern TOOLS_JAR = Pattern.compile(".*/tools/[^/]*\\.jar");
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
@@ -36,7 +36,7 @@ final class NodeLauncher {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(createJvmOptions(budget));
-    command.add(Main.class.getName());
+    command.add(MAIN_CLASS_NAME);
     command.addAll(arguments);
     ProcessBuilder builder =
         new ProcessBuilder(command)

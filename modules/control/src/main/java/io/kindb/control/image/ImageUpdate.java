@@ -1,8 +1,8 @@
 package io.kindb.control.image;
 
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Tag;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;
 
 /** Brings a node's image up to date. Applying updates late, twice or out of order is harmless. */

@@ -16,10 +16,10 @@ import io.kindb.control.metadata.JobResult;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.plan.BatchPlan;
 import io.kindb.control.plan.CommitStage;
+import io.kindb.control.plan.RolloutStep;
 import io.kindb.control.plan.SchemaChangePlanner;
 import io.kindb.control.plan.StagedCatalog;
 import io.kindb.control.plan.StatementStage;
-import io.kindb.control.plan.Step;
 import io.kindb.control.scan.BlockWorker;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.runtime.Promise;
@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * then does the transaction get the new catalog, and validate the tables that it has written.
  */
 final class BlockChanges implements StagedChanges {
-  private static final long LOCK_HOLDER_TURN_TIMEOUT_MILLIS = 30_000;
+  private static final long LOCK_HOLDER_DDL_LOCK_TIMEOUT_MILLIS = 30_000;
 
   private final JobClient jobs;
   private final Transaction transaction;
@@ -81,7 +81,7 @@ final class BlockChanges implements StagedChanges {
             statement,
             (catalog, header) -> first.planJob(catalog, header, settings),
             settings,
-            selectTurnTimeoutMillis(settings),
+            selectDdlLockTimeoutMillis(settings),
             cancellation)
         .recover(failure -> Promise.failed(convertStartFailure(failure)))
         .then(
@@ -161,10 +161,10 @@ final class BlockChanges implements StagedChanges {
    * The block whose job is running may be waiting for a row that this one has locked. No deadlock
    * search follows that wait, so a block that holds row locks gives up.
    */
-  private long selectTurnTimeoutMillis(StatementSettings settings) {
+  private long selectDdlLockTimeoutMillis(StatementSettings settings) {
     long timeoutMillis = settings.lockSettings().lockTimeoutMillis();
     return timeoutMillis == 0 && staging.holdsRowLocks()
-        ? LOCK_HOLDER_TURN_TIMEOUT_MILLIS
+        ? LOCK_HOLDER_DDL_LOCK_TIMEOUT_MILLIS
         : timeoutMillis;
   }
 
@@ -354,7 +354,7 @@ final class BlockChanges implements StagedChanges {
       header = jobHeader;
       base = catalog;
       change = binder.apply(catalog);
-      List<Step> steps =
+      List<RolloutStep> steps =
           change.lockedTableIds().isEmpty()
               ? SchemaChangePlanner.planChange(catalog, change)
               : createStage(StagedCatalog.create(catalog), change, settings)

@@ -9,7 +9,7 @@ import io.kindb.control.metadata.JobResult;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.control.plan.BatchPlan;
-import io.kindb.control.plan.Step;
+import io.kindb.control.plan.RolloutStep;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.SchemaStaging;
@@ -66,14 +66,15 @@ final class BlockJob {
     if (plan.isEmpty()) {
       return Promise.done();
     }
-    List<Step> steps = Stream.concat(plan.steps().stream(), plan.commitSteps().stream()).toList();
-    return new CascadeClearance(jobs, settings.cancellation()::isCancelled)
-        .obtainClearance(header, published, steps)
+    List<RolloutStep> steps =
+        Stream.concat(plan.steps().stream(), plan.commitSteps().stream()).toList();
+    return new CascadeBarrier(jobs, settings.cancellation()::isCancelled)
+        .awaitCascadeBarrier(header, published, steps)
         .then(_ -> startBatch(plan, steps, settings.timeZone(), cancellation));
   }
 
   private Promise<Unit> startBatch(
-      BatchPlan plan, List<Step> steps, ZoneId timeZone, Promise<Unit> cancellation) {
+      BatchPlan plan, List<RolloutStep> steps, ZoneId timeZone, Promise<Unit> cancellation) {
     int number = ++batchNumber;
     var batch =
         new Batch(

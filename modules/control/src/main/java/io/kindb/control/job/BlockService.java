@@ -7,8 +7,8 @@ import io.kindb.catalog.SqlState;
 import io.kindb.control.metadata.Batch;
 import io.kindb.control.metadata.Job;
 import io.kindb.control.metadata.JobError;
-import io.kindb.control.metadata.Leadership;
 import io.kindb.control.metadata.MetadataCommand;
+import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.control.metadata.OpenBlock;
@@ -27,11 +27,11 @@ public final class BlockService {
   private static final long SILENCE_TIMEOUT_MILLIS = 8_000;
 
   private final EventLoop loop;
-  private final Leadership leadership;
+  private final MetadataLeadership leadership;
   private long renewedJobId;
   private long renewalMillis;
 
-  public BlockService(EventLoop loop, Leadership leadership) {
+  public BlockService(EventLoop loop, MetadataLeadership leadership) {
     this.loop = loop;
     this.leadership = leadership;
   }

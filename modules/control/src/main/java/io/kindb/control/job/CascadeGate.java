@@ -1,7 +1,7 @@
 package io.kindb.control.job;
 
 import io.kindb.control.SchemaChangeStatus;
-import io.kindb.control.metadata.Leadership;
+import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.kvclient.Gateway;
@@ -13,7 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The metadata leader's side of {@link CascadeClearance}: the statements that wait for running
+ * The metadata leader's side of {@link CascadeBarrier}: the statements that wait for running
  * cascades before their jobs start.
  */
 public final class CascadeGate {
@@ -37,10 +37,10 @@ public final class CascadeGate {
   }
 
   private final Gateway gateway;
-  private final Leadership leadership;
+  private final MetadataLeadership leadership;
   private final SortedMap<TransactionId, Waiter> waitersByRequestId = new TreeMap<>();
 
-  public CascadeGate(Gateway gateway, Leadership leadership) {
+  public CascadeGate(Gateway gateway, MetadataLeadership leadership) {
     this.gateway = gateway;
     this.leadership = leadership;
   }

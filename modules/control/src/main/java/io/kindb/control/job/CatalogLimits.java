@@ -5,7 +5,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.plan.CatalogDelta;
 import io.kindb.control.plan.CatalogSizes;
-import io.kindb.control.plan.Step;
+import io.kindb.control.plan.RolloutStep;
 import java.util.List;
 
 /**
@@ -16,7 +16,7 @@ record CatalogLimits(long memoryBudgetBytes) {
   private static final int CATALOG_DIVISOR = 8;
   private static final int JOB_DIVISOR = 3;
 
-  void checkChange(Catalog base, List<Step> steps, List<CatalogDelta> rollback) {
+  void checkChange(Catalog base, List<RolloutStep> steps, List<CatalogDelta> rollback) {
     checkCatalogSize(base, steps);
     checkJobSize(CatalogSizes.estimateJobBytes(steps, rollback));
   }
@@ -25,9 +25,9 @@ record CatalogLimits(long memoryBudgetBytes) {
    * A catalog above the limit, as after a smaller node has joined, can still change without
    * growing.
    */
-  private void checkCatalogSize(Catalog base, List<Step> steps) {
+  private void checkCatalogSize(Catalog base, List<RolloutStep> steps) {
     Catalog target = base;
-    for (Step step : steps) {
+    for (RolloutStep step : steps) {
       target = step.delta().applyTo(target);
     }
     long targetBytes = CatalogSizes.estimateCatalogBytes(target);

@@ -5,13 +5,13 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.async.Tasks;
-import io.kindb.control.image.ImageFetcher;
+import io.kindb.control.metadata.ImageFetcher;
 import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.JobResult;
 import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
-import io.kindb.control.plan.Step;
+import io.kindb.control.plan.RolloutStep;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.TransactionId;
@@ -37,7 +37,7 @@ record JobClient(
   private static final long CATALOG_TIMEOUT_MILLIS = 5_000;
 
   /** The request that starts a job, or null if none is needed, and the steps of its statement. */
-  record PlannedJob(@Nullable MetadataRequest request, List<Step> steps) {}
+  record PlannedJob(@Nullable MetadataRequest request, List<RolloutStep> steps) {}
 
   /**
    * Waits for a turn, and starts the job that {@code planner} returns. Yields its id, or nothing if
@@ -64,7 +64,7 @@ record JobClient(
         .lockRegistry()
         .recordSchemaWait(
             settings.lockSettings().processId(),
-            startInTurn(statement, planner, settings, abandoned))
+            startUnderDdlLock(statement, planner, settings, abandoned))
         .andFinally(() -> Optional.ofNullable(timer).ifPresent(EventLoop.Timer::cancel))
         .recover(
             failure -> Promise.failed(cancellation.isDone() ? failure : convertTimeout(failure)));
@@ -79,7 +79,7 @@ record JobClient(
         : failure;
   }
 
-  private Promise<Optional<Long>> startInTurn(
+  private Promise<Optional<Long>> startUnderDdlLock(
       String statement,
       BiFunction<Catalog, JobHeader, PlannedJob> planner,
       StatementSettings settings,
@@ -87,20 +87,20 @@ record JobClient(
 
     TransactionId requestId = gateway.committer().createTransactionId();
     String text = statement.substring(0, Math.min(statement.length(), MAX_STATEMENT_LENGTH));
-    var clearance = new CascadeClearance(this, cancellation::isDone);
+    var barrier = new CascadeBarrier(this, cancellation::isDone);
     return Tasks.repeatUntilPresent(
         () ->
-            acquireTurn(requestId, cancellation)
+            acquireDdlLock(requestId, cancellation)
                 .then(
                     base ->
                         base.isEmpty()
                             ? Promise.of(Optional.empty())
-                            : useTurn(
+                            : useDdlLock(
                                 base.get(),
                                 new JobHeader(base.get().version() + 1, requestId, text),
                                 planner,
                                 settings,
-                                clearance)));
+                                barrier)));
   }
 
   /**
@@ -142,13 +142,13 @@ record JobClient(
   }
 
   /** Returns {@code steps} with the session's {@code timeZone}, if every node can read that. */
-  List<Step> applyTimeZone(List<Step> steps, ZoneId timeZone) {
+  List<RolloutStep> applyTimeZone(List<RolloutStep> steps, ZoneId timeZone) {
     return gateway.clusterVersion().getActive() < TIME_ZONE_CLUSTER_VERSION
         ? steps
         : steps.stream()
             .map(
                 step ->
-                    new Step(
+                    new RolloutStep(
                         step.delta(),
                         step.works().stream().map(work -> work.withTimeZone(timeZone)).toList(),
                         step.rollback()))
@@ -160,7 +160,7 @@ record JobClient(
   }
 
   /** Yields the catalog if the statement has the turn, and nothing if it must ask again. */
-  private Promise<Optional<Catalog>> acquireTurn(
+  private Promise<Optional<Catalog>> acquireDdlLock(
       TransactionId requestId, Promise<Unit> cancellation) {
     Runnable cancellationCheck =
         () -> {
@@ -173,17 +173,17 @@ record JobClient(
           cancellationCheck.run();
           return gateway
               .router()
-              .interruptOnCancel(requestTurn(requestId, cancellation), cancellationCheck);
+              .interruptOnCancel(requestDdlLock(requestId, cancellation), cancellationCheck);
         });
   }
 
   /** Releases a turn that is granted after {@code cancellation}. */
-  private Promise<Optional<Catalog>> requestTurn(
+  private Promise<Optional<Catalog>> requestDdlLock(
       TransactionId requestId, Promise<Unit> cancellation) {
-    return sendRequest(new MetadataRequest.AcquireTurn(requestId))
+    return sendRequest(new MetadataRequest.AcquireDdlLock(requestId))
         .then(
             response -> {
-              if (!(response instanceof MetadataResponse.TurnGranted(long version))) {
+              if (!(response instanceof MetadataResponse.DdlLockGranted(long version))) {
                 return Promise.of(Optional.empty());
               }
               return fetcher
@@ -194,19 +194,19 @@ record JobClient(
                         if (schema != null && !cancellation.isDone()) {
                           return Optional.of(schema.getCatalog());
                         }
-                        client.sendOnce(new MetadataRequest.ReleaseTurn(requestId));
+                        client.sendOnce(new MetadataRequest.ReleaseDdlLock(requestId));
                         return Optional.empty();
                       });
             });
   }
 
   /** Yields nothing if the statement must queue and be bound again. */
-  private Promise<Optional<Optional<Long>>> useTurn(
+  private Promise<Optional<Optional<Long>>> useDdlLock(
       Catalog base,
       JobHeader header,
       BiFunction<Catalog, JobHeader, PlannedJob> planner,
       StatementSettings settings,
-      CascadeClearance clearance) {
+      CascadeBarrier barrier) {
     PlannedJob job = null;
     try {
       PlannedJob planned = planner.apply(base, header);
@@ -214,15 +214,15 @@ record JobClient(
       job = planned;
     } finally {
       if (job == null || job.request() == null) {
-        client.sendOnce(new MetadataRequest.ReleaseTurn(header.requestId()));
+        client.sendOnce(new MetadataRequest.ReleaseDdlLock(header.requestId()));
       }
     }
     MetadataRequest request = job.request();
     if (request == null) {
       return Promise.of(Optional.of(Optional.empty()));
     }
-    return clearance
-        .obtainClearance(header, base, job.steps())
+    return barrier
+        .awaitCascadeBarrier(header, base, job.steps())
         .then(
             clear ->
                 clear

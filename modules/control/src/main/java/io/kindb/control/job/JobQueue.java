@@ -6,8 +6,8 @@ import io.kindb.control.metadata.Job;
 import io.kindb.control.metadata.JobError;
 import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.JobResult;
-import io.kindb.control.metadata.Leadership;
 import io.kindb.control.metadata.MetadataCommand;
+import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.kvclient.SchemaChangeOwner;
@@ -31,42 +31,42 @@ import org.jspecify.annotations.Nullable;
  * leadership.
  */
 public final class JobQueue {
-  private static final long TURN_TIMEOUT_MILLIS = 1_000;
+  private static final long DDL_LOCK_TIMEOUT_MILLIS = 1_000;
 
   private final EventLoop loop;
-  private final Leadership leadership;
+  private final MetadataLeadership leadership;
   private final List<TransactionId> waitingRequestIds = new ArrayList<>();
-  private @Nullable TransactionId turnHolder;
-  private long grantedTurnCount;
+  private @Nullable TransactionId ddlLockHolder;
+  private long grantCount;
 
   /** The only valid start token, or 0 if there is none. */
   private long validStartToken;
 
   private Promise<Unit> lastStartProposal = Promise.done();
 
-  public JobQueue(EventLoop loop, Leadership leadership) {
+  public JobQueue(EventLoop loop, MetadataLeadership leadership) {
     this.loop = loop;
     this.leadership = leadership;
   }
 
-  public Promise<MetadataResponse> acquireTurn(TransactionId requestId) {
+  public Promise<MetadataResponse> acquireDdlLock(TransactionId requestId) {
     int index = Collections.binarySearch(waitingRequestIds, requestId);
     waitingRequestIds.add(index < 0 ? -index - 1 : index, requestId);
     return leadership
-        .waitUntil(() -> isNextInTurn(requestId), MetadataRequest.MAX_WAIT_MILLIS)
+        .waitUntil(() -> isNextInQueue(requestId), MetadataRequest.MAX_WAIT_MILLIS)
         .then(
             granted -> {
               waitingRequestIds.remove(requestId);
               Promise<MetadataResponse> response =
-                  granted ? grantTurn(requestId) : Promise.of(new MetadataResponse.Pending());
+                  granted ? grantDdlLock(requestId) : Promise.of(new MetadataResponse.Pending());
               loop.execute(leadership::signalChange);
               return response;
             });
   }
 
-  public MetadataResponse releaseTurn(TransactionId requestId) {
-    if (requestId.equals(turnHolder)) {
-      turnHolder = null;
+  public MetadataResponse releaseDdlLock(TransactionId requestId) {
+    if (requestId.equals(ddlLockHolder)) {
+      ddlLockHolder = null;
       leadership.signalChange();
     }
     return new MetadataResponse.Done();
@@ -90,7 +90,7 @@ public final class JobQueue {
     return (isRevoked ? awaitProposedStarts() : lastStartProposal)
         .map(
             _ -> {
-              releaseTurn(header.requestId());
+              releaseDdlLock(header.requestId());
               JobHeader startedHeader = findHeader(header.jobId());
               if (startedHeader == null) {
                 return isRevoked && header.jobId() > leadership.getState().getCatalogVersion()
@@ -154,26 +154,26 @@ public final class JobQueue {
     return lastStartProposal.then(_ -> leadership.confirm());
   }
 
-  private boolean isNextInTurn(TransactionId requestId) {
+  private boolean isNextInQueue(TransactionId requestId) {
     return leadership.getState().job() == null
         && !leadership.getState().hasUnresolvedRestore()
-        && (turnHolder == null
+        && (ddlLockHolder == null
             ? waitingRequestIds.getFirst().equals(requestId)
-            : turnHolder.equals(requestId));
+            : ddlLockHolder.equals(requestId));
   }
 
-  private Promise<MetadataResponse> grantTurn(TransactionId requestId) {
-    turnHolder = requestId;
-    long turnNumber = ++grantedTurnCount;
+  private Promise<MetadataResponse> grantDdlLock(TransactionId requestId) {
+    ddlLockHolder = requestId;
+    long grantNumber = ++grantCount;
     loop.schedule(
-        TURN_TIMEOUT_MILLIS,
+        DDL_LOCK_TIMEOUT_MILLIS,
         () -> {
-          if (turnNumber == grantedTurnCount) {
-            releaseTurn(requestId);
+          if (grantNumber == grantCount) {
+            releaseDdlLock(requestId);
           }
         });
     long catalogVersion = leadership.getState().getCatalogVersion();
-    return leadership.confirm().map(_ -> new MetadataResponse.TurnGranted(catalogVersion));
+    return leadership.confirm().map(_ -> new MetadataResponse.DdlLockGranted(catalogVersion));
   }
 
   private @Nullable JobHeader findHeader(long jobId) {

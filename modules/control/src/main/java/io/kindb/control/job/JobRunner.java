@@ -9,11 +9,11 @@ import io.kindb.control.metadata.Job;
 import io.kindb.control.metadata.JobError;
 import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.JobResult;
-import io.kindb.control.metadata.Leadership;
 import io.kindb.control.metadata.MetadataCommand;
+import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.control.metadata.MetadataState;
 import io.kindb.control.metadata.WorkProgress;
-import io.kindb.control.plan.Step;
+import io.kindb.control.plan.RolloutStep;
 import io.kindb.control.plan.Work;
 import io.kindb.kvclient.Gateway;
 import io.kindb.runtime.Promise;
@@ -42,7 +42,7 @@ public final class JobRunner {
   private static final double WORK_WEIGHT = 20;
 
   private final Gateway gateway;
-  private final Leadership leadership;
+  private final MetadataLeadership leadership;
   private final PartitionBroadcast broadcast;
   private @Nullable WorkCoordinator runningWork;
   private int runningWorkIndex;
@@ -53,7 +53,7 @@ public final class JobRunner {
    */
   private boolean backfillInterrupted;
 
-  public JobRunner(Gateway gateway, Leadership leadership) {
+  public JobRunner(Gateway gateway, MetadataLeadership leadership) {
     this.gateway = gateway;
     this.leadership = leadership;
     broadcast = new PartitionBroadcast(leadership, gateway.router());
@@ -143,7 +143,7 @@ public final class JobRunner {
       return Promise.done();
     }
     List<Integer> foreignKeyIds =
-        CascadeClearance.listAffectedKeyIds(
+        CascadeBarrier.listAffectedKeyIds(
             leadership.getState().image().catalog(),
             job.steps().subList(job.stepIndex() + 1, job.steps().size()));
     return foreignKeyIds.isEmpty() ? Promise.done() : broadcast.awaitCascades(foreignKeyIds);
@@ -230,7 +230,7 @@ public final class JobRunner {
   /** The backfill's version is closed by now, so no interrupted task can still add an entry. */
   private static List<Work> listCleanups(Job job, Set<Integer> liveIds) {
     var cleanups = new ArrayList<Work>();
-    for (Step step : job.steps()) {
+    for (RolloutStep step : job.steps()) {
       for (Work work : step.works()) {
         if (work instanceof Work.Backfill(int tableId, List<Integer> indexIds)) {
           indexIds.stream()

@@ -6,14 +6,14 @@ import io.kindb.control.ColumnRenamer;
 import io.kindb.control.SchemaChange;
 import io.kindb.control.SchemaChanger;
 import io.kindb.control.StagedChanges;
-import io.kindb.control.image.ImageFetcher;
+import io.kindb.control.metadata.ImageFetcher;
 import io.kindb.control.metadata.JobResult;
 import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.control.plan.PendingChecks;
+import io.kindb.control.plan.RolloutStep;
 import io.kindb.control.plan.SchemaChangePlanner;
-import io.kindb.control.plan.Step;
 import io.kindb.control.plan.Work;
 import io.kindb.control.scan.BlockWorker;
 import io.kindb.kvclient.Gateway;
@@ -58,7 +58,7 @@ public final class JobSubmitter implements SchemaChanger {
                   SchemaChange change = binder.apply(base);
                   boolean supportsTimeZone = jobs.supportsTimeZone(settings.timeZone());
                   var checks = new PendingChecks(base, change.target(), renamer);
-                  List<Step> steps =
+                  List<RolloutStep> steps =
                       jobs.applyTimeZone(
                           SchemaChangePlanner.planChange(base, change).stream()
                               .map(checks::convertStep)

@@ -4,8 +4,8 @@ import io.kindb.catalog.CatalogVersions;
 import io.kindb.control.image.Assignment;
 import io.kindb.control.image.Member;
 import io.kindb.control.image.Topology;
-import io.kindb.control.metadata.Leadership;
 import io.kindb.control.metadata.MetadataCommand;
+import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.control.metadata.MetadataState;
 import io.kindb.kvclient.Gateway;
 import io.kindb.runtime.EventLoop;
@@ -27,7 +27,7 @@ public final class LostVersionCloser {
   private static final long REPAIR_POLL_MILLIS = 5_000;
 
   private final EventLoop loop;
-  private final Leadership leadership;
+  private final MetadataLeadership leadership;
   private final PartitionBroadcast broadcast;
   private final RelationRepairer repairer;
 
@@ -46,7 +46,7 @@ public final class LostVersionCloser {
   /** The {@code restoreCount} for which {@link #resolution} has started a generation. */
   private long skippedRestoreCount;
 
-  public LostVersionCloser(Gateway gateway, Leadership leadership) {
+  public LostVersionCloser(Gateway gateway, MetadataLeadership leadership) {
     this.leadership = leadership;
     loop = gateway.loop();
     broadcast = new PartitionBroadcast(leadership, gateway.router());

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Keys;
 import io.kindb.control.async.Tasks;
-import io.kindb.control.metadata.Leadership;
 import io.kindb.control.metadata.MetadataCommand;
+import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.kvclient.PartitionRouter;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -44,7 +44,7 @@ final class PartitionBroadcast {
   /** Each drop deletes up to 200 keys, or a range, on every replica. */
   private static final int DROP_CONCURRENCY = 48;
 
-  private final Leadership leadership;
+  private final MetadataLeadership leadership;
   private final PartitionRouter router;
   private final IntPredicate isOptional;
 
@@ -53,12 +53,13 @@ final class PartitionBroadcast {
 
   private Promise<Unit> lossReport = Promise.done();
 
-  PartitionBroadcast(Leadership leadership, PartitionRouter router) {
+  PartitionBroadcast(MetadataLeadership leadership, PartitionRouter router) {
     this(leadership, router, _ -> false);
   }
 
   /** A request to a partition that {@code isOptional} is not repeated if it reaches no leader. */
-  PartitionBroadcast(Leadership leadership, PartitionRouter router, IntPredicate isOptional) {
+  PartitionBroadcast(
+      MetadataLeadership leadership, PartitionRouter router, IntPredicate isOptional) {
     this.isOptional = isOptional;
     this.leadership = leadership;
     this.router = router;

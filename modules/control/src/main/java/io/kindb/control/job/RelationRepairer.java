@@ -4,7 +4,7 @@ import io.kindb.catalog.Index;
 import io.kindb.catalog.Table;
 import io.kindb.control.async.Tasks;
 import io.kindb.control.metadata.JobError;
-import io.kindb.control.metadata.Leadership;
+import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.control.metadata.MetadataState;
 import io.kindb.control.plan.RewriteDefinition;
 import io.kindb.control.plan.Work;
@@ -30,10 +30,10 @@ final class RelationRepairer {
   private static final Logger LOGGER = LoggerFactory.getLogger(RelationRepairer.class);
 
   private final Gateway gateway;
-  private final Leadership leadership;
+  private final MetadataLeadership leadership;
   private final PartitionBroadcast broadcast;
 
-  RelationRepairer(Gateway gateway, Leadership leadership) {
+  RelationRepairer(Gateway gateway, MetadataLeadership leadership) {
     this.gateway = gateway;
     this.leadership = leadership;
     broadcast = new PartitionBroadcast(leadership, gateway.router());

@@ -3,7 +3,7 @@ package io.kindb.control.job;
 import io.kindb.control.async.Tasks;
 import io.kindb.control.image.Member;
 import io.kindb.control.metadata.JobError;
-import io.kindb.control.metadata.Leadership;
+import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.control.plan.Work;
 import io.kindb.control.scan.ScanTask;
 import io.kindb.control.scan.ScanTask.Cursor;
@@ -37,7 +37,7 @@ final class WorkCoordinator {
   private record Worker(int nodeId, int loopIndex) {}
 
   private final Gateway gateway;
-  private final Leadership leadership;
+  private final MetadataLeadership leadership;
   private final PartitionBroadcast broadcast;
   private final Work work;
   private final BitSet completedPartitionIds;
@@ -48,7 +48,7 @@ final class WorkCoordinator {
 
   WorkCoordinator(
       Gateway gateway,
-      Leadership leadership,
+      MetadataLeadership leadership,
       Work work,
       BitSet completedPartitionIds,
       BooleanSupplier isCancelled) {

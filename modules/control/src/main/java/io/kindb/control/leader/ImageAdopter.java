@@ -3,8 +3,8 @@ package io.kindb.control.leader;
 import io.kindb.control.image.ClusterImage;
 import io.kindb.control.image.ImageUpdate;
 import io.kindb.control.job.LostVersionCloser;
-import io.kindb.control.metadata.Leadership;
 import io.kindb.control.metadata.MetadataCommand;
+import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
@@ -22,11 +22,11 @@ final class ImageAdopter {
   private static final long FETCH_TIMEOUT_MILLIS = 5_000;
 
   private final EventLoop loop;
-  private final Leadership leadership;
+  private final MetadataLeadership leadership;
   private final LostVersionCloser versionCloser;
   private Promise<Unit> attempt = Promise.done();
 
-  ImageAdopter(EventLoop loop, Leadership leadership, LostVersionCloser versionCloser) {
+  ImageAdopter(EventLoop loop, MetadataLeadership leadership, LostVersionCloser versionCloser) {
     this.leadership = leadership;
     this.loop = loop;
     this.versionCloser = versionCloser;

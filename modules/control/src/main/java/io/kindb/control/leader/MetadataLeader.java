@@ -10,20 +10,22 @@ import io.kindb.control.job.JobRunner;
 import io.kindb.control.job.LostVersionCloser;
 import io.kindb.control.membership.ApplicantProbe;
 import io.kindb.control.metadata.JobHeader;
-import io.kindb.control.metadata.Leadership;
 import io.kindb.control.metadata.MetadataCommand;
+import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.TransactionId;
-import io.kindb.runtime.ExpectedFailure;
 import io.kindb.runtime.Messenger;
+import io.kindb.runtime.OperationalFailure;
 import io.kindb.runtime.Promise;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Runs the metadata leader's duties for one {@link Leadership}, and answers its requests. */
+/**
+ * Runs the metadata leader's duties for one {@link MetadataLeadership}, and answers its requests.
+ */
 public final class MetadataLeader {
 
   private static final long MIN_WATCH_TIMEOUT_MILLIS = 1_000;
@@ -31,7 +33,7 @@ public final class MetadataLeader {
 
   private final Messenger messenger;
   private final RandomGenerator random;
-  private final Leadership leadership;
+  private final MetadataLeadership leadership;
   private final ImageStore imageStore;
   private final TopologyManager topologyManager;
   private final Version1CascadeMonitor version1Cascades;
@@ -43,7 +45,7 @@ public final class MetadataLeader {
   private final ImageAdopter imageAdopter;
 
   /** {@code gateway} is that of loop 0. */
-  public MetadataLeader(Gateway gateway, Leadership leadership, ImageStore imageStore) {
+  public MetadataLeader(Gateway gateway, MetadataLeadership leadership, ImageStore imageStore) {
     this.leadership = leadership;
     this.imageStore = imageStore;
     messenger = gateway.loop().getMessenger();
@@ -76,7 +78,7 @@ public final class MetadataLeader {
         Promise.start(() -> dispatchRequest(sourceNodeId, request));
     response.onComplete(
         (_, failure) -> {
-          if (failure != null && !(failure instanceof ExpectedFailure)) {
+          if (failure != null && !(failure instanceof OperationalFailure)) {
             leadership.scheduleRestart();
           }
         });
@@ -91,9 +93,9 @@ public final class MetadataLeader {
         topologyManager.recordMove(report.groupId(), report.moveCount());
         yield Promise.of(new MetadataResponse.Done());
       }
-      case MetadataRequest.AcquireTurn(TransactionId requestId) -> acquireTurn(requestId);
-      case MetadataRequest.ReleaseTurn(TransactionId requestId) ->
-          Promise.of(jobQueue.releaseTurn(requestId));
+      case MetadataRequest.AcquireDdlLock(TransactionId requestId) -> acquireDdlLock(requestId);
+      case MetadataRequest.ReleaseDdlLock(TransactionId requestId) ->
+          Promise.of(jobQueue.releaseDdlLock(requestId));
       case MetadataRequest.AwaitCascades await -> cascadeGate.awaitCascades(await);
       case MetadataRequest.StartJob start ->
           jobQueue.startJob(
@@ -139,10 +141,10 @@ public final class MetadataLeader {
     };
   }
 
-  private Promise<MetadataResponse> acquireTurn(TransactionId requestId) {
+  private Promise<MetadataResponse> acquireDdlLock(TransactionId requestId) {
     if (!imageAdopter.isAdopting()) {
       if (!leadership.getState().hasUnresolvedRestore()) {
-        return jobQueue.acquireTurn(requestId);
+        return jobQueue.acquireDdlLock(requestId);
       }
       versionCloser.startResolution();
     }

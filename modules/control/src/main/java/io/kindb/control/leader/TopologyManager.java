@@ -6,8 +6,8 @@ import io.kindb.control.image.ImageDelta.TopologyChange;
 import io.kindb.control.image.Member;
 import io.kindb.control.image.NodeDescriptor;
 import io.kindb.control.image.Topology;
-import io.kindb.control.metadata.Leadership;
 import io.kindb.control.metadata.MetadataCommand;
+import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -27,12 +27,12 @@ final class TopologyManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopologyManager.class);
   private static final long UPDATE_INTERVAL_MILLIS = 200;
 
-  private final Leadership leadership;
+  private final MetadataLeadership leadership;
   private final NodeMonitor monitor;
   private final Rebalancer rebalancer;
   private Promise<Unit> lastChange = Promise.done();
 
-  TopologyManager(EventLoop loop, Leadership leadership) {
+  TopologyManager(EventLoop loop, MetadataLeadership leadership) {
     this.leadership = leadership;
     monitor = new NodeMonitor(loop::getMonotonicMillis);
     rebalancer = new Rebalancer(loop, monitor);

@@ -1,7 +1,7 @@
 package io.kindb.control.leader;
 
 import io.kindb.control.image.Topology;
-import io.kindb.control.metadata.Leadership;
+import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.Parallel;
 import io.kindb.partition.protocol.CascadeAddress;
@@ -15,10 +15,11 @@ final class Version1CascadeMonitor {
   private static final long POLL_MILLIS = 200;
 
   private final Gateway gateway;
-  private final Leadership leadership;
+  private final MetadataLeadership leadership;
   private final TopologyManager topologyManager;
 
-  Version1CascadeMonitor(Gateway gateway, Leadership leadership, TopologyManager topologyManager) {
+  Version1CascadeMonitor(
+      Gateway gateway, MetadataLeadership leadership, TopologyManager topologyManager) {
     this.gateway = gateway;
     this.leadership = leadership;
     this.topologyManager = topologyManager;

@@ -15,7 +15,7 @@ import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.control.metadata.MetadataStateMachine;
 import io.kindb.replication.CommittedState;
 import io.kindb.replication.InvalidStoreException;
-import io.kindb.replication.ReplicationNode;
+import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.NodeRuntime;
@@ -50,14 +50,14 @@ public final class Membership {
   private final ImageStore imageStore;
   private final MetadataClient metadataClient;
   private final PeerLocator peerLocator;
-  private final RecordFile<StoreIdentity> identityFile;
+  private final RecordFile<MemberIdentity> identityFile;
   private final Set<NodeAddress> joinAddresses;
   private final boolean hasBeenMember;
   private final boolean isStoreUsed;
   private final Set<NodeAddress> applicantAddresses = new LinkedHashSet<>();
   private final Set<NodeAddress> calledAddresses = new HashSet<>();
   private final Promise<Unit> joined = new Promise<>();
-  private @Nullable StoreIdentity identity;
+  private @Nullable MemberIdentity identity;
   private Promise<Unit> identityWrite = Promise.done();
   private boolean installingImage;
   private long joinIntervalMillis = MIN_JOIN_INTERVAL_MILLIS;
@@ -79,7 +79,7 @@ public final class Membership {
     this.metadataClient = metadataClient;
     loop = runtime.getEventLoop(0);
     peerLocator = new PeerLocator(runtime, imageStore);
-    identityFile = new RecordFile<>(runtime, "control/identity", StoreIdentity.class);
+    identityFile = new RecordFile<>(runtime, "control/identity", MemberIdentity.class);
     identity = identityFile.readValue();
     isStoreUsed = imageStore.findImage() != null || ReplicationNode.isStoreUsed(runtime.getDisk());
     if (identity == null && isStoreUsed) {
@@ -100,9 +100,9 @@ public final class Membership {
   public Promise<Unit> joinCluster(Supplier<@Nullable CommittedState> metadataReader) {
     int maxVersion = runtime.getClusterVersion().getMaxSupported();
     if (identity == null) {
-      writeIdentity(new StoreIdentity(loop.getRandom().nextLong(), null, maxVersion));
+      writeIdentity(new MemberIdentity(loop.getRandom().nextLong(), null, maxVersion));
     } else if (identity.maxAnnouncedVersion() < maxVersion) {
-      writeIdentity(new StoreIdentity(identity.storeId(), identity.founder(), maxVersion));
+      writeIdentity(new MemberIdentity(identity.storeId(), identity.founder(), maxVersion));
     }
     loop.getMessenger()
         .serve(
@@ -244,13 +244,13 @@ public final class Membership {
     if (isStoreUsed && request instanceof MembershipRequest.Reserve) {
       return Promise.of(new MembershipResponse.InCluster());
     }
-    StoreIdentity current = requireNonNull(identity);
+    MemberIdentity current = requireNonNull(identity);
     if (request instanceof MembershipRequest.Join(NodeDescriptor node)
         && applicantAddresses.size() < MAX_KNOWN_ADDRESS_COUNT) {
       applicantAddresses.add(node.address());
     } else if (request instanceof MembershipRequest.Reserve(NodeAddress founder)
         && current.founder() == null) {
-      writeIdentity(new StoreIdentity(current.storeId(), founder, current.maxAnnouncedVersion()));
+      writeIdentity(new MemberIdentity(current.storeId(), founder, current.maxAnnouncedVersion()));
       joinIntervalMillis = MIN_JOIN_INTERVAL_MILLIS;
     }
     List<NodeAddress> knownAddresses =
@@ -282,7 +282,7 @@ public final class Membership {
                     : new MembershipResponse.InCluster());
   }
 
-  private void writeIdentity(StoreIdentity newIdentity) {
+  private void writeIdentity(MemberIdentity newIdentity) {
     identity = newIdentity;
     identityWrite = loop.executeBlocking(() -> identityFile.writeValue(newIdentity));
   }

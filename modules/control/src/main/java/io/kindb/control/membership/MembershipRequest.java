@@ -2,10 +2,10 @@ package io.kindb.control.membership;
 
 import io.kindb.control.image.NodeDescriptor;
 import io.kindb.runtime.NodeAddress;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
+import io.kindb.runtime.codec.RecordCodec;
 
 /** A request between processes that may not be members yet, sent by address. */
 public sealed interface MembershipRequest {

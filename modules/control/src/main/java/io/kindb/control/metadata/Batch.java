@@ -1,7 +1,7 @@
 package io.kindb.control.metadata;
 
 import io.kindb.control.plan.CatalogDelta;
-import io.kindb.control.plan.Step;
+import io.kindb.control.plan.RolloutStep;
 import java.util.List;
 
 /**
@@ -14,6 +14,6 @@ import java.util.List;
 public record Batch(
     int number,
     List<CatalogDelta> rollback,
-    List<Step> steps,
-    List<Step> commitSteps,
+    List<RolloutStep> steps,
+    List<RolloutStep> commitSteps,
     List<Integer> sequenceIds) {}

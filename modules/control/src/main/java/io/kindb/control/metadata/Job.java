@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.control.plan.CatalogDelta;
-import io.kindb.control.plan.Step;
+import io.kindb.control.plan.RolloutStep;
 import io.kindb.control.plan.Work;
 import io.kindb.kvclient.SchemaChangeOwner;
 import io.kindb.runtime.Since;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Job(
     JobHeader header,
-    List<Step> steps,
+    List<RolloutStep> steps,
     int stepIndex,
     WorkProgress progress,
     @Nullable JobError error,
@@ -32,7 +32,7 @@ public record Job(
     List<Integer> droppedRelationIds,
     @Since(2) @Nullable OpenBlock block) {
 
-  static Job create(JobHeader header, List<Step> steps, Catalog base) {
+  static Job create(JobHeader header, List<RolloutStep> steps, Catalog base) {
     return new Job(header, steps, -1, WorkProgress.INITIAL, null, false, List.of(), null)
         .advanceStep(base);
   }
@@ -40,7 +40,7 @@ public record Job(
   /** Even its rollback publishes a version, so no later job has the same id. */
   static Job createForBlock(JobHeader header, Catalog base) {
     CatalogDelta unchanged = CatalogDelta.compute(base, base);
-    var step = new Step(unchanged, List.of(), List.of(unchanged));
+    var step = new RolloutStep(unchanged, List.of(), List.of(unchanged));
     return new Job(
         header, List.of(step), 0, WorkProgress.INITIAL, null, false, List.of(), OpenBlock.INITIAL);
   }
@@ -49,7 +49,7 @@ public record Job(
     return new SchemaChangeOwner(header.requestId(), block == null || block.mayCommit());
   }
 
-  public Step getStep() {
+  public RolloutStep getStep() {
     return steps.get(stepIndex);
   }
 
@@ -92,7 +92,7 @@ public record Job(
 
   /** Returns the job at the step that follows {@code catalog}, which is the current version. */
   Job advanceStep(Catalog catalog) {
-    List<Step> newSteps = isRollbackPending() ? getStep().createRollbackSteps() : steps;
+    List<RolloutStep> newSteps = isRollbackPending() ? getStep().createRollbackSteps() : steps;
     int newIndex = isRollbackPending() ? 0 : stepIndex + 1;
     var droppedIds = new ArrayList<>(droppedRelationIds);
     droppedIds.addAll(newSteps.get(newIndex).listAbandonedRelationIds(catalog));
@@ -161,14 +161,14 @@ public record Job(
   /**
    * Of the steps so far only the backfills are kept, since the job may have to clean up after them.
    */
-  private List<Step> appendSteps(List<CatalogDelta> rollback, List<Step> laterSteps) {
+  private List<RolloutStep> appendSteps(List<CatalogDelta> rollback, List<RolloutStep> laterSteps) {
     List<Work> backfills =
         steps.subList(0, stepIndex + 1).stream()
             .flatMap(step -> step.works().stream())
             .filter(Work.Backfill.class::isInstance)
             .toList();
     var newSteps =
-        new ArrayList<>(List.of(new Step(steps.getFirst().delta(), backfills, rollback)));
+        new ArrayList<>(List.of(new RolloutStep(steps.getFirst().delta(), backfills, rollback)));
     newSteps.addAll(laterSteps);
     return newSteps;
   }

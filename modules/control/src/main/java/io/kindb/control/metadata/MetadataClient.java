@@ -4,7 +4,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.SchemaChangeStatus;
 import io.kindb.control.async.Tasks;
-import io.kindb.control.image.ImageFetcher;
 import io.kindb.kvclient.SchemaChangeOwner;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.EventLoop;

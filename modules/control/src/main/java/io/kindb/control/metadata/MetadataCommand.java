@@ -2,7 +2,7 @@ package io.kindb.control.metadata;
 
 import io.kindb.control.image.ClusterImage;
 import io.kindb.control.image.ImageDelta;
-import io.kindb.control.plan.Step;
+import io.kindb.control.plan.RolloutStep;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.List;
@@ -19,7 +19,7 @@ public sealed interface MetadataCommand {
 
   /** Publishes a job's first version, if no job is running and its base is the current version. */
   @Tag(3)
-  record StartJob(JobHeader header, List<Step> steps) implements MetadataCommand {}
+  record StartJob(JobHeader header, List<RolloutStep> steps) implements MetadataCommand {}
 
   /**
    * States that {@code catalogVersion} is rolled out and its work has ended. Publishes the job's

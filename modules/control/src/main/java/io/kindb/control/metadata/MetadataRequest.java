@@ -2,12 +2,12 @@ package io.kindb.control.metadata;
 
 import io.kindb.control.AdminRequest;
 import io.kindb.control.image.NodeDescriptor;
-import io.kindb.control.plan.Step;
+import io.kindb.control.plan.RolloutStep;
 import io.kindb.partition.protocol.TransactionId;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;
 
 /** A request to the metadata leader. Each is idempotent, and may also yield {@code NotLeader}. */
@@ -53,10 +53,10 @@ public sealed interface MetadataRequest {
 
   /**
    * Queues a DDL statement, in the order of {@code requestId}. Yields {@code Pending}, or {@code
-   * TurnGranted} when it is first and no job is running.
+   * DdlLockGranted} when it is first and no job is running.
    */
   @Tag(4)
-  record AcquireTurn(TransactionId requestId) implements MetadataRequest {}
+  record AcquireDdlLock(TransactionId requestId) implements MetadataRequest {}
 
   /**
    * Yields {@code Pending} until the cascades that were running at the statement's first request,
@@ -68,7 +68,7 @@ public sealed interface MetadataRequest {
 
   /** Gives up a turn without starting a job. Yields {@code Done}. */
   @Tag(5)
-  record ReleaseTurn(TransactionId requestId) implements MetadataRequest {}
+  record ReleaseDdlLock(TransactionId requestId) implements MetadataRequest {}
 
   /**
    * Yields {@code Done}, {@code Rejected} if this request can never start the job, or {@code
@@ -78,7 +78,7 @@ public sealed interface MetadataRequest {
    *     none
    */
   @Tag(6)
-  record StartJob(JobHeader header, List<Step> steps, @Since(4) long startToken)
+  record StartJob(JobHeader header, List<RolloutStep> steps, @Since(4) long startToken)
       implements MetadataRequest {}
 
   /** Yields {@code JobFinished}, {@code Pending} or {@code UnknownJob}. */

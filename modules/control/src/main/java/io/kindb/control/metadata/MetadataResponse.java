@@ -30,7 +30,7 @@ public sealed interface MetadataResponse {
 
   /** {@code catalogVersion} was the cluster's only live version during the request. */
   @Tag(6)
-  record TurnGranted(long catalogVersion) implements MetadataResponse {}
+  record DdlLockGranted(long catalogVersion) implements MetadataResponse {}
 
   @Tag(7)
   record JobFinished(JobResult result) implements MetadataResponse {}

@@ -6,7 +6,7 @@ import io.kindb.catalog.CatalogVersions;
 import io.kindb.control.image.ClusterImage;
 import io.kindb.control.image.ImageDelta;
 import io.kindb.control.plan.RewriteDefinition;
-import io.kindb.control.plan.Step;
+import io.kindb.control.plan.RolloutStep;
 import io.kindb.runtime.Since;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,7 +85,7 @@ public record MetadataState(
       case MetadataCommand.ResolveRestores(long count) ->
           new Transition(new MetadataState(image, job, recentResults, restoreCount, count), null);
       case MetadataCommand.ChangeTopology(var change) -> applyDelta(change, job);
-      case MetadataCommand.StartJob(JobHeader header, List<Step> steps) ->
+      case MetadataCommand.StartJob(JobHeader header, List<RolloutStep> steps) ->
           job == null && header.jobId() == getCatalogVersion() + 1
               ? publishStep(Job.create(header, steps, image.catalog()))
               : unchanged;
@@ -168,7 +168,7 @@ public record MetadataState(
   }
 
   private Transition publishStep(Job newJob) {
-    Step step = newJob.getStep();
+    RolloutStep step = newJob.getStep();
     List<RewriteDefinition> rewrites =
         image.topology().clusterVersion() >= 4
             ? RewriteDefinition.listRewrites(step, image.catalog())

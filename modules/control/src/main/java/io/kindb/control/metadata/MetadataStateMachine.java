@@ -12,15 +12,16 @@ import io.kindb.replication.StateMachine;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A replica of the metadata group. Its whole state is in memory. It passes each revision to the
- * node's image store, and hands a {@link Leadership} to a listener whenever it starts to lead.
+ * node's image store, and hands a {@link MetadataLeadership} to a listener whenever it starts to
+ * lead.
  */
 public final class MetadataStateMachine implements StateMachine {
   private static final Codec<MetadataCommand> COMMAND_CODEC =
@@ -32,16 +33,16 @@ public final class MetadataStateMachine implements StateMachine {
   private final Replica replica;
   private final ClusterVersion clusterVersion;
   private final ImageStore imageStore;
-  private final Consumer<Leadership> leadershipListener;
+  private final Consumer<MetadataLeadership> leadershipListener;
   private @Nullable MetadataState state;
-  private @Nullable Leadership leadership;
+  private @Nullable MetadataLeadership leadership;
 
   public MetadataStateMachine(
       Replica replica,
       ClusterVersion clusterVersion,
       byte @Nullable [] serializedState,
       ImageStore imageStore,
-      Consumer<Leadership> leadershipListener) {
+      Consumer<MetadataLeadership> leadershipListener) {
     this.replica = replica;
     this.clusterVersion = clusterVersion;
     this.imageStore = imageStore;
@@ -103,7 +104,7 @@ public final class MetadataStateMachine implements StateMachine {
     } else if (state.image().revision() > revision) {
       imageStore.applyUpdate(new ImageUpdate.Snapshot(state.image()));
     }
-    Leadership currentLeadership = leadership;
+    MetadataLeadership currentLeadership = leadership;
     if (currentLeadership != null) {
       replica.getEventLoop().execute(() -> currentLeadership.handleApplied(index));
     }
@@ -116,7 +117,7 @@ public final class MetadataStateMachine implements StateMachine {
 
   @Override
   public void onLeadershipGained() {
-    var newLeadership = new Leadership(replica, this::encodeCommand, this::getState);
+    var newLeadership = new MetadataLeadership(replica, this::encodeCommand, this::getState);
     leadership = newLeadership;
     replica.getEventLoop().execute(() -> startLeading(newLeadership));
   }
@@ -135,7 +136,7 @@ public final class MetadataStateMachine implements StateMachine {
   }
 
   /** Until {@code Found} is applied nothing can have changed, so the node's image is the first. */
-  private void startLeading(Leadership newLeadership) {
+  private void startLeading(MetadataLeadership newLeadership) {
     Promise<Unit> founded =
         state == null
             ? newLeadership.propose(new MetadataCommand.Found(imageStore.getImage()))

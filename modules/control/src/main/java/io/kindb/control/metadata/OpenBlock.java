@@ -1,6 +1,6 @@
 package io.kindb.control.metadata;
 
-import io.kindb.control.plan.Step;
+import io.kindb.control.plan.RolloutStep;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,7 @@ public record OpenBlock(
     int batchNumber,
     boolean idle,
     @Nullable JobError batchError,
-    List<Step> commitSteps,
+    List<RolloutStep> commitSteps,
     @Nullable JobError endCause) {
   static final OpenBlock INITIAL = new OpenBlock(0, true, null, List.of(), null);
 

@@ -9,7 +9,6 @@ import io.kindb.control.ClusterSettings;
 import io.kindb.control.ControlOptions;
 import io.kindb.control.SchemaChanger;
 import io.kindb.control.image.Assignment;
-import io.kindb.control.image.ImageFetcher;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.Member;
 import io.kindb.control.image.Topology;
@@ -17,8 +16,9 @@ import io.kindb.control.job.JobSubmitter;
 import io.kindb.control.leader.MetadataLeader;
 import io.kindb.control.membership.ClusterInitializer;
 import io.kindb.control.membership.Membership;
-import io.kindb.control.metadata.Leadership;
+import io.kindb.control.metadata.ImageFetcher;
 import io.kindb.control.metadata.MetadataClient;
+import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.control.metadata.MetadataStateMachine;
@@ -27,8 +27,8 @@ import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.Gateway;
 import io.kindb.replication.CommittedState;
 import io.kindb.replication.Replica;
-import io.kindb.replication.ReplicationNode;
 import io.kindb.replication.StateMachine;
+import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
@@ -282,7 +282,7 @@ public final class ControlNode {
     }
   }
 
-  private void startLeader(Gateway gateway, Leadership leadership) {
+  private void startLeader(Gateway gateway, MetadataLeadership leadership) {
     if (leadership.isActive()) {
       leader = new MetadataLeader(gateway, leadership, store);
       leader.start();

@@ -8,7 +8,7 @@ import io.kindb.control.image.Topology;
 import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
-import io.kindb.replication.ReplicationNode;
+import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;

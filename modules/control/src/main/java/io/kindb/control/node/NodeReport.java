@@ -3,13 +3,13 @@ package io.kindb.control.node;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.replication.GroupStatus;
 import io.kindb.replication.Replica;
-import io.kindb.replication.ReplicationNode;
+import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.LoopCalls;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -18,9 +18,9 @@ import java.util.NavigableMap;
  */
 public record BatchPlan(
     List<Catalog> catalogs,
-    List<Step> steps,
+    List<RolloutStep> steps,
     List<CatalogDelta> rollback,
-    List<Step> commitSteps,
+    List<RolloutStep> commitSteps,
     List<Integer> sequenceIds) {
 
   /**
@@ -60,14 +60,14 @@ public record BatchPlan(
       List<Catalog> commitCatalogs,
       List<Integer> sequenceIds) {
     var catalogs = new ArrayList<Catalog>();
-    var steps = new ArrayList<Step>();
+    var steps = new ArrayList<RolloutStep>();
     Catalog previous = published;
     for (Stage stage : stages) {
       for (Catalog catalog :
           listVersions(previous, List.of(stage.catalog), steps.isEmpty() && stage.needsVersion)) {
         catalogs.add(catalog);
         steps.add(
-            new Step(
+            new RolloutStep(
                 CatalogDelta.compute(previous, catalog),
                 new ArrayList<>(),
                 planRollback(catalog, staged)));
@@ -77,11 +77,11 @@ public record BatchPlan(
         steps.getLast().works().addAll(stage.works);
       }
     }
-    List<Step> commitSteps =
+    List<RolloutStep> commitSteps =
         commitCatalogs.isEmpty()
             ? List.of()
             : computeDeltas(previous, commitCatalogs).stream()
-                .map(delta -> new Step(delta, List.of(), List.of()))
+                .map(delta -> new RolloutStep(delta, List.of(), List.of()))
                 .toList();
     return new BatchPlan(
         catalogs, steps, planRollback(published, staged), commitSteps, sequenceIds);

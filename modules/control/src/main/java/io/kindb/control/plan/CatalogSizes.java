@@ -45,9 +45,9 @@ public final class CatalogSizes {
   }
 
   /** A repeated list of columns is decoded to one object, so only its content counts again. */
-  public static long estimateJobBytes(List<Step> steps, List<CatalogDelta> rollback) {
+  public static long estimateJobBytes(List<RolloutStep> steps, List<CatalogDelta> rollback) {
     var deltas = new ArrayList<>(rollback);
-    for (Step step : steps) {
+    for (RolloutStep step : steps) {
       deltas.add(step.delta());
       deltas.addAll(step.rollback());
     }

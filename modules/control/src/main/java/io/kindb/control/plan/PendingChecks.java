@@ -48,9 +48,9 @@ public final class PendingChecks {
     return renamer.renameColumns(check.expression(), oldNames, castTypes);
   }
 
-  public Step convertStep(Step step) {
+  public RolloutStep convertStep(RolloutStep step) {
     CatalogDelta delta = step.delta();
-    return new Step(
+    return new RolloutStep(
         new CatalogDelta(
             delta.nextId(),
             delta.tables().stream().map(this::convertTable).toList(),

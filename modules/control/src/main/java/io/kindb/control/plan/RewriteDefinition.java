@@ -4,7 +4,7 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.Table;
 import io.kindb.runtime.Codec;
-import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,7 @@ public record RewriteDefinition(Table source, Table target, Work.CopyRows copy) 
    * Returns the rewrites of {@code step}, which follows {@code previous}. One with a volatile key
    * is omitted, since a second conversion would duplicate the rows that have a copy.
    */
-  public static List<RewriteDefinition> listRewrites(Step step, Catalog previous) {
+  public static List<RewriteDefinition> listRewrites(RolloutStep step, Catalog previous) {
     var rewrites = new ArrayList<RewriteDefinition>();
     for (Work work : step.works()) {
       if (work instanceof Work.CopyRows copy && copy.scratchRelationId() == 0) {

@@ -17,21 +17,21 @@ public final class SchemaChangePlanner {
   private SchemaChangePlanner() {}
 
   /** Returns the steps from {@code base} to the change's target; none if nothing changes. */
-  public static List<Step> planChange(Catalog base, SchemaChange change) {
+  public static List<RolloutStep> planChange(Catalog base, SchemaChange change) {
     Catalog target = ReverseIndexAllocator.allocateIndexes(base, change.target());
     var replacement = new StorageReplacement(base, target, change);
     var returnPath = new ArrayDeque<Catalog>();
     returnPath.push(replacement.computeRolledBackCatalog());
-    var steps = new ArrayList<Step>();
+    var steps = new ArrayList<RolloutStep>();
     Catalog previous = base;
     for (Stage stage : computeStages(base, replacement)) {
       List<CatalogDelta> deltas = computeDeltas(previous, List.of(stage.catalog()));
       deltas
           .subList(0, deltas.size() - 1)
-          .forEach(delta -> steps.add(new Step(delta, List.of(), List.of())));
+          .forEach(delta -> steps.add(new RolloutStep(delta, List.of(), List.of())));
       List<CatalogDelta> rollback =
           stage.reversible() ? computeDeltas(stage.catalog(), returnPath) : List.of();
-      steps.add(new Step(deltas.getLast(), stage.works(), rollback));
+      steps.add(new RolloutStep(deltas.getLast(), stage.works(), rollback));
       previous = stage.catalog();
       returnPath.push(previous);
     }

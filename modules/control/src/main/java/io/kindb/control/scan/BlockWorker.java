@@ -97,7 +97,10 @@ public record BlockWorker(
         });
   }
 
-  /** An older key may still act on deletes, so a row without a parent may merely be doomed. */
+  /**
+   * An older key may still act on deletes, so a row without a parent may merely be pending
+   * deletion.
+   */
   private Promise<Unit> validateReferences(RowAccess rows, Edge edge, Cancellation cancellation) {
     return forEachPage(
         rows.scanRows(ScanRange.forTable(edge.getChild())),

@@ -14,7 +14,7 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.RowEvaluator;
-import io.kindb.transaction.constraint.DoomCheck;
+import io.kindb.transaction.constraint.DeletedAncestorCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -47,7 +47,7 @@ final class ReferenceValidator implements PageProcessor {
   }
 
   private final PartitionAccess access;
-  private final DoomCheck doomCheck;
+  private final DeletedAncestorCheck deletedAncestorCheck;
   private final Edge edge;
   private final String constraintName;
   private final Violations violations;
@@ -56,11 +56,11 @@ final class ReferenceValidator implements PageProcessor {
 
   ReferenceValidator(
       PartitionAccess access,
-      DoomCheck doomCheck,
+      DeletedAncestorCheck deletedAncestorCheck,
       Edge edge,
       String constraintName,
       RowEvaluator evaluator) {
-    this.doomCheck = doomCheck;
+    this.deletedAncestorCheck = deletedAncestorCheck;
     this.access = access;
     this.edge = edge;
     this.constraintName = constraintName;
@@ -202,16 +202,16 @@ final class ReferenceValidator implements PageProcessor {
         .then(
             confirmation -> {
               if (!confirmation.rows().isEmpty()) {
-                return failUnlessDoomed(confirmation.rows().getFirst());
+                return failUnlessAncestorDeleted(confirmation.rows().getFirst());
               }
               return access.removeEntries(confirmation.staleEntryKeys());
             });
   }
 
   /** A cascade may remove a parent before it reaches the child through another foreign key. */
-  private Promise<Unit> failUnlessDoomed(Row child) {
-    return doomCheck
-        .failUnlessStoredRowIsDoomed(
+  private Promise<Unit> failUnlessAncestorDeleted(Row child) {
+    return deletedAncestorCheck
+        .failUnlessStoredRowIsPendingDelete(
             edge.getChild(),
             child,
             violations.createMissingParentError(constraintName, edge, child))

@@ -2,8 +2,8 @@ package io.kindb.control.scan;
 
 import io.kindb.control.metadata.JobError;
 import io.kindb.control.plan.Work;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

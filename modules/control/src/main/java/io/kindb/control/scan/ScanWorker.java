@@ -4,7 +4,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
-import io.kindb.control.image.ImageFetcher;
+import io.kindb.control.metadata.ImageFetcher;
 import io.kindb.control.metadata.JobError;
 import io.kindb.control.plan.Work;
 import io.kindb.control.scan.ScanTask.Cursor;
@@ -16,7 +16,7 @@ import io.kindb.runtime.UnreachableException;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.RowEvaluator;
 import io.kindb.transaction.constraint.ConstraintErrors;
-import io.kindb.transaction.constraint.DoomCheck;
+import io.kindb.transaction.constraint.DeletedAncestorCheck;
 import io.kindb.transaction.constraint.WriteScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -148,7 +148,7 @@ public final class ScanWorker {
       case Work.ValidateReferences work ->
           new ReferenceValidator(
               access,
-              new DoomCheck(
+              new DeletedAncestorCheck(
                   WriteScope.createReadOnly(
                       gateway, schema, null, new ConstraintErrors(evaluator), new Cancellation())),
               schema.getEdge(work.foreignKeyId()),

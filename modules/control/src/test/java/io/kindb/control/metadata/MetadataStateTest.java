@@ -16,7 +16,7 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.NodeAddress;
-import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;

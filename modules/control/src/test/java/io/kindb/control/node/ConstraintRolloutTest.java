@@ -188,9 +188,9 @@ class ConstraintRolloutTest {
     assertThat(cluster.readRows("y")).isEmpty();
   }
 
-  /** Row y dangles. Its parent x would be inserted under t, which is doomed. */
+  /** Row y dangles. Its parent x would be inserted under t, which is pending deletion. */
   @Test
-  void doomedParentCannotSatisfyValidationOfADanglingRow() {
+  void pendingDeleteParentCannotSatisfyValidationOfADanglingRow() {
     prepareDanglingRow();
     Promise<Unit> change =
         startChange(
@@ -205,7 +205,7 @@ class ConstraintRolloutTest {
   }
 
   @Test
-  void danglingRowIsNotCascadedThroughAParentInsertedUnderADoomedRow() {
+  void danglingRowIsNotCascadedThroughAParentInsertedUnderAPendingDeleteRow() {
     prepareDanglingRow();
     cluster.changeSchema(
         editor -> editor.addForeignKey("yx", "y.x", "x.id", CASCADE).setValidated("yx", false));

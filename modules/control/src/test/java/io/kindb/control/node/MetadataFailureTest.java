@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.control.image.ImageFetcher;
 import io.kindb.control.image.ImageStore;
+import io.kindb.control.metadata.ImageFetcher;
 import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
@@ -32,7 +32,7 @@ class MetadataFailureTest {
 
     Promise<MetadataResponse> response =
         client.sendForStatement(
-            new MetadataRequest.ReleaseTurn(null), SqlState.SERIALIZATION_FAILURE);
+            new MetadataRequest.ReleaseDdlLock(null), SqlState.SERIALIZATION_FAILURE);
 
     SqlException error = cluster.awaitError(response);
     assertThat(error.getSqlState()).isEqualTo(SqlState.INTERNAL_ERROR);

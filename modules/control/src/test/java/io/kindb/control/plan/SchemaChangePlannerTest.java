@@ -172,7 +172,7 @@ class SchemaChangePlannerTest {
     addKey(CASCADE);
     Catalog base = catalog;
     Table oldTable = base.tables().getLast();
-    List<Step> steps = planChange(editor -> editor.truncateTable("t"));
+    List<RolloutStep> steps = planChange(editor -> editor.truncateTable("t"));
     assertThat(applySteps(steps))
         .containsExactly(
             "t READ_ONLY, REVERSE, k CASCADE",
@@ -226,7 +226,7 @@ class SchemaChangePlannerTest {
   @Test
   void rollbackRetracesTheStatesAndKeepsIdsReserved() {
     Catalog base = catalog;
-    List<Step> steps =
+    List<RolloutStep> steps =
         planChange(editor -> editor.addColumn("t", "c").addForeignKey("k", "t.c", "p.id", CASCADE));
     applySteps(steps.subList(0, 3));
     assertThat(applySteps(steps.get(2).createRollbackSteps()))
@@ -241,7 +241,7 @@ class SchemaChangePlannerTest {
   @Test
   void rollbackOfAnActionChangeIsAnActionChange() {
     addKey(SET_NULL);
-    List<Step> steps = planChange(editor -> editor.setNotNull("t", "a", true)).subList(0, 2);
+    List<RolloutStep> steps = planChange(editor -> editor.setNotNull("t", "a", true)).subList(0, 2);
     applySteps(steps);
     assertThat(applySteps(steps.getLast().createRollbackSteps()))
         .containsExactly("REVERSE, k SET_NULL after NOT_NULL_VIOLATION", "REVERSE, k SET_NULL");
@@ -258,7 +258,7 @@ class SchemaChangePlannerTest {
     return applyChange(editor -> editor.addForeignKey("k", "t.a", "p.id", action));
   }
 
-  private List<Step> planChange(UnaryOperator<CatalogEditor> edit) {
+  private List<RolloutStep> planChange(UnaryOperator<CatalogEditor> edit) {
     return SchemaChangePlanner.planChange(
         catalog, edit.apply(new CatalogEditor(catalog)).toChange());
   }
@@ -267,9 +267,9 @@ class SchemaChangePlannerTest {
     return applySteps(planChange(edit));
   }
 
-  private List<String> applySteps(List<Step> steps) {
+  private List<String> applySteps(List<RolloutStep> steps) {
     var descriptions = new ArrayList<String>();
-    for (Step step : steps) {
+    for (RolloutStep step : steps) {
       catalog = step.delta().applyTo(catalog);
       descriptions.add(
           new Schema(catalog, 1)
@@ -282,7 +282,7 @@ class SchemaChangePlannerTest {
     return descriptions;
   }
 
-  private static String describeVersion(TableSchema schema, Step step) {
+  private static String describeVersion(TableSchema schema, RolloutStep step) {
     Table table = schema.getTable();
     var parts = new ArrayList<String>();
     if (table.state() != ElementState.PUBLIC) {

@@ -1,10 +1,10 @@
 package io.kindb.kvclient.advisory;
 
 import io.kindb.catalog.Keys;
-import io.kindb.kvclient.InternalRows;
+import io.kindb.kvclient.system.InternalRows;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Codec;
-import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

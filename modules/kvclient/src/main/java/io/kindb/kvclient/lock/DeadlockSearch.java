@@ -1,5 +1,7 @@
 package io.kindb.kvclient.lock;
 
+import io.kindb.kvclient.LockRegistry;
+import io.kindb.kvclient.LockWait;
 import io.kindb.kvclient.Parallel;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;

@@ -2,6 +2,7 @@ package io.kindb.kvclient.lock;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.LockRegistry;
 
 /**
  * A session's settings for lock waits.

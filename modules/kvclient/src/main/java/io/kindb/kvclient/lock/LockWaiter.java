@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.LockTarget;
+import io.kindb.kvclient.LockWait;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.LockResult;

@@ -3,6 +3,7 @@ package io.kindb.kvclient.lock;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.partition.protocol.LockResult;

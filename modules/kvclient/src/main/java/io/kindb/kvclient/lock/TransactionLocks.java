@@ -8,6 +8,9 @@ import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.KeyBatch;
+import io.kindb.kvclient.LockRegistry;
+import io.kindb.kvclient.LockTarget;
+import io.kindb.kvclient.LockWait;
 import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.PartitionRouter;
 import io.kindb.kvclient.RetryException;
@@ -46,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * same call. So the result is that of locking the targets one by one, and transactions that lock in
  * the same order cannot deadlock. Yet a call without conflicts takes one round trip.
  */
-public final class TransactionLocks {
+public final class TransactionLocks implements LockRegistry.Member {
   /** What to do about a lock that another transaction holds. */
   public enum OnConflict {
     WAIT,
@@ -105,6 +108,7 @@ public final class TransactionLocks {
     return waitCounts;
   }
 
+  @Override
   public int getLockCount() {
     return held.getSize();
   }
@@ -125,7 +129,8 @@ public final class TransactionLocks {
     return held.listRelationIds();
   }
 
-  LockRegistry.Status getStatus() {
+  @Override
+  public LockRegistry.Status getStatus() {
     return new LockRegistry.Status(processId, currentWait);
   }
 
@@ -149,7 +154,7 @@ public final class TransactionLocks {
       LockContext context, List<LockTarget> targets, OnConflict onConflict) {
     return targets.isEmpty()
         ? Promise.of(List.of())
-        : runInTurn(() -> new Acquisition(context, targets, onConflict).run());
+        : runSerially(() -> new Acquisition(context, targets, onConflict).run());
   }
 
   /** Yields for each of {@code targets} what an attempt to lock it would, but takes no lock. */
@@ -174,7 +179,7 @@ public final class TransactionLocks {
    * satisfies {@code isWritten}. An insert of such a key then fails or is skipped without a wait.
    */
   public Promise<Unit> downgradeLocks(LockContext context, long mark, Predicate<byte[]> isWritten) {
-    return runInTurn(
+    return runSerially(
         () ->
             sendRequests(
                 context,
@@ -188,7 +193,7 @@ public final class TransactionLocks {
 
   /** Releases the locks that were requested after {@code mark}. Never fails. */
   public Promise<Unit> releaseLocks(long mark) {
-    return runInTurn(() -> releaseRange(mark, nextNumber));
+    return runSerially(() -> releaseRange(mark, nextNumber));
   }
 
   private Promise<Unit> releaseRange(long startNumber, long endNumber) {
@@ -268,7 +273,8 @@ public final class TransactionLocks {
   }
 
   /** Has no effect outside {@link #awaitSchemaChange}. */
-  void endSchemaWait() {
+  @Override
+  public void endSchemaWait() {
     schemaWaitEnded = true;
   }
 
@@ -283,7 +289,7 @@ public final class TransactionLocks {
     return held.findLock(target.key(), mode -> mode.covers(target.mode()));
   }
 
-  private <T> Promise<T> runInTurn(Supplier<Promise<T>> operation) {
+  private <T> Promise<T> runSerially(Supplier<Promise<T>> operation) {
     var result = new Promise<T>();
     Promise<?> previous = lastOperation;
     // The result may have whole rows, which an idle transaction must not retain.
@@ -403,7 +409,7 @@ public final class TransactionLocks {
     private Promise<Boolean> awaitNextWindow() {
       boolean continues = results.size() < targets.size();
       return continues && windowSize == MAX_WINDOW_SIZE
-          ? Slices.awaitNextTurn(gateway.loop()).map(_ -> true)
+          ? Slices.awaitNextIteration(gateway.loop()).map(_ -> true)
           : Promise.of(continues);
     }
 

@@ -12,7 +12,7 @@ public sealed interface KeyCursor
   /** The most keys that one request reads. */
   int MAX_PAGE_SIZE = 1_024;
 
-  /** A fetch of more keys from all partitions needs a certain snapshot. */
+  /** A fetch of more keys from all partitions needs a global snapshot. */
   int MAX_UNCERTAIN_KEY_COUNT = 256;
 
   /**

@@ -101,13 +101,13 @@ public final class KeyReader {
   }
 
   /** Makes the snapshot certain, so that no read restarts. Restarts the attempt if it has read. */
-  public Promise<Unit> requireCertainty() {
-    return snapshotReader.requireCertainty();
+  public Promise<Unit> requireGlobalTimestamp() {
+    return snapshotReader.requireGlobalTimestamp();
   }
 
   /** Discards the snapshot's timestamp, and returns the failure that ends the attempt. */
-  public RetryException restartWithCertainty() {
-    return sender.restart(requireNonNull(snapshot)::restartWithCertainty);
+  public RetryException restartWithGlobalTimestamp() {
+    return sender.restart(requireNonNull(snapshot)::restartWithGlobalTimestamp);
   }
 
   /** Starts to record reads for {@link #validateReads}, in place of an earlier attempt's. */
@@ -203,12 +203,12 @@ public final class KeyReader {
     uncertainScansAllowed = allowed;
   }
 
-  /** Returns whether a short scan of many partitions may go ahead without a certain snapshot. */
+  /** Returns whether a short scan of many partitions may go ahead without a global snapshot. */
   boolean beginUncertainScan() {
     if (!uncertainScansAllowed
         || snapshot == null
-        || snapshot.isCertain()
-        || snapshot.isCertaintyRequired()) {
+        || snapshot.hasNoUncertaintyInterval()
+        || snapshot.isGlobalTimestampRequired()) {
       return false;
     }
     if (snapshot.isTimestampOpen() && !sender.isRestarted()) {
@@ -217,9 +217,9 @@ public final class KeyReader {
     return true;
   }
 
-  /** Makes the snapshot certain and pins it at once. */
+  /** Takes a global snapshot and pins it at once. */
   public Promise<Unit> pinSnapshot() {
-    return requireCertainty()
+    return requireGlobalTimestamp()
         .then(_ -> requireNonNull(requireNonNull(snapshot).getPin()).acquire());
   }
 
@@ -393,13 +393,14 @@ public final class KeyReader {
     if (range.projection() != null) {
       return Promise.of(Optional.empty());
     }
-    return requireCertainty()
+    return requireGlobalTimestamp()
         .then(
             _ ->
                 sendMergedScan(
                     range,
                     limit,
-                    new ReadTime.Snapshot(snapshot.getTimestamp(), ReadTime.Snapshot.CERTAIN)));
+                    new ReadTime.Snapshot(
+                        snapshot.getTimestamp(), ReadTime.Snapshot.NO_UNCERTAINTY)));
   }
 
   private Promise<Optional<PartitionResponse.Page>> sendMergedScan(

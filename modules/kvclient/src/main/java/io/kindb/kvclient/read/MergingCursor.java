@@ -60,7 +60,7 @@ final class MergingCursor implements KeyCursor {
     Promise<Unit> filled =
         keyCount <= MAX_UNCERTAIN_KEY_COUNT && reader.beginUncertainScan()
             ? refill(keyCount)
-            : reader.requireCertainty().then(_ -> refill(keyCount));
+            : reader.requireGlobalTimestamp().then(_ -> refill(keyCount));
     return filled.map(_ -> takeKeys(keyCount));
   }
 

@@ -64,10 +64,11 @@ final class ParallelCursor implements KeyCursor {
     int cursorCount = unfinishedCursors.size();
     if (first && reader.beginUncertainScan()) {
       return readRound(cursorCount, Math.min(SMALL_RANGE_KEY_COUNT, expectedCount), keys)
-          .then(_ -> unfinishedCursors.isEmpty() ? Promise.done() : reader.requireCertainty());
+          .then(
+              _ -> unfinishedCursors.isEmpty() ? Promise.done() : reader.requireGlobalTimestamp());
     }
     return reader
-        .requireCertainty()
+        .requireGlobalTimestamp()
         .then(_ -> readRound(PARTITIONS_PER_ROUND, Math.min(expectedCount, maxKeysPerRound), keys));
   }
 

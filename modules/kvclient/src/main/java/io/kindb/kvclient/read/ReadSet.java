@@ -4,6 +4,7 @@ import static io.kindb.catalog.KeyCodec.ANY_PARTITION;
 
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
+import io.kindb.kvclient.ClosedTimestamps;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.MemoryClass;

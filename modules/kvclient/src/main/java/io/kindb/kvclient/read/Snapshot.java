@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * while a commit that was acknowledged before the statement began may have a later timestamp. A
  * read that meets such a commit moves the timestamp and restarts the statement. The clock first
  * observed at each partition is kept across restarts, so each partition causes at most one. A
- * snapshot is <i>certain</i> if its timestamp was taken after observing the clock of every
+ * snapshot is <i>global</i> if its timestamp was taken after observing the clock of every
  * partition.
  *
  * <p>An uncertain snapshot may hold a write without one that preceded it, so its {@link ReadSet} is
@@ -28,7 +28,7 @@ public final class Snapshot {
   private static final int BARRIER_FAILURE_COUNT = 2;
 
   /** Each attempt may read a partition that the barrier of the previous ones does not cover. */
-  private static final int CERTAINTY_FAILURE_COUNT = 8;
+  private static final int GLOBAL_TIMESTAMP_FAILURE_COUNT = 8;
 
   private final Gateway gateway;
   private final ReadSet readSet;
@@ -38,7 +38,7 @@ public final class Snapshot {
   private long settledTimestamp;
   private boolean closed;
   private boolean retainsCatalog;
-  private boolean certaintyRequired;
+  private boolean globalTimestampRequired;
   private int validationFailureCount;
   private @Nullable SnapshotPin pin;
   private @Nullable Promise<?> pendingTimestamp;
@@ -57,7 +57,7 @@ public final class Snapshot {
     readSet = new ReadSet(gateway);
   }
 
-  public boolean isCertain() {
+  public boolean hasNoUncertaintyInterval() {
     return pin != null;
   }
 
@@ -73,7 +73,7 @@ public final class Snapshot {
     return retainsCatalog;
   }
 
-  /** Returns a repeatable copy of this certain snapshot, which is readable until its own close. */
+  /** Returns a repeatable copy of this global snapshot, which is readable until its own close. */
   public Snapshot createCopy() {
     var copy = new Snapshot(gateway, true);
     copy.timestamp = timestamp;
@@ -117,7 +117,7 @@ public final class Snapshot {
   /** Returns whether the caller may choose the timestamp, with {@link #useLocalClock}. */
   boolean isTimestampOpen() {
     return !hasTimestamp()
-        && !certaintyRequired
+        && !globalTimestampRequired
         && !isBarrierRequired()
         && getPendingTimestamp() == null;
   }
@@ -126,21 +126,23 @@ public final class Snapshot {
     return timestamp != 0;
   }
 
-  /** Returns the pin of a certain snapshot, or null if the snapshot is uncertain. */
+  /** Returns the pin of a global snapshot, or null if the snapshot is uncertain. */
   @Nullable SnapshotPin getPin() {
     return pin;
   }
 
   /** Returns null if the snapshot's reads need no validation. */
   @Nullable ReadSet findReadSet() {
-    return pin != null || certaintyRequired || repeatable || isSettled() ? null : readSet;
+    return pin != null || globalTimestampRequired || repeatable || isSettled() ? null : readSet;
   }
 
   /**
    * Returns whether the next read must first obtain a timestamp for {@link #useBarrierTimestamp}.
    */
   boolean isBarrierRequired() {
-    return timestamp == 0 && !certaintyRequired && validationFailureCount >= BARRIER_FAILURE_COUNT;
+    return timestamp == 0
+        && !globalTimestampRequired
+        && validationFailureCount >= BARRIER_FAILURE_COUNT;
   }
 
   /**
@@ -149,13 +151,13 @@ public final class Snapshot {
   void useBarrierTimestamp(long barrierTimestamp, List<Integer> partitionIds) {
     timestamp = barrierTimestamp;
     for (int partitionId : partitionIds) {
-      observedClocks.put(partitionId, ReadTime.Snapshot.CERTAIN);
+      observedClocks.put(partitionId, ReadTime.Snapshot.NO_UNCERTAINTY);
       readSet.recordBarrier(partitionId);
     }
   }
 
-  boolean isCertaintyRequired() {
-    return certaintyRequired;
+  boolean isGlobalTimestampRequired() {
+    return globalTimestampRequired;
   }
 
   /** Returns the request in progress that will choose the timestamp, which other reads await. */
@@ -181,7 +183,7 @@ public final class Snapshot {
   ReadTime getReadTime(int partitionId) {
     long observedClock =
         pin != null || isSettled()
-            ? ReadTime.Snapshot.CERTAIN
+            ? ReadTime.Snapshot.NO_UNCERTAINTY
             : observedClocks.getOrDefault(partitionId, 0L);
     return new ReadTime.Snapshot(timestamp, observedClock);
   }
@@ -195,9 +197,9 @@ public final class Snapshot {
     timestamp = gateway.clock().nextTimestamp();
   }
 
-  /** {@code certainTimestamp} is the highest of the clocks that all partitions have reported. */
-  void becomeCertain(long certainTimestamp, int partitionCount, boolean pinsTombstones) {
-    timestamp = certainTimestamp;
+  /** {@code barrierTimestamp} is the highest of the clocks that all partitions have reported. */
+  void useGlobalTimestamp(long barrierTimestamp, int partitionCount, boolean pinsTombstones) {
+    timestamp = barrierTimestamp;
     pin = new SnapshotPin(gateway, timestamp, partitionCount, pinsTombstones);
     pin.addOwner(this);
     if (closed) {
@@ -206,7 +208,7 @@ public final class Snapshot {
   }
 
   void recordResponse(int partitionId, long readTimestamp, long observedClock) {
-    if (timestamp == 0 && !certaintyRequired && !isBarrierRequired()) {
+    if (timestamp == 0 && !globalTimestampRequired && !isBarrierRequired()) {
       timestamp = readTimestamp;
       if (observedClock < readTimestamp) {
         readSet.recordOutdatedClock(partitionId);
@@ -217,7 +219,7 @@ public final class Snapshot {
 
   void restartAbove(long restartTimestamp) {
     checkLocalInvariant(
-        pin == null, "the certain snapshot at timestamp=%d was restarted", timestamp);
+        pin == null, "the global snapshot at timestamp=%d was restarted", timestamp);
     gateway.clock().observeTimestamp(restartTimestamp);
     useLocalClock();
     readSet.recordRestart();
@@ -225,8 +227,8 @@ public final class Snapshot {
 
   void restartAfterFailedValidation() {
     readSet.recordRestart();
-    if (++validationFailureCount >= CERTAINTY_FAILURE_COUNT) {
-      restartWithCertainty();
+    if (++validationFailureCount >= GLOBAL_TIMESTAMP_FAILURE_COUNT) {
+      restartWithGlobalTimestamp();
     } else if (validationFailureCount >= BARRIER_FAILURE_COUNT) {
       timestamp = 0;
     } else {
@@ -234,13 +236,13 @@ public final class Snapshot {
     }
   }
 
-  /** Discards the timestamp. The next read obtains a certain one. */
-  void restartWithCertainty() {
+  /** Discards the timestamp. The next read obtains a global one. */
+  void restartWithGlobalTimestamp() {
     if (!repeatable) {
       releasePin();
       pin = null;
       timestamp = 0;
-      certaintyRequired = true;
+      globalTimestampRequired = true;
     }
   }
 

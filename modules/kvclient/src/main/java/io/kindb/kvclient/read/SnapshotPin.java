@@ -18,7 +18,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a certain snapshot readable for as long as it is open. Partitions retain old row versions
+ * Keeps a global snapshot readable for as long as it is open. Partitions retain old row versions
  * only briefly, so a snapshot that is still open after {@link #PIN_DELAY_MILLIS} is pinned on every
  * partition. A pin is read from the node that took it, so it survives moves and leader changes.
  */

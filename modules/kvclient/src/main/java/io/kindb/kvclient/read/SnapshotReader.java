@@ -45,33 +45,34 @@ final class SnapshotReader {
 
   boolean isVersionConfirmed() {
     return sender.isVersionConfirmed()
-        || (snapshot != null && snapshot.retainsCatalog() && snapshot.isCertain());
+        || (snapshot != null && snapshot.retainsCatalog() && snapshot.hasNoUncertaintyInterval());
   }
 
-  Promise<Unit> requireCertainty() {
-    if (snapshot == null || snapshot.isCertain()) {
+  Promise<Unit> requireGlobalTimestamp() {
+    if (snapshot == null || snapshot.hasNoUncertaintyInterval()) {
       return Promise.done();
     }
     Promise<?> pending = snapshot.getPendingTimestamp();
     if (pending != null) {
-      return pending.then(_ -> requireCertainty());
+      return pending.then(_ -> requireGlobalTimestamp());
     }
     if (sender.isRestarted() || snapshot.hasTimestamp()) {
-      return Promise.failed(sender.restart(snapshot::restartWithCertainty));
+      return Promise.failed(sender.restart(snapshot::restartWithGlobalTimestamp));
     }
     // Under a validated key, every reference without a parent has a tombstone.
     boolean pinsTombstones =
         snapshot.retainsCatalog()
-            && gateway.clusterVersion().getActive() >= CertainTimestamp.MIN_BARRIER_CLUSTER_VERSION
+            && gateway.clusterVersion().getActive() >= BarrierTimestamp.MIN_BARRIER_CLUSTER_VERSION
             && schema.allowsDanglingReferences();
     // Some partition accepted the catalog version at the highest timestamp, so the version can read
     // it.
     Promise<Unit> observation =
-        new CertainTimestamp(gateway, sender, snapshot, pinsTombstones)
+        new BarrierTimestamp(gateway, sender, snapshot, pinsTombstones)
             .chooseTimestamp()
             .then(
                 timestamp -> {
-                  snapshot.becomeCertain(timestamp, sender.getPartitionCount(), pinsTombstones);
+                  snapshot.useGlobalTimestamp(
+                      timestamp, sender.getPartitionCount(), pinsTombstones);
                   SnapshotPin pin = requireNonNull(snapshot.getPin());
                   // The rows of a dropped table have no versions, so only a pin keeps them.
                   return snapshot.retainsCatalog() ? pin.acquireAll() : Promise.done();
@@ -90,8 +91,8 @@ final class SnapshotReader {
     }
     if (!snapshot.hasTimestamp() && !sender.isRestarted()) {
       Promise<?> pending = snapshot.getPendingTimestamp();
-      if (pending != null || snapshot.isCertaintyRequired()) {
-        return (pending != null ? pending : requireCertainty())
+      if (pending != null || snapshot.isGlobalTimestampRequired()) {
+        return (pending != null ? pending : requireGlobalTimestamp())
             .then(_ -> read(partitionId, alone, requestFactory));
       }
       if (snapshot.isBarrierRequired()) {
@@ -124,7 +125,7 @@ final class SnapshotReader {
             ? IntStream.rangeClosed(1, sender.getPartitionCount()).boxed().toList()
             : readIds;
     Promise<Unit> barrier =
-        new CertainTimestamp(gateway, sender, target, /* recordsTombstones= */ false)
+        new BarrierTimestamp(gateway, sender, target, /* recordsTombstones= */ false)
             .choosePartialTimestamp(partitionIds)
             .map(
                 timestamp -> {
@@ -198,7 +199,7 @@ final class SnapshotReader {
                   throw sender.restart(() -> target.restartAbove(restartTimestamp));
                 }
                 case PartitionResponse.SnapshotUnavailable _ ->
-                    throw sender.restart(target::restartWithCertainty);
+                    throw sender.restart(target::restartWithGlobalTimestamp);
                 default -> {}
               }
               return response;

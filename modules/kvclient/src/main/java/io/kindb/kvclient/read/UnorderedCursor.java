@@ -39,7 +39,7 @@ final class UnorderedCursor implements KeyCursor {
                 return fetchFromSuccessor(expectedCount);
               }
               if (page.get().hasMore()) {
-                return reader.requireCertainty().then(_ -> fetchFromSuccessor(expectedCount));
+                return reader.requireGlobalTimestamp().then(_ -> fetchFromSuccessor(expectedCount));
               }
               finished = true;
               return Promise.of(KeyValue.listPage(page.get()));

@@ -162,7 +162,7 @@ public final class SequenceGenerator {
   private void scheduleCalls(int sequenceId, ArrayDeque<Call> queue) {
     gateway
         .loop()
-        .executeNextTurn(
+        .executeNextIteration(
             () ->
                 executeFirstCalls(queue)
                     .onValue(

@@ -4,10 +4,10 @@ import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.StoredRow;
+import io.kindb.runtime.FollowerConfirmed;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.runtime.Witnessed;
 import io.kindb.storage.NonBlockingReader;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,20 +18,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers one {@link ReadBatch}. A result is valid if a majority has followed its leader's term
  * after the read (I6). Besides the leader, that majority consists of the gateway's own replica, or
- * of a <i>witness</i> through which the answers return, or of the followers that answer a round.
+ * of a <i>confirming follower</i> through which the answers return, or of the followers that answer
+ * a round.
  */
 public final class BatchReader {
   private static final int MAX_RESPONSE_BYTES = 256 << 10;
 
-  /** A larger response costs a witness more than a round costs the leader. */
-  private static final int MAX_WITNESSED_BYTES = 4 << 10;
+  /** A larger response costs a confirming follower more than a round costs the leader. */
+  private static final int MAX_FOLLOWER_CONFIRMED_BYTES = 4 << 10;
 
   private record UnconfirmedResult(
       Leadership leadership, List<? extends @Nullable Object> results, int index) {}
 
   private final Promise<ReadBatch.Answers> result = new Promise<>();
   private final int sourceNodeId;
-  private final boolean allowsWitness;
+  private final boolean allowsFollowerConfirmation;
   private final ReadBatch.Answers answers;
   private final List<UnconfirmedResult> unconfirmedResults = new ArrayList<>(0);
   private int pendingCount = 1;
@@ -40,7 +41,7 @@ public final class BatchReader {
 
   private BatchReader(int sourceNodeId, int loopCount, ReadBatch batch) {
     this.sourceNodeId = sourceNodeId;
-    allowsWitness = batch.allowsWitness();
+    allowsFollowerConfirmation = batch.allowsFollowerConfirmation();
     answers =
         new ReadBatch.Answers(
             loopCount,
@@ -126,7 +127,7 @@ public final class BatchReader {
 
   /** Called after the last read. */
   private void confirmResults() {
-    Witnessed.Claim claim = createClaim();
+    FollowerConfirmed.Claim claim = createClaim();
     if (claim != null) {
       result.complete(
           new ReadBatch.Answers(answers.loopCount(), answers.responses(), answers.rows(), claim));
@@ -137,24 +138,28 @@ public final class BatchReader {
   }
 
   /** Returns null unless one follower can confirm all the unconfirmed results. */
-  private Witnessed.@Nullable Claim createClaim() {
-    if (!allowsWitness || unconfirmedResults.isEmpty() || responseBytes > MAX_WITNESSED_BYTES) {
+  private FollowerConfirmed.@Nullable Claim createClaim() {
+    if (!allowsFollowerConfirmation
+        || unconfirmedResults.isEmpty()
+        || responseBytes > MAX_FOLLOWER_CONFIRMED_BYTES) {
       return null;
     }
-    int witnessNodeId = unconfirmedResults.getFirst().leadership.selectWitness(sourceNodeId);
-    if (witnessNodeId == Network.NO_NODE) {
+    int confirmingNodeId =
+        unconfirmedResults.getFirst().leadership.selectConfirmingFollower(sourceNodeId);
+    if (confirmingNodeId == Network.NO_NODE) {
       return null;
     }
     long[] terms = new long[2 * unconfirmedResults.size()];
     for (int index = 0; index < unconfirmedResults.size(); index++) {
       Leadership leadership = unconfirmedResults.get(index).leadership;
-      if (!leadership.isActive() || !leadership.formsMajorityWith(witnessNodeId, leadership.term)) {
+      if (!leadership.isActive()
+          || !leadership.formsMajorityWith(confirmingNodeId, leadership.term)) {
         return null;
       }
       terms[2 * index] = leadership.getPartitionId();
       terms[2 * index + 1] = leadership.term;
     }
-    return new Witnessed.Claim(witnessNodeId, terms);
+    return new FollowerConfirmed.Claim(confirmingNodeId, terms);
   }
 
   /** Delays the answer until the leader is confirmed, and discards the result if it is not. */

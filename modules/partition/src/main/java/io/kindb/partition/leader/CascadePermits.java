@@ -21,16 +21,16 @@ final class CascadePermits {
 
   private static final long RENEWAL_INTERVAL_MILLIS = 500;
 
-  /** The further attempts of a transaction reuse its verdict for this long. */
-  private static final long VERDICT_LIFETIME_MILLIS = 3_000;
+  /** The further attempts of a transaction reuse its admissionResult for this long. */
+  private static final long RESULT_LIFETIME_MILLIS = 3_000;
 
   /** A delete's size estimate, and whether it holds a permit. */
-  record Verdict(CascadeExecutor.Estimate estimate, boolean hasPermit) {}
+  record AdmissionResult(CascadeExecutor.Estimate estimate, boolean hasPermit) {}
 
   private record CheckId(TransactionId age, int estimateFactor) {}
 
   private static final class SizeCheck {
-    final Promise<Verdict> verdict = new Promise<>();
+    final Promise<AdmissionResult> admissionResult = new Promise<>();
     final Promise<Unit> ended = new Promise<>();
     long expiryMillis = Long.MAX_VALUE;
   }
@@ -49,25 +49,27 @@ final class CascadePermits {
   }
 
   /**
-   * Yields the verdict for the transaction {@code age}. A large cascade takes a free permit at
-   * once, so that its commit is not sent again.
+   * Yields the admissionResult for the transaction {@code age}. A large cascade takes a free permit
+   * at once, so that its commit is not sent again.
    */
-  Promise<Verdict> requestVerdict(
+  Promise<AdmissionResult> requestAdmission(
       TransactionId age,
       int estimateFactor,
       Supplier<Promise<CascadeExecutor.Estimate>> estimator) {
     var checkId = new CheckId(age, estimateFactor);
     SizeCheck earlier = checksById.get(checkId);
     if (earlier != null) {
-      return earlier.verdict;
+      return earlier.admissionResult;
     }
     var check = new SizeCheck();
     Promise<CascadeExecutor.Estimate> estimate = estimator.get();
     checksById.put(checkId, check);
-    estimate.then(result -> decideVerdict(age, result, check.ended)).forwardTo(check.verdict);
-    check.verdict.onValue(
-        _ -> check.expiryMillis = loop.getMonotonicMillis() + VERDICT_LIFETIME_MILLIS);
-    return check.verdict;
+    estimate
+        .then(result -> decideAdmission(age, result, check.ended))
+        .forwardTo(check.admissionResult);
+    check.admissionResult.onValue(
+        _ -> check.expiryMillis = loop.getMonotonicMillis() + RESULT_LIFETIME_MILLIS);
+    return check.admissionResult;
   }
 
   /** Keeps the permit of {@code age} at least until {@code ended}, or the end of the leadership. */
@@ -76,7 +78,9 @@ final class CascadePermits {
     endChecks((checkId, _) -> checkId.age.equals(age));
   }
 
-  /** Returns whether a verdict, vote or root of this leader holds the permit of {@code age}. */
+  /**
+   * Returns whether a admissionResult, vote or root of this leader holds the permit of {@code age}.
+   */
   boolean holdsPermit(TransactionId age) {
     return referenceCountsByAge.containsKey(age);
   }
@@ -110,10 +114,10 @@ final class CascadePermits {
             });
   }
 
-  private Promise<Verdict> decideVerdict(
+  private Promise<AdmissionResult> decideAdmission(
       TransactionId age, CascadeExecutor.Estimate estimate, Promise<Unit> ended) {
     if (!estimate.needsPermit()) {
-      return Promise.of(new Verdict(estimate, /* hasPermit= */ false));
+      return Promise.of(new AdmissionResult(estimate, /* hasPermit= */ false));
     }
     return executor
         .updatePermit(age, partitionId, Action.ACQUIRE)
@@ -124,7 +128,7 @@ final class CascadePermits {
               } else {
                 releaseIfUnreferenced(age);
               }
-              return new Verdict(estimate, granted);
+              return new AdmissionResult(estimate, granted);
             });
   }
 

@@ -29,8 +29,8 @@ record GuardedLoop(EventLoop loop, Consumer<RuntimeException> failureHandler) im
   }
 
   @Override
-  public void executeAtEndOfTurn(Runnable task) {
-    loop.executeAtEndOfTurn(() -> runGuarded(task));
+  public void executeAtEndOfIteration(Runnable task) {
+    loop.executeAtEndOfIteration(() -> runGuarded(task));
   }
 
   @Override
@@ -39,8 +39,8 @@ record GuardedLoop(EventLoop loop, Consumer<RuntimeException> failureHandler) im
   }
 
   @Override
-  public void executeNextTurn(Runnable task) {
-    loop.executeNextTurn(() -> runGuarded(task));
+  public void executeNextIteration(Runnable task) {
+    loop.executeNextIteration(() -> runGuarded(task));
   }
 
   @Override

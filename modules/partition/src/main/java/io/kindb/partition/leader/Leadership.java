@@ -75,7 +75,7 @@ final class Leadership {
 
   /**
    * Includes the changes that are proposed, so that a request is tested in log order. Only {@link
-   * FenceKeeper} assigns it.
+   * CatalogFence} assigns it.
    */
   Fence fence;
 
@@ -255,8 +255,8 @@ final class Leadership {
     return replica.formsMajorityWith(nodeId, term);
   }
 
-  int selectWitness(int readerNodeId) {
-    return replica.selectWitness(readerNodeId);
+  int selectConfirmingFollower(int readerNodeId) {
+    return replica.selectConfirmingFollower(readerNodeId);
   }
 
   PartitionResponse createNotLeader() {

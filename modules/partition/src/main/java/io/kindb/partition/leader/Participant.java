@@ -68,7 +68,7 @@ final class Participant {
 
   Participant(
       Leadership leadership,
-      FenceKeeper fence,
+      CatalogFence fence,
       TombstoneTracker tombstones,
       OutcomeSweeper sweeper) {
     this.leadership = leadership;

@@ -36,7 +36,7 @@ public final class PartitionLeader {
   private static final int MAX_POINT_DELETE_COUNT = 200;
 
   private final Leadership leadership;
-  private final FenceKeeper fence;
+  private final CatalogFence fence;
   private final ReadHandler reads;
   private final RowLockHandler rowLocks;
   private final TombstoneTracker tombstones;
@@ -59,7 +59,7 @@ public final class PartitionLeader {
   public PartitionLeader(
       LoopContext context, Replica replica, PartitionState state, Runnable failureHandler) {
     leadership = new Leadership(context, replica, state, failureHandler);
-    fence = new FenceKeeper(leadership);
+    fence = new CatalogFence(leadership);
     reads = new ReadHandler(leadership, fence);
     rowLocks = new RowLockHandler(leadership, fence);
     var cleanup = new CleanupWriter(leadership);

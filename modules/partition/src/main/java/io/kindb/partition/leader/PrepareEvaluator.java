@@ -7,7 +7,7 @@ import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.leader.CascadeExecutor.Estimate;
-import io.kindb.partition.leader.CascadePermits.Verdict;
+import io.kindb.partition.leader.CascadePermits.AdmissionResult;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.CascadeAddress;
@@ -46,10 +46,10 @@ final class PrepareEvaluator {
   private static final int MAX_BULK_CONDITION_COUNT = 1_024;
 
   private final Leadership leadership;
-  private final FenceKeeper fence;
+  private final CatalogFence fence;
   private final RowPatcher patcher = new RowPatcher();
 
-  PrepareEvaluator(Leadership leadership, FenceKeeper fence) {
+  PrepareEvaluator(Leadership leadership, CatalogFence fence) {
     this.leadership = leadership;
     this.fence = fence;
   }
@@ -140,20 +140,21 @@ final class PrepareEvaluator {
       return AbortReason.CASCADE_BACKLOG;
     }
     boolean needsReserve = !context.tombstoneBudget().admitsRoots(roots.width(), () -> true);
-    Promise<Verdict> verdict = requestVerdict(request, tombstones, roots.size(), needsReserve);
-    if (!verdict.isDone()) {
-      pending.suspendEvaluation(verdict.map(_ -> Unit.VALUE));
+    Promise<AdmissionResult> admissionResult =
+        requestAdmission(request, tombstones, roots.size(), needsReserve);
+    if (!admissionResult.isDone()) {
+      pending.suspendEvaluation(admissionResult.map(_ -> Unit.VALUE));
       return AbortReason.CASCADE_BACKLOG;
     }
     CascadeAdmission admission = context.cascadeAdmission();
-    if (verdict.getValue().hasPermit()) {
+    if (admissionResult.getValue().hasPermit()) {
       tombstones.replaceAll(
           tombstone -> tombstone.depth() == 0 ? tombstone.withPermitAge(request.age()) : tombstone);
       leadership.cascadePermits.holdPermit(request.age(), pending.awaitRelease());
       admission.admitWithPermit(request.id(), roots, leadership::isActive, pending.awaitRelease());
       return null;
     }
-    Estimate estimate = verdict.getValue().estimate();
+    Estimate estimate = admissionResult.getValue().estimate();
     if (estimate.needsPermit()) {
       return AbortReason.CASCADE_PERMIT_REQUIRED;
     }
@@ -169,7 +170,7 @@ final class PrepareEvaluator {
         : AbortReason.CASCADE_BACKLOG;
   }
 
-  private Promise<Verdict> requestVerdict(
+  private Promise<AdmissionResult> requestAdmission(
       PartitionRequest.Prepare request,
       List<Tombstone> tombstones,
       CascadeAdmission.Size size,
@@ -177,14 +178,14 @@ final class PrepareEvaluator {
     LoopContext context = leadership.context;
     if (size == CascadeAdmission.Size.SMALL
         || context.runtime().getClusterVersion().getActive() < CascadePermits.MIN_CLUSTER_VERSION) {
-      return Promise.of(new Verdict(Estimate.NONE, /* hasPermit= */ false));
+      return Promise.of(new AdmissionResult(Estimate.NONE, /* hasPermit= */ false));
     }
     if (request.hasCascadePermit()) {
-      return Promise.of(new Verdict(Estimate.NONE, /* hasPermit= */ true));
+      return Promise.of(new AdmissionResult(Estimate.NONE, /* hasPermit= */ true));
     }
     // One row is no sample of other partitions. A gateway that is still at version 3 sends 0.
     int partitionCount = tombstones.size() > 1 ? Math.max(1, request.estimateFactor()) : 1;
-    return leadership.cascadePermits.requestVerdict(
+    return leadership.cascadePermits.requestAdmission(
         request.age(),
         partitionCount,
         () -> context.cascadeExecutor().estimateCascade(tombstones, partitionCount, needsReserve));

@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadHandler {
   private final Leadership leadership;
-  private final FenceKeeper fence;
+  private final CatalogFence fence;
   private final Predicate<byte[]> hasTombstone;
 
-  ReadHandler(Leadership leadership, FenceKeeper fence) {
+  ReadHandler(Leadership leadership, CatalogFence fence) {
     this.leadership = leadership;
     this.fence = fence;
     hasTombstone = key -> leadership.state.findTombstone(key) != null;
@@ -101,7 +101,7 @@ final class ReadHandler {
     if (request.time() instanceof ReadTime.CloseBarrier close) {
       leadership.context.runtime().getClock().observeTimestamp(close.timestamp());
       return leadership.barriers.closeBarrier(close.id())
-          ? new ReadTime.Snapshot(close.timestamp(), ReadTime.Snapshot.CERTAIN)
+          ? new ReadTime.Snapshot(close.timestamp(), ReadTime.Snapshot.NO_UNCERTAINTY)
           : null;
     }
     if (request.time() instanceof ReadTime.OpenBarrier open) {
@@ -126,7 +126,7 @@ final class ReadHandler {
         leadership.storage.openReader(),
         null,
         request.timestamp(),
-        ReadTime.Snapshot.CERTAIN,
+        ReadTime.Snapshot.NO_UNCERTAINTY,
         false,
         view -> pinView(request, view));
   }

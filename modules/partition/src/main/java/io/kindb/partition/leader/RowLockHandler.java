@@ -56,14 +56,14 @@ final class RowLockHandler {
   private static final int MAX_UNREFUSED_CLAIM_COUNT = 2_048;
 
   private final Leadership leadership;
-  private final FenceKeeper fence;
+  private final CatalogFence fence;
   private final RowLockTable table;
   private final NewestRows rows;
 
   /** Completes when no later leader can adopt the locks that this one has adopted. */
   private final Promise<Unit> handoverConsumed = new Promise<>();
 
-  RowLockHandler(Leadership leadership, FenceKeeper fence) {
+  RowLockHandler(Leadership leadership, CatalogFence fence) {
     this.leadership = leadership;
     this.fence = fence;
     table = leadership.rowLocks;

@@ -9,7 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Delays commits between the two rounds of a certain snapshot, so that the snapshot is the state at
+ * Delays commits between the two rounds of a global snapshot, so that the snapshot is the state at
  * one instant, the end of its first round, whatever the clocks show (I6).
  *
  * <p>A commit that arrives after that instant waits for the second round, which raises the clock,

@@ -51,7 +51,7 @@ final class StepBatch {
   private record Failure(RowStep step, RuntimeException exception) {}
 
   private final Leadership leadership;
-  private final FenceKeeper fence;
+  private final CatalogFence fence;
   private final TombstoneTracker tombstones;
   private final ProposedRows nulledRows;
   private final List<RowStep> steps;
@@ -72,7 +72,7 @@ final class StepBatch {
    */
   StepBatch(
       Leadership leadership,
-      FenceKeeper fence,
+      CatalogFence fence,
       TombstoneTracker tombstones,
       ProposedRows nulledRows,
       List<RowStep> steps,

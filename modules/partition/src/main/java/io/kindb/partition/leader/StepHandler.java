@@ -30,7 +30,7 @@ final class StepHandler {
   private record QueueId(TransactionId cascadeId, long catalogVersion, int depth) {}
 
   private final Leadership leadership;
-  private final FenceKeeper fence;
+  private final CatalogFence fence;
   private final RowLockHandler rowLocks;
   private final TombstoneTracker tombstones;
   private final CleanupWriter cleanup;
@@ -47,7 +47,7 @@ final class StepHandler {
 
   StepHandler(
       Leadership leadership,
-      FenceKeeper fence,
+      CatalogFence fence,
       RowLockHandler rowLocks,
       TombstoneTracker tombstones,
       CleanupWriter cleanup) {

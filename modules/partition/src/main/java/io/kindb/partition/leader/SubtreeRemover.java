@@ -29,7 +29,7 @@ final class SubtreeRemover {
   private static final long BARRIER_TIMEOUT_MILLIS = 5_000;
 
   private final Leadership leadership;
-  private final FenceKeeper fence;
+  private final CatalogFence fence;
   private final CleanupWriter cleanup;
   private final Supplier<Promise<Unit>> transactionBarrier;
   private final int minRowCount;
@@ -39,7 +39,7 @@ final class SubtreeRemover {
    */
   SubtreeRemover(
       Leadership leadership,
-      FenceKeeper fence,
+      CatalogFence fence,
       CleanupWriter cleanup,
       Supplier<Promise<Unit>> transactionBarrier) {
     this.leadership = leadership;

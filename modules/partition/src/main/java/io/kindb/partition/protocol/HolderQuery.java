@@ -1,7 +1,7 @@
 package io.kindb.partition.protocol;
 
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;
 
 /** Asks one event loop of a gateway which of its transactions {@code ids} are still running. */

@@ -3,8 +3,8 @@ package io.kindb.partition.protocol;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowProjection;
 import io.kindb.partition.protocol.PartitionResponse.Page;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the first keys of one range in all the partitions that one event loop is presumed to lead,
  * and yields them merged. It is a {@link ReadBatch} in short form, with the same rules, except that
- * a scan at a certain snapshot briefly waits for prepared writes.
+ * a scan at a global snapshot briefly waits for prepared writes.
  *
  * @param scan the request for each partition, apart from the partition id in its keys
  * @param limit the most keys in the answer
@@ -36,9 +36,9 @@ public record MergedScan(
 
   private record Item(byte[] key, byte @Nullable [] value) {}
 
-  public boolean isCertain() {
+  public boolean hasNoUncertaintyInterval() {
     return scan.time() instanceof ReadTime.Snapshot time
-        && time.observedClock() == ReadTime.Snapshot.CERTAIN;
+        && time.observedClock() == ReadTime.Snapshot.NO_UNCERTAINTY;
   }
 
   public ReadBatch createBatch() {
@@ -48,7 +48,7 @@ public record MergedScan(
       items.add(
           new ReadBatch.Item(partitionId, followedTerms[index], scan.withPartition(partitionId)));
     }
-    return new ReadBatch(items, List.of(), /* allowsWitness= */ false);
+    return new ReadBatch(items, List.of(), /* allowsFollowerConfirmation= */ false);
   }
 
   /** Returns the page of the answer, given the {@code responses} to {@link #createBatch}. */

@@ -1,9 +1,9 @@
 package io.kindb.partition.protocol;
 
-import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.FollowerConfirmed;
 import io.kindb.runtime.Relayable;
 import io.kindb.runtime.Service;
-import io.kindb.runtime.Witnessed;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  * Small reads of the partitions that one event loop is presumed to lead. A batch waits for no
  * writer and follows no redirect: a read that needs either gets no answer, and is sent again alone.
  *
- * @param allowsWitness whether the answers may return through a follower that confirms the leader
+ * @param allowsFollowerConfirmation whether the answers may return through a follower that confirms
+ *     the leader
  */
-public record ReadBatch(List<Item> items, List<RowRead> rowReads, boolean allowsWitness)
+public record ReadBatch(
+    List<Item> items, List<RowRead> rowReads, boolean allowsFollowerConfirmation)
     implements Relayable {
   /** The service that carries batches. Its shard is the id of one of the partitions. */
   public static final Service<ReadBatch, Answers> SERVICE =
@@ -48,14 +50,15 @@ public record ReadBatch(List<Item> items, List<RowRead> rowReads, boolean allows
    * The results in the order of the items and of the row reads, with null for no answer.
    *
    * @param loopCount the node's event loops, by which the sender groups its next reads
-   * @param claim the terms that a witness must follow for the results to be valid (I6), or null
+   * @param claim the terms that a confirming follower must follow for the results to be valid (I6),
+   *     or null
    */
   public record Answers(
       int loopCount,
       List<@Nullable PartitionResponse> responses,
       List<@Nullable StoredRow> rows,
       @Nullable Claim claim)
-      implements Witnessed {
+      implements FollowerConfirmed {
     public Answers(
         int loopCount,
         List<@Nullable PartitionResponse> responses,

@@ -19,12 +19,12 @@ public sealed interface ReadTime {
    * most {@code observedClock} may precede the statement, and is answered with {@code Uncertain}.
    *
    * @param observedClock the value from this partition's first response to the statement; 0 if
-   *     there was none; or {@link #CERTAIN}
+   *     there was none; or {@link #NO_UNCERTAINTY}
    */
   @Tag(2)
   record Snapshot(long timestamp, long observedClock) implements ReadTime {
     /** The timestamp follows every commit that the reader must see, so no version is uncertain. */
-    public static final long CERTAIN = 1;
+    public static final long NO_UNCERTAINTY = 1;
   }
 
   /** A view from {@code Pin}. It is read from the node that pinned it, leader or not. */
@@ -33,7 +33,7 @@ public sealed interface ReadTime {
 
   /**
    * As {@link Latest}, and delays commits until {@link CloseBarrier}, for at most {@code
-   * timeoutMillis}. It is the first round of a certain snapshot.
+   * timeoutMillis}. It is the first round of a global snapshot.
    *
    * @param recordsTombstones whether the snapshot will be pinned with its tombstones
    */

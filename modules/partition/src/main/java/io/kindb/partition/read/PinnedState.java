@@ -80,7 +80,8 @@ public final class PinnedState implements ChangeSource {
       return tombstones.readPage(scan, storage, changes);
     }
     var view =
-        new SnapshotView(storage, this, NO_PENDING_WRITES, timestamp, ReadTime.Snapshot.CERTAIN);
+        new SnapshotView(
+            storage, this, NO_PENDING_WRITES, timestamp, ReadTime.Snapshot.NO_UNCERTAINTY);
     PartitionResponse response = view.answerRead(request, _ -> false);
     return view.getOutcome() == SnapshotView.Outcome.VALID
         ? response

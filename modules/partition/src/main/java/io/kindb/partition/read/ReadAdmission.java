@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Counts the reads that wait for the disk on one event loop in the memory budget, and refuses those
  * that do not fit. Their senders do not bound them: a read stays queued after its call has timed
- * out, and is sent again. See journal/memory-budget.md.
+ * out, and is sent again. See journal/design/memory-budget.md.
  *
  * <p>Lookups, scans and pinned reads have a reservation each, so no kind can exclude another.
  */

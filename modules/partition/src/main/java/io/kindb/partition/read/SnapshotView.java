@@ -340,7 +340,7 @@ public final class SnapshotView {
    */
   private boolean isInsertedLater(byte[] value) {
     long version = getVersion(value);
-    if (version > timestamp && observedClock != ReadTime.Snapshot.CERTAIN) {
+    if (version > timestamp && observedClock != ReadTime.Snapshot.NO_UNCERTAINTY) {
       long voteTimestamp = history.findInsertVote(version);
       if (voteTimestamp == InsertVotes.UNKNOWN) {
         incomplete = true;

@@ -6,7 +6,7 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Codec;
-import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,7 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Codec;
-import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.codec.RecordCodec;
 import io.kindb.storage.StorageReader;
 import io.kindb.storage.StorageSession;
 import java.util.Collection;

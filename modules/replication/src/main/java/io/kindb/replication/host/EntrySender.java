@@ -11,7 +11,7 @@ import io.kindb.replication.raft.RaftMessage;
 import io.kindb.replication.store.GroupJournal;
 import io.kindb.replication.wal.WriteAheadLog;
 import io.kindb.runtime.EventLoop;
-import io.kindb.runtime.ExpectedFailure;
+import io.kindb.runtime.OperationalFailure;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
@@ -68,7 +68,7 @@ final class EntrySender {
         .then(_ -> sendLoads(destination, loads))
         .onComplete(
             (_, failure) -> {
-              if (failure != null && !(failure instanceof ExpectedFailure)) {
+              if (failure != null && !(failure instanceof OperationalFailure)) {
                 node.reportFailure(failure);
               }
               loads.forEach(load -> load.finish(/* isDelivered= */ failure == null));

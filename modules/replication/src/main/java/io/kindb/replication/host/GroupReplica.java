@@ -137,12 +137,13 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   }
 
   @Override
-  public int selectWitness(int readerNodeId) {
+  public int selectConfirmingFollower(int readerNodeId) {
     return servingLeader == null
         ? Network.NO_NODE
         : servingLeader
             .getConfirmer()
-            .selectWitness(nodeId -> services.links.getWitnessCost(nodeId, readerNodeId));
+            .selectConfirmingFollower(
+                nodeId -> services.links.getConfirmationCost(nodeId, readerNodeId));
   }
 
   @Override

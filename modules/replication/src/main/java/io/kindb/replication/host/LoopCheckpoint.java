@@ -15,7 +15,7 @@ final class LoopCheckpoint {
   /** {@code oldestNeededPosition} is that of the oldest entry that some follower may still need. */
   record Result(long oldestNeededPosition, List<SnapshotFile> obsoleteFiles) {}
 
-  private static final int IMAGES_PER_TURN = 2;
+  private static final int IMAGES_PER_ITERATION = 2;
 
   // An image includes the uncommitted entries. Copying very large ones would stall the loop, so the
   // checkpoint waits for them to commit, unless that takes so long that the WAL must be released.
@@ -49,7 +49,7 @@ final class LoopCheckpoint {
     if (services.isStopped) {
       return;
     }
-    for (int savedCount = 0; savedCount < IMAGES_PER_TURN && !remainingSlots.isEmpty(); ) {
+    for (int savedCount = 0; savedCount < IMAGES_PER_ITERATION && !remainingSlots.isEmpty(); ) {
       GroupReplica replica = remainingSlots.getFirst().getReplica();
       if (replica != null
           && hasLargeUncommittedLog(replica.getLog())
@@ -63,7 +63,7 @@ final class LoopCheckpoint {
       }
     }
     if (!remainingSlots.isEmpty()) {
-      services.loop.executeNextTurn(this::saveSomeSlots);
+      services.loop.executeNextIteration(this::saveSomeSlots);
     } else {
       services.session.submit();
       result.complete(new Result(oldestNeededPosition, obsoleteFiles));

@@ -26,7 +26,7 @@ final class ReplicaScheduler {
 
   ReplicaScheduler(EventLoop loop, ReplicationOptions options) {
     long tickMillis = options.heartbeatIntervalMillis() / 2;
-    flushQueue = new WorkQueue(1, loop::executeAtEndOfTurn, GroupReplica::flush);
+    flushQueue = new WorkQueue(1, loop::executeAtEndOfIteration, GroupReplica::flush);
     tickQueue = new WorkQueue(2, task -> loop.schedule(tickMillis, task), GroupReplica::tick);
     overdueQueue =
         new WorkQueue(

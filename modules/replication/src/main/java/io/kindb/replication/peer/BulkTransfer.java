@@ -2,10 +2,10 @@ package io.kindb.replication.peer;
 
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Detects that this node works, but badly. A slow link has two ends, so a node blames itself only
  * if most of its links are slow, and load does not explain that: neither end has stalled, and the
- * peer's other links are fast. See journal/gray-failures.md.
+ * peer's other links are fast. See journal/design/gray-failures.md.
  */
 final class HealthMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);

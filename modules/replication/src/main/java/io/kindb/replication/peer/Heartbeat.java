@@ -2,8 +2,8 @@ package io.kindb.replication.peer;
 
 import io.kindb.replication.NodeHealth;
 import io.kindb.runtime.Deferrable;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Topic;
+import io.kindb.runtime.codec.RecordCodec;
 
 /**
  * One node's periodic statement to a peer.

@@ -125,7 +125,7 @@ public final class PeerLinks {
    * Prefers a peer that is healthy and has not been slow lately, then the one that is expected to
    * pass a message to {@code readerNodeId} soonest.
    */
-  public long getWitnessCost(int nodeId, int readerNodeId) {
+  public long getConfirmationCost(int nodeId, int readerNodeId) {
     PeerLink link = liveLinks.get(nodeId);
     if (link == null) {
       return Long.MAX_VALUE;
@@ -199,7 +199,7 @@ public final class PeerLinks {
     if (!link.isFlushRequested) {
       link.isFlushRequested = true;
       if (linksToFlush.isEmpty()) {
-        loop.executeAtEndOfTurn(flushTask);
+        loop.executeAtEndOfIteration(flushTask);
       }
       linksToFlush.add(link);
     }

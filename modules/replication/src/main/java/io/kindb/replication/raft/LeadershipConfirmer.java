@@ -40,12 +40,12 @@ public final class LeadershipConfirmer {
   }
 
   /** Returns the cheapest peer that forms a majority with the leader, or {@code NO_NODE}. */
-  public int selectWitness(IntToLongFunction costByNodeId) {
-    MemberProgress witness =
+  public int selectConfirmingFollower(IntToLongFunction costByNodeId) {
+    MemberProgress follower =
         members.getRequiredPeerCount() == 1
             ? members.findCheapestPeer(MemberProgress::isFollowing, costByNodeId)
             : null;
-    return witness == null ? Network.NO_NODE : witness.nodeId;
+    return follower == null ? Network.NO_NODE : follower.nodeId;
   }
 
   public long getConfirmedRound() {

@@ -3,8 +3,8 @@ package io.kindb.replication.raft;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Codec;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Tag;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
 

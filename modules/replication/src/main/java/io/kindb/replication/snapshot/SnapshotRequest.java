@@ -1,10 +1,10 @@
 package io.kindb.replication.snapshot;
 
 import io.kindb.replication.raft.EntryId;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
+import io.kindb.runtime.codec.RecordCodec;
 
 /** The steps of one transfer, in order. The response is false if the transfer is not to go on. */
 public sealed interface SnapshotRequest {

@@ -10,7 +10,7 @@ import io.kindb.replication.snapshot.SnapshotRequest.Finish;
 import io.kindb.replication.snapshot.SnapshotRequest.Offer;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
-import io.kindb.runtime.ExpectedFailure;
+import io.kindb.runtime.OperationalFailure;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.WorkClass;
 import io.kindb.storage.StorageSession;
@@ -80,7 +80,7 @@ public final class SnapshotSender {
   }
 
   private void finishTransfer(Transfer transfer, @Nullable RuntimeException failure) {
-    if (failure instanceof ExpectedFailure) {
+    if (failure instanceof OperationalFailure) {
       LOGGER.debug("snapshot of groupId={}: {}", transfer.source.getGroupId(), failure.toString());
     } else if (failure != null) {
       throw failure;

@@ -7,7 +7,7 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.Disk;
-import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.codec.RecordCodec;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a record with a format version before it and a checksum after it. */

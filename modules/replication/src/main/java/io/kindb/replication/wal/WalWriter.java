@@ -93,7 +93,7 @@ public final class WalWriter {
   private void scheduleSync() {
     if (!isSyncScheduled) {
       isSyncScheduled = true;
-      loop.executeAtEndOfTurn(this::startSync);
+      loop.executeAtEndOfIteration(this::startSync);
     }
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A sync costs as much CPU as dozens of records. The more records a frame held, the longer the
  * next one therefore collects, up to a limit. A lone client is never delayed. See
- * journal/wal-group-commit.md.
+ * journal/design/wal-group-commit.md.
  */
 public final class WriteAheadLog implements AutoCloseable {
   /** Receives the records that recovery finds, in order. */

@@ -2,9 +2,9 @@ package io.kindb.replication.benchmark;
 
 import io.kindb.replication.Replica;
 import io.kindb.replication.ReplicaHost;
-import io.kindb.replication.ReplicationNode;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.StateMachine;
+import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;

@@ -28,7 +28,7 @@ import java.util.function.IntFunction;
 
 /**
  * Generates one class for each record and sealed interface, as a nestmate of that type. Every call
- * site in it has one target, as in a handwritten codec. See journal/transport.md.
+ * site in it has one target, as in a handwritten codec. See journal/design/transport.md.
  */
 final class CodecGenerator {
   record Alternative(int tag, Class<?> type, Layout layout) {}

@@ -1,2 +1,2 @@
-/** The implementation of {@link io.kindb.runtime.RecordCodec}. */
+/** The implementation of {@link io.kindb.runtime.codec.RecordCodec}. */
 package io.kindb.runtime.codec;

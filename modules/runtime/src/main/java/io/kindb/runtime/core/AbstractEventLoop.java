@@ -9,13 +9,13 @@ import java.util.random.RandomGenerator;
 
 /**
  * The order of work within a turn. A runtime delivers I/O and timers, then calls {@link
- * #finishTurn}, which runs queued tasks, then end-of-turn tasks, then flushes messages, and last
- * runs the tasks that follow the flush.
+ * #finishIteration}, which runs queued tasks, then end-of-turn tasks, then flushes messages, and
+ * last runs the tasks that follow the flush.
  *
  * <p>The number of tasks per turn is limited, so tasks that queue further tasks cannot starve I/O.
  */
 public abstract class AbstractEventLoop implements EventLoop {
-  private static final int MAX_ROUNDS_PER_TURN = 8;
+  private static final int MAX_ROUNDS_PER_ITERATION = 8;
   private static final int MAX_TASKS_PER_ROUND = 8192;
 
   private final int index;
@@ -25,8 +25,8 @@ public abstract class AbstractEventLoop implements EventLoop {
   private final WorkScheduler scheduler = new WorkScheduler(this, this::chargeCost);
   private final DefectLog defectLog = new DefectLog();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-  private final ArrayDeque<Runnable> endOfTurnTasks = new ArrayDeque<>();
-  private final ArrayDeque<Runnable> nextTurnTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> endOfIterationTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> nextIterationTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> flushTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> afterFlushTasks = new ArrayDeque<>();
 
@@ -37,8 +37,10 @@ public abstract class AbstractEventLoop implements EventLoop {
     this.messenger = new LoopMessenger(this, context);
   }
 
-  /** Ensures that {@link #finishTurn} is called soon. Called on this loop when work is queued. */
-  protected abstract void requestTurn();
+  /**
+   * Ensures that {@link #finishIteration} is called soon. Called on this loop when work is queued.
+   */
+  protected abstract void requestIteration();
 
   /** Lets the time pass that a task of {@code cost} takes, unless time passes by itself. */
   protected void chargeCost(int cost) {}
@@ -78,52 +80,52 @@ public abstract class AbstractEventLoop implements EventLoop {
   }
 
   @Override
-  public final void executeAtEndOfTurn(Runnable task) {
-    endOfTurnTasks.add(task);
-    requestTurn();
+  public final void executeAtEndOfIteration(Runnable task) {
+    endOfIterationTasks.add(task);
+    requestIteration();
   }
 
   @Override
   public final void executeAfterFlush(Runnable task) {
     afterFlushTasks.add(task);
-    requestTurn();
+    requestIteration();
   }
 
   @Override
-  public final void executeNextTurn(Runnable task) {
-    nextTurnTasks.add(task);
-    requestTurn();
+  public final void executeNextIteration(Runnable task) {
+    nextIterationTasks.add(task);
+    requestIteration();
   }
 
   /** Like {@link #execute}, for callers that are on this loop. */
   protected final void executeLocally(Runnable task) {
     tasks.add(task);
-    requestTurn();
+    requestIteration();
   }
 
   final void executeAtFlush(Runnable task) {
     flushTasks.add(task);
-    requestTurn();
+    requestIteration();
   }
 
   protected final boolean hasQueuedWork() {
     return !(tasks.isEmpty()
-        && endOfTurnTasks.isEmpty()
-        && nextTurnTasks.isEmpty()
+        && endOfIterationTasks.isEmpty()
+        && nextIterationTasks.isEmpty()
         && flushTasks.isEmpty()
         && afterFlushTasks.isEmpty());
   }
 
-  protected final void finishTurn() {
+  protected final void finishIteration() {
     int round = 0;
     do {
       runTasks(tasks, MAX_TASKS_PER_ROUND);
-      runTasks(endOfTurnTasks, Integer.MAX_VALUE);
-    } while (!tasks.isEmpty() && ++round < MAX_ROUNDS_PER_TURN);
+      runTasks(endOfIterationTasks, Integer.MAX_VALUE);
+    } while (!tasks.isEmpty() && ++round < MAX_ROUNDS_PER_ITERATION);
     runTasks(flushTasks, Integer.MAX_VALUE);
     runTasks(afterFlushTasks, Integer.MAX_VALUE);
-    while (!nextTurnTasks.isEmpty()) {
-      tasks.add(nextTurnTasks.remove());
+    while (!nextIterationTasks.isEmpty()) {
+      tasks.add(nextIterationTasks.remove());
     }
   }
 

@@ -2,8 +2,8 @@ package io.kindb.runtime.core;
 
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.HandlerException;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.codec.RecordCodec;
 
 /**
  * Why a call has no response.

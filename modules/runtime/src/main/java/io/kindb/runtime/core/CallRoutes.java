@@ -4,8 +4,8 @@ import static io.kindb.runtime.Network.NO_NODE;
 
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.codec.RecordCodec;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Detects the nodes that one loop cannot call directly, and finds a relay that reaches them.
  * One-way messages are never relayed, so the failure detector still sees the direct link. See
- * journal/gray-failures.md.
+ * journal/design/gray-failures.md.
  *
  * <p>A route is <i>checked</i> when calls on it stay unanswered, and while it is relayed. A check
  * pings directly, then through the current relay, then through another node, and takes the first of

@@ -102,7 +102,7 @@ final class CallSender {
 
   private void sendDirectly(OutgoingEnvelope<?> request, Connection connection) {
     if (!connection.append(request)) {
-      loop.executeNextTurn(
+      loop.executeNextIteration(
           () ->
               pendingCalls.failCall(
                   request.replyTag(), CallFailure.inTransport("the send buffer is full")));

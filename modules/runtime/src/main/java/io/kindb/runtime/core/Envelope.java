@@ -2,8 +2,8 @@ package io.kindb.runtime.core;
 
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.Codec;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Tag;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.Objects;
 
 /**

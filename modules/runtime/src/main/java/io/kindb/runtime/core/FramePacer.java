@@ -6,7 +6,8 @@ import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when the frames of one loop leave. See journal/packets.md and journal/overlay.md.
+ * Decides when the frames of one loop leave. See journal/design/packets.md and
+ * journal/design/overlay.md.
  *
  * <p>With few peers, or few messages and short queues, a frame leaves at the end of its turn.
  * Otherwise nearly every message would be a packet, and the loop <i>paces</i>. A frame then has a

@@ -7,16 +7,16 @@ import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.Deferrable;
-import io.kindb.runtime.ExpectedFailure;
+import io.kindb.runtime.FollowerConfirmed;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
+import io.kindb.runtime.OperationalFailure;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Topic;
 import io.kindb.runtime.UnknownFormatException;
 import io.kindb.runtime.UnreachableException;
-import io.kindb.runtime.Witnessed;
 import io.kindb.runtime.core.Envelope.Kind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Sends and dispatches the messages of one loop.
  *
  * <p>A message for a shard of another loop is handed to that loop undecoded. A response is handed
- * back, and returns by the way that its request came, or through its {@linkplain Witnessed
- * witness}.
+ * back, and returns by the way that its request came, or through its {@linkplain FollowerConfirmed
+ * confirming follower}.
  */
 public final class LoopMessenger implements Messenger {
   private record Subscription<M>(Topic<M> topic, MessageHandler<M> handler) {}
@@ -127,7 +127,7 @@ public final class LoopMessenger implements Messenger {
         (value, failure) -> {
           target.reportDefect(service, failure);
           checkInvariant(
-              Witnessed.findClaim(value) == null,
+              FollowerConfirmed.findClaim(value) == null,
               "a local call to serviceId=%d got a claim",
               service.id());
           target.handOffQueue.addTask(
@@ -328,7 +328,7 @@ public final class LoopMessenger implements Messenger {
   }
 
   private void reportDefect(Service<?, ?> service, @Nullable RuntimeException failure) {
-    if (failure != null && !(failure instanceof ExpectedFailure)) {
+    if (failure != null && !(failure instanceof OperationalFailure)) {
       loop.reportDefect("the handler of serviceId=" + service.id(), failure);
     }
   }
@@ -338,9 +338,9 @@ public final class LoopMessenger implements Messenger {
   }
 
   private void sendReply(LoopMessenger origin, ReplyPath path, OutgoingEnvelope<?> reply) {
-    Witnessed.Claim claim = Witnessed.findClaim(reply.payload());
+    FollowerConfirmed.Claim claim = FollowerConfirmed.findClaim(reply.payload());
     if (claim != null) {
-      callSender.getRelays().sendThroughWitness(reply, path.getPeerNodeId(), claim);
+      callSender.getRelays().sendThroughFollower(reply, path.getPeerNodeId(), claim);
     } else if (origin.equals(this)) {
       path.sendReply(reply);
     } else {

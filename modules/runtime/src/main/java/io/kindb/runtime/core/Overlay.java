@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the relays of one loop's {@link Relayable} calls. See journal/overlay.md.
+ * Chooses the relays of one loop's {@link Relayable} calls. See journal/design/overlay.md.
  *
  * <p>A node has about twelve replication peers in a cluster of any size. While frames are costly, a
  * message to any other node passes through a peer of both, or else through two relays. All messages

@@ -1,9 +1,9 @@
 package io.kindb.runtime.core;
 
 import io.kindb.runtime.Deferrable;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Tag;
 import io.kindb.runtime.Topic;
+import io.kindb.runtime.codec.RecordCodec;
 import org.jspecify.annotations.Nullable;
 
 /**

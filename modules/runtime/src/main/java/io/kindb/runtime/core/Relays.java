@@ -4,15 +4,15 @@ import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.FollowerConfirmed;
 import io.kindb.runtime.Network;
-import io.kindb.runtime.Witnessed;
 import io.kindb.runtime.core.RelayedEnvelope.Route;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's part in calls that pass through other nodes: as their caller, their callee, a relay or
- * a {@linkplain Witnessed witness}. No node but the caller keeps any state.
+ * a {@linkplain FollowerConfirmed confirming follower}. No node but the caller keeps any state.
  *
  * <p>Every frame carries its sender's clock, so the destination's clock passes the origin's.
  */
@@ -54,13 +54,15 @@ final class Relays {
     sendTo(relayNodeId, wrapEnvelope(envelope, nodeId, Route.DETOUR, null));
   }
 
-  void sendThroughWitness(OutgoingEnvelope<?> response, int callerNodeId, Witnessed.Claim claim) {
+  void sendThroughFollower(
+      OutgoingEnvelope<?> response, int callerNodeId, FollowerConfirmed.Claim claim) {
     checkInvariant(
-        claim.witnessNodeId() != getLocalNodeId(),
-        "nodeId=%d is the witness of its own response",
-        claim.witnessNodeId());
+        claim.confirmingNodeId() != getLocalNodeId(),
+        "nodeId=%d is the confirming follower of its own response",
+        claim.confirmingNodeId());
     sendTo(
-        claim.witnessNodeId(), wrapEnvelope(response, callerNodeId, Route.DIRECT, claim.values()));
+        claim.confirmingNodeId(),
+        wrapEnvelope(response, callerNodeId, Route.DIRECT, claim.values()));
   }
 
   private void receive(int sourceNodeId, RelayedEnvelope relayed) {
@@ -114,7 +116,8 @@ final class Relays {
   private byte[] encodeRefusal(RelayedEnvelope relayed) {
     var reader = new ByteReader(relayed.envelope());
     reader.readFormatVersion();
-    String reason = "the witness nodeId=" + getLocalNodeId() + " has refused the response";
+    String reason =
+        "the confirming follower nodeId=" + getLocalNodeId() + " has refused the response";
     return encodeEnvelope(
         OutgoingEnvelope.createFailure(
             Envelope.read(reader).replyTag(), CallFailure.inTransport(reason)));

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.Codec;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Tag;
+import io.kindb.runtime.codec.RecordCodec;
 import io.kindb.runtime.core.Hello;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -31,7 +31,7 @@ final class Handshake {
 
   private record Request(byte[] nonce, Hello hello, byte[] proof) {}
 
-  private record Verdict(@Nullable String refusal, byte[] proof) {}
+  private record Result(@Nullable String refusal, byte[] proof) {}
 
   private enum Role {
     @Tag(0)
@@ -58,7 +58,7 @@ final class Handshake {
   private static final Codec<Transcript> TRANSCRIPT = RecordCodec.create(Transcript.class);
   private static final Codec<Role> ROLE = RecordCodec.create(Role.class);
   private static final Codec<Request> REQUEST = RecordCodec.create(Request.class);
-  private static final Codec<Verdict> VERDICT = RecordCodec.create(Verdict.class);
+  private static final Codec<Result> RESULT = RecordCodec.create(Result.class);
 
   private final List<String> acceptedSecrets;
   private final byte[] nonce = new byte[16];
@@ -73,7 +73,7 @@ final class Handshake {
   }
 
   static byte[] createRefusal(String reason) {
-    return VERDICT.encode(new Verdict(reason, new byte[0]));
+    return RESULT.encode(new Result(reason, new byte[0]));
   }
 
   byte[] createChallenge(boolean tlsFollows) {
@@ -106,15 +106,15 @@ final class Handshake {
   }
 
   byte[] createAcceptance() {
-    return VERDICT.encode(new Verdict(null, computeProof(Role.ACCEPTOR, secret)));
+    return RESULT.encode(new Result(null, computeProof(Role.ACCEPTOR, secret)));
   }
 
-  void verifyVerdict(byte[] frame) {
-    Verdict verdict = VERDICT.decode(frame);
-    if (verdict.refusal() != null) {
-      throw new RefusedException(verdict.refusal());
+  void verifyResult(byte[] frame) {
+    Result result = RESULT.decode(frame);
+    if (result.refusal() != null) {
+      throw new RefusedException(result.refusal());
     }
-    findProvenSecret(Role.ACCEPTOR, verdict.proof());
+    findProvenSecret(Role.ACCEPTOR, result.proof());
   }
 
   private String findProvenSecret(Role role, byte[] proof) {

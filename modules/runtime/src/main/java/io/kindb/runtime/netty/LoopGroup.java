@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Netty's loops, on epoll where it is available, with a hook at the end of each iteration. */
 final class LoopGroup extends MultiThreadIoEventLoopGroup {
   /** Work that a loop does after each round of I/O and Netty's own tasks. */
-  interface TurnListener {
+  interface IterationListener {
     void handleEndOfIteration();
 
     /** Returns true if the loop must not block in its next poll. */
@@ -36,13 +36,13 @@ final class LoopGroup extends MultiThreadIoEventLoopGroup {
   }
 
   static final class Loop extends SingleThreadIoEventLoop {
-    private @Nullable TurnListener listener;
+    private @Nullable IterationListener listener;
 
     Loop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlerFactory) {
       super(parent, executor, handlerFactory);
     }
 
-    void setListener(TurnListener newListener) {
+    void setListener(IterationListener newListener) {
       listener = newListener;
     }
 

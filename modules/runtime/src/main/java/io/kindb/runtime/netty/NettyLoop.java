@@ -11,11 +11,11 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** An event loop whose turn is one iteration of a Netty loop. */
-final class NettyLoop extends AbstractEventLoop implements LoopGroup.TurnListener {
+final class NettyLoop extends AbstractEventLoop implements LoopGroup.IterationListener {
   private final NettyRuntime runtime;
   private final LoopGroup group;
   private final LoopGroup.Loop executor;
-  private final Runnable finishTurnTask = this::finishTurn;
+  private final Runnable finishIterationTask = this::finishIteration;
 
   NettyLoop(int index, RandomGenerator random, NettyRuntime runtime, LoopGroup group) {
     super(index, random, runtime);
@@ -67,7 +67,7 @@ final class NettyLoop extends AbstractEventLoop implements LoopGroup.TurnListene
 
   @Override
   public void handleEndOfIteration() {
-    runtime.runGuarded(finishTurnTask);
+    runtime.runGuarded(finishIterationTask);
   }
 
   @Override
@@ -77,7 +77,7 @@ final class NettyLoop extends AbstractEventLoop implements LoopGroup.TurnListene
 
   /** Every iteration ends with a turn, so this only detects callers on the wrong thread. */
   @Override
-  protected void requestTurn() {
+  protected void requestIteration() {
     if (!executor.inEventLoop() && group.isStarted()) {
       throw new AssertionError(
           "loopIndex=" + getIndex() + " was used by " + Thread.currentThread());

@@ -47,7 +47,7 @@ final class OutgoingLink extends TcpLink {
       }
       return;
     }
-    handshake.verifyVerdict(frame);
+    handshake.verifyResult(frame);
     establish(connection);
     while (!queuedFrames.isEmpty()) {
       byte[] queuedFrame = queuedFrames.remove();

@@ -21,7 +21,7 @@ class HandshakeTest {
 
     assertThat(acceptor.verifyRequest(connector.createRequest(HELLO, BINDING), BINDING))
         .isEqualTo(HELLO);
-    connector.verifyVerdict(acceptor.createAcceptance());
+    connector.verifyResult(acceptor.createAcceptance());
   }
 
   @Test

@@ -7,10 +7,10 @@ import io.kindb.runtime.Codec;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.codec.RecordCodec;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -138,15 +138,15 @@ class NettyRuntimeTest {
   }
 
   @Test
-  void runsTasksInTheOrderOfATurn() throws InterruptedException {
+  void runsTasksInTheOrderOfAnIteration() throws InterruptedException {
     var order = new ArrayList<String>();
     var finished = new CountDownLatch(1);
     EventLoop loop = caller.getEventLoop(0);
     loop.execute(
         () -> {
-          loop.executeNextTurn(() -> order.add("next turn"));
-          loop.executeNextTurn(finished::countDown);
-          loop.executeAtEndOfTurn(() -> order.add("end of turn"));
+          loop.executeNextIteration(() -> order.add("next turn"));
+          loop.executeNextIteration(finished::countDown);
+          loop.executeAtEndOfIteration(() -> order.add("end of turn"));
           loop.execute(() -> order.add("task"));
         });
     finished.await();

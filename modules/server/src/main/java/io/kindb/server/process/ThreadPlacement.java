@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 
 /**
  * Gives each event loop a CPU of its own, and keeps the log's syncs, the compiler and RocksDB on
- * the spare CPUs. See journal/thread-placement.md.
+ * the spare CPUs. See journal/design/thread-placement.md.
  */
 public record ThreadPlacement(List<Integer> loopCpus, List<Integer> spareCpus) {
   /** Leaves all threads to the operating system. */

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * its scheduler also take CPU time, in proportion to their cost.
  */
 final class SimulatedLoop extends AbstractEventLoop {
-  private static final long MIN_TURN_NANOS = 2_000;
-  private static final long MAX_TURN_NANOS = 100_000;
+  private static final long MIN_ITERATION_NANOS = 2_000;
+  private static final long MAX_ITERATION_NANOS = 100_000;
 
   private static final long NANOS_PER_COST = 4_000;
 
@@ -25,7 +25,7 @@ final class SimulatedLoop extends AbstractEventLoop {
   private final Messenger messenger;
   private long chargedUntilNanos;
   private long busyUntilNanos;
-  private boolean turnPending;
+  private boolean iterationPending;
   private boolean stalled;
 
   SimulatedLoop(
@@ -80,12 +80,12 @@ final class SimulatedLoop extends AbstractEventLoop {
   }
 
   @Override
-  protected void requestTurn() {
-    if (!turnPending) {
-      turnPending = true;
+  protected void requestIteration() {
+    if (!iterationPending) {
+      iterationPending = true;
       simulation.scheduleAt(
           Math.max(busyUntilNanos, simulation.getNowNanos()),
-          () -> process.runWhenActive(this::runTurn));
+          () -> process.runWhenActive(this::runIteration));
     }
   }
 
@@ -95,37 +95,38 @@ final class SimulatedLoop extends AbstractEventLoop {
       return;
     }
     inputs.add(input);
-    if (turnPending || process.isPaused() || simulation.getNowNanos() < busyUntilNanos) {
-      requestTurn();
+    if (iterationPending || process.isPaused() || simulation.getNowNanos() < busyUntilNanos) {
+      requestIteration();
     } else {
-      turnPending = true;
-      runTurn();
+      iterationPending = true;
+      runIteration();
     }
   }
 
   void setStalled(boolean newStalled) {
     stalled = newStalled;
     if (!stalled) {
-      turnPending = false;
-      requestTurn();
+      iterationPending = false;
+      requestIteration();
     }
   }
 
-  private void runTurn() {
+  private void runIteration() {
     if (stalled) {
       return;
     }
-    process.runTurn(
+    process.runIteration(
         () -> {
           while (!inputs.isEmpty()) {
             inputs.remove().run();
           }
-          finishTurn();
+          finishIteration();
         });
-    turnPending = false;
-    busyUntilNanos = getMonotonicNanos() + getRandom().nextLong(MIN_TURN_NANOS, MAX_TURN_NANOS);
+    iterationPending = false;
+    busyUntilNanos =
+        getMonotonicNanos() + getRandom().nextLong(MIN_ITERATION_NANOS, MAX_ITERATION_NANOS);
     if (hasQueuedWork()) {
-      requestTurn();
+      requestIteration();
     }
   }
 

@@ -125,7 +125,7 @@ public final class SimulatedProcess implements NodeContext {
   }
 
   /** Runs one {@code turn} of a loop. */
-  void runTurn(Runnable turn) {
+  void runIteration(Runnable turn) {
     disk.setAccessForbidden(started);
     try {
       turn.run();

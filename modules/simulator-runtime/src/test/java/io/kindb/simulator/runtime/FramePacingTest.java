@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.runtime.Deferrable;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.codec.RecordCodec;
 import org.junit.jupiter.api.Test;
 
 /** Node 1 makes 4,000 calls a second to its peers in turn. */

@@ -3,13 +3,13 @@ package io.kindb.simulator.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kindb.runtime.FollowerConfirmed;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Relayable;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.UnreachableException;
-import io.kindb.runtime.Witnessed;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,10 +19,12 @@ import org.junit.jupiter.api.Test;
 
 /** Node 1 calls node 2. Nodes 3 and 4 are replication peers of both. A hop takes 5 ms. */
 class RelayTest {
-  public record Request(boolean isRelayable, int witnessNodeId, int responseBytes, byte[] padding)
+  public record Request(
+      boolean isRelayable, int confirmingNodeId, int responseBytes, byte[] padding)
       implements Relayable {}
 
-  public record Response(Witnessed.@Nullable Claim claim, byte[] padding) implements Witnessed {}
+  public record Response(FollowerConfirmed.@Nullable Claim claim, byte[] padding)
+      implements FollowerConfirmed {}
 
   private static final Service<Request, Response> SERVICE =
       new Service<>(1, RecordCodec.create(Request.class), RecordCodec.create(Response.class));
@@ -31,7 +33,7 @@ class RelayTest {
   private static final long CLAIMED_VALUE = 7;
   private static final Request DIRECT = new Request(false, 0, 0, new byte[0]);
   private static final Request RELAYABLE = new Request(true, 0, 0, new byte[0]);
-  private static final Request WITNESSED = new Request(false, 3, 0, new byte[0]);
+  private static final Request FOLLOWER_CONFIRMED = new Request(false, 3, 0, new byte[0]);
 
   private final Simulation simulation = new Simulation(1);
   private final List<Integer> callerNodeIds = new ArrayList<>();
@@ -115,33 +117,33 @@ class RelayTest {
   }
 
   @Test
-  void responseReturnsThroughItsWitnessToTheCallingLoop() {
+  void responseReturnsThroughItsFollowerToTheCallingLoop() {
     getMessenger(3, 0).setClaimVerifier(claim -> claim[0] == CLAIMED_VALUE);
-    assertThat(countHops(WITNESSED)).isEqualTo(3);
+    assertThat(countHops(FOLLOWER_CONFIRMED)).isEqualTo(3);
   }
 
   @Test
   void refusedClaimFailsTheCall() {
     getMessenger(3, 0).setClaimVerifier(_ -> false);
-    assertThatThrownBy(() -> countHops(WITNESSED))
+    assertThatThrownBy(() -> countHops(FOLLOWER_CONFIRMED))
         .isInstanceOf(UnreachableException.class)
-        .hasMessageContaining("the witness nodeId=3 has refused");
+        .hasMessageContaining("the confirming follower nodeId=3 has refused");
   }
 
   @Test
-  void witnessHasPassedTheClockOfTheResponderWhenItVerifies() {
+  void followerHasPassedTheClockOfTheResponderWhenItVerifies() {
     long timestamp = getNode(2).getProcess().getClock().nextTimestamp() + (1L << 32);
     getNode(2).getProcess().getClock().observeTimestamp(timestamp);
     getMessenger(3, 0)
         .setClaimVerifier(_ -> getNode(3).getProcess().getClock().nextTimestamp() > timestamp);
-    assertThat(simulation.await(call(2, WITNESSED)).claim()).isNotNull();
+    assertThat(simulation.await(call(2, FOLLOWER_CONFIRMED)).claim()).isNotNull();
   }
 
   @Test
   void responseForAnEarlierProcessEndsNoCall() {
     getMessenger(3, 0).setClaimVerifier(_ -> true);
     getNode(3).pause();
-    call(2, WITNESSED).onComplete((_, _) -> {});
+    call(2, FOLLOWER_CONFIRMED).onComplete((_, _) -> {});
     simulation.runFor(4 * HOP_MILLIS);
     getNode(1).kill();
     startProcess(1);
@@ -163,10 +165,10 @@ class RelayTest {
 
   private Promise<Response> handleRequest(int sourceNodeId, Request request) {
     callerNodeIds.add(sourceNodeId);
-    Witnessed.Claim claim =
-        request.witnessNodeId == 0
+    FollowerConfirmed.Claim claim =
+        request.confirmingNodeId == 0
             ? null
-            : new Witnessed.Claim(request.witnessNodeId, new long[] {CLAIMED_VALUE});
+            : new FollowerConfirmed.Claim(request.confirmingNodeId, new long[] {CLAIMED_VALUE});
     return Promise.of(new Response(claim, new byte[request.responseBytes]));
   }
 

@@ -9,11 +9,11 @@ import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Topic;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -44,7 +44,7 @@ class SimulationTest {
   }
 
   @Test
-  void messagesOfOneTurnShareAFrame() {
+  void messagesOfOneIterationShareAFrame() {
     var received = new ArrayList<Long>();
     second.getProcess().getMessenger(0).subscribe(NUMBERS, (_, _, number) -> received.add(number));
     for (long number = 0; number < 3; number++) {

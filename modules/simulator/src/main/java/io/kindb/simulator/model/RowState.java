@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
  *
  * @param parents by slot, the referenced row
  * @param staleReferences by slot, a reference that was nulled but may still be visible
- * @param cascadeCallId the call whose completion ends a doomed row's visibility
+ * @param cascadeCallId the call whose completion ends a pending-delete row's visibility
  */
 record RowState(
     Status status,
@@ -22,7 +22,7 @@ record RowState(
     ABSENT,
     LIVE,
     /** Deleted by a cascade, but possibly still visible. */
-    DOOMED
+    PENDING_DELETE
   }
 
   /** A reference to {@code parent} that is NULL once the call {@code cascadeCallId} is complete. */
@@ -48,8 +48,8 @@ record RowState(
     return status == Status.LIVE;
   }
 
-  boolean isDoomed() {
-    return status == Status.DOOMED;
+  boolean hasDeletedAncestor() {
+    return status == Status.PENDING_DELETE;
   }
 
   int getStaleParent(int slot) {
@@ -68,8 +68,8 @@ record RowState(
     return replaceReference(slot, ModelSchema.NO_ROW, new StaleReference(parent, callId));
   }
 
-  RowState markDoomed(int callId) {
-    return new RowState(Status.DOOMED, tag, NO_PARENTS, NO_STALE_REFERENCES, callId);
+  RowState markPendingDelete(int callId) {
+    return new RowState(Status.PENDING_DELETE, tag, NO_PARENTS, NO_STALE_REFERENCES, callId);
   }
 
   /** Returns the row after the cascades of the calls that {@code isComplete} accepts. */

@@ -91,11 +91,11 @@ final class Transition {
     return slots.allMatch(slot -> setReference(row, slot, insert.parents().get(slot), true));
   }
 
-  /** A doomed row is a conflict only if the proposed row could not be live either. */
+  /** A pending-delete row is a conflict only if the proposed row could not be live either. */
   private boolean isConflict(Operation.Insert insert) {
     RowState holder = rows.get(insert.row());
     return holder.isLive()
-        || (holder.isDoomed()
+        || (holder.hasDeletedAncestor()
             && IntStream.range(0, ModelSchema.COLUMNS_PER_TABLE)
                 .anyMatch(slot -> mayViolate(insert.row(), slot, insert.parents().get(slot))));
   }
@@ -123,7 +123,7 @@ final class Transition {
             && state.actions().get(schema.getColumn(row, update.slot())) != Action.NONE
             && rows.get(row).getStaleParent(update.slot()) == update.parent();
     return setTag(row, update.tag())
-        && (rows.get(row).isDoomed()
+        && (rows.get(row).hasDeletedAncestor()
             || (keepsStaleReference && !rows.get(update.parent()).isLive())
             || setReference(row, update.slot(), update.parent(), false));
   }
@@ -139,17 +139,20 @@ final class Transition {
     return enforced && parent != NO_ROW && parent != row && !rows.get(parent).isLive();
   }
 
-  /** Only an insert may join a doomed parent on a CASCADE edge, and nothing on a blocking edge. */
+  /**
+   * Only an insert may join a pending-delete parent on a CASCADE edge, and nothing on a blocking
+   * edge.
+   */
   private boolean setReference(int row, int slot, int parent, boolean isInsert) {
     Action action = state.actions().get(schema.getColumn(row, slot));
     RowState child = rows.get(row);
     boolean joinsCascade = action == Action.CASCADE && isInsert;
-    boolean acceptsDoomedParent =
+    boolean acceptsPendingDeleteParent =
         parent != NO_ROW
             && parent != row
-            && rows.get(parent).isDoomed()
+            && rows.get(parent).hasDeletedAncestor()
             && (joinsCascade || action == Action.SET_NULL);
-    if (!acceptsDoomedParent) {
+    if (!acceptsPendingDeleteParent) {
       rows.set(row, child.isLive() ? child.withReference(slot, parent) : child);
       return parent == NO_ROW
           || parent == row
@@ -161,7 +164,7 @@ final class Transition {
       rows.set(
           row,
           joinsCascade
-              ? child.markDoomed(cascadeCallId)
+              ? child.markPendingDelete(cascadeCallId)
               : child.withStaleReference(slot, parent, cascadeCallId));
     }
     return true;
@@ -183,7 +186,7 @@ final class Transition {
         || isBlocked(closure, roots)) {
       return false;
     }
-    closure.forEach(row -> rows.set(row, rows.get(row).markDoomed(callId)));
+    closure.forEach(row -> rows.set(row, rows.get(row).markPendingDelete(callId)));
     roots.forEach(root -> rows.set(root, RowState.ABSENT));
     for (Reference reference : listReferences()) {
       if (reference.action == Action.SET_NULL && closure.contains(reference.parent)) {
@@ -257,7 +260,8 @@ final class Transition {
         .allMatch(
             row -> {
               RowState child = rows.get(row);
-              boolean optional = child.isDoomed() || child.getStaleParent(slot) == list.parent();
+              boolean optional =
+                  child.hasDeletedAncestor() || child.getStaleParent(slot) == list.parent();
               return optional
                   || children.contains(row) == (child.parents().get(slot) == list.parent());
             });

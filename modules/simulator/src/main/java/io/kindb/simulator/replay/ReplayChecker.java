@@ -114,7 +114,7 @@ public final class ReplayChecker {
 
   private boolean mustBeAbsent(Lifetime lifetime, Scan scan) {
     return (lifetime.removal != null
-            && !lifetime.doomed
+            && !lifetime.pendingDelete
             && lifetime.removal.appliedNanos() < scan.startNanos)
         || truncations.stream()
             .anyMatch(

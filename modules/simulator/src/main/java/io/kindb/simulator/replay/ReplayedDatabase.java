@@ -11,7 +11,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.protocol.Write;
 import io.kindb.simulator.replay.CommitRecorder.Commit;
-import io.kindb.simulator.replay.ReplayedTable.DoomedRow;
+import io.kindb.simulator.replay.ReplayedTable.PendingDeleteRow;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Applies commits, each with its whole cascade. Throws if one leaves a new dangling reference, lets
- * a doomed row escape, moves a live row below a doomed one, or omits an ON UPDATE CASCADE action.
+ * a pending-delete row escape, moves a live row below a pending deletion one, or omits an ON UPDATE
+ * CASCADE action.
  */
 final class ReplayedDatabase {
   /** The commits that inserted and deleted a row, which may be the same one. */
@@ -38,7 +39,7 @@ final class ReplayedDatabase {
     @Nullable Commit removal;
 
     /** Whether the row may remain visible after {@code removal}, until a cascade reaches it. */
-    boolean doomed;
+    boolean pendingDelete;
 
     Lifetime(String tableName, Commit insert) {
       this.tableName = tableName;
@@ -135,8 +136,9 @@ final class ReplayedDatabase {
       ByteBuffer key = ByteBuffer.wrap(write.key());
       if (write instanceof Write.PatchRow patch) {
         ReplayedRow row = rows.findLiveRow(key);
-        DoomedRow doomed = rows.findDoomedRow(candidate -> candidate.key().equals(key));
-        row = row == null && doomed != null ? doomed.row() : row;
+        PendingDeleteRow pendingDelete =
+            rows.findPendingDeleteRow(candidate -> candidate.key().equals(key));
+        row = row == null && pendingDelete != null ? pendingDelete.row() : row;
         if (row == null) {
           throw new AssertionError(this + " patches an absent row");
         }
@@ -161,20 +163,20 @@ final class ReplayedDatabase {
       ReplayedTable rows = getTable(table.getId());
       committedTags.add(row.getTag());
       lifetimesByUid.putIfAbsent(row.getUid(), new Lifetime(table.getTable().name(), commit));
-      DoomedRow doomed = rows.findDoomedRow(row.getUid());
-      if (doomed == null) {
+      PendingDeleteRow pendingDelete = rows.findPendingDeleteRow(row.getUid());
+      if (pendingDelete == null) {
         rows.putRow(row);
         writtenRowsByUid.put(row.getUid(), row);
         return;
       }
       checkInvariant(
-          doomed.row().key().equals(row.key()),
-          "%s gives the doomed row %s the new primary key of %s",
+          pendingDelete.row().key().equals(row.key()),
+          "%s gives the pending-delete row %s the new primary key of %s",
           this,
-          doomed.row(),
+          pendingDelete.row(),
           row);
-      countEvent("update of a doomed row");
-      rows.putDoomedRow(new DoomedRow(row, doomed.edges()));
+      countEvent("update of a pending-delete row");
+      rows.putPendingDeleteRow(new PendingDeleteRow(row, pendingDelete.edges()));
     }
 
     private void deleteRoot(int tableId, ByteBuffer key) {
@@ -215,19 +217,22 @@ final class ReplayedDatabase {
         logChange("cascades to", edge.getChildTableId(), child);
         checkInvariant(
             !startedEarlier || getLifetime(child.getUid()).insert.equals(commit),
-            "%s moves the live row %s below a doomed row, through %s",
+            "%s moves the live row %s below a pending-delete row, through %s",
             this,
             child,
             edge);
         countEvent("row deleted by a cascade");
         children.removeRow(child.key());
-        children.putDoomedRow(new DoomedRow(child, cascadeEdges));
+        children.putPendingDeleteRow(new PendingDeleteRow(child, cascadeEdges));
         recordRemoval(child.getUid(), true);
         applyDeleteActions(edge.getChildTableId(), child, cascadeEdges, startedEarlier);
       }
     }
 
-    /** A new reference to a doomed row gets the action that the cascade's catalog version has. */
+    /**
+     * A new reference to a pending-delete row gets the action that the cascade's catalog version
+     * has.
+     */
     private void joinRunningCascades(ReplayedEdge edge) {
       ReplayedTable children = getTable(edge.getChildTableId());
       for (ReplayedRow candidate : children.listLiveRows()) {
@@ -239,10 +244,10 @@ final class ReplayedDatabase {
     }
 
     private void joinRunningCascade(ReplayedEdge edge, ReplayedRow child) {
-      DoomedRow parent =
-          getTable(edge.getParentTableId()).findDoomedRow(row -> edge.isParent(row, child));
+      PendingDeleteRow parent =
+          getTable(edge.getParentTableId()).findPendingDeleteRow(row -> edge.isParent(row, child));
       if (parent != null) {
-        countEvent("new reference to a doomed row");
+        countEvent("new reference to a pending-delete row");
         parent.edges().stream()
             .filter(edge::hasSameEnds)
             .forEach(earlierEdge -> applyDeleteAction(earlierEdge, child, parent.edges(), true));
@@ -321,11 +326,11 @@ final class ReplayedDatabase {
       return table.equals(schema.findTable(table.getTable().name()));
     }
 
-    private void recordRemoval(long uid, boolean doomed) {
+    private void recordRemoval(long uid, boolean pendingDelete) {
       Lifetime lifetime = getLifetime(uid);
       if (lifetime.removal == null) {
         lifetime.removal = commit;
-        lifetime.doomed = doomed;
+        lifetime.pendingDelete = pendingDelete;
       }
     }
 

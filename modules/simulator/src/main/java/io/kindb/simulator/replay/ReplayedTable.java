@@ -16,12 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplayedTable {
   /** A row that a cascade has deleted, with the foreign keys of that cascade's catalog version. */
-  record DoomedRow(ReplayedRow row, List<ReplayedEdge> edges) {}
+  record PendingDeleteRow(ReplayedRow row, List<ReplayedEdge> edges) {}
 
   private record ClearedReference(ReplayedRow row, ReplayedEdge edge) {}
 
   private final Map<ByteBuffer, ReplayedRow> liveRowsByKey = new LinkedHashMap<>();
-  private final LinkedHashMap<Long, DoomedRow> doomedRowsByUid = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, PendingDeleteRow> pendingDeleteRowsByUid =
+      new LinkedHashMap<>();
   private final Map<Long, List<ClearedReference>> clearedReferencesByUid = new HashMap<>();
 
   List<ReplayedRow> listLiveRows() {
@@ -41,20 +42,20 @@ final class ReplayedTable {
     return null;
   }
 
-  @Nullable DoomedRow findDoomedRow(long uid) {
-    return doomedRowsByUid.get(uid);
+  @Nullable PendingDeleteRow findPendingDeleteRow(long uid) {
+    return pendingDeleteRowsByUid.get(uid);
   }
 
-  /** Returns the last of the doomed rows that satisfy {@code predicate}. */
-  @Nullable DoomedRow findDoomedRow(Predicate<ReplayedRow> predicate) {
-    return doomedRowsByUid.sequencedValues().reversed().stream()
-        .filter(doomed -> predicate.test(doomed.row))
+  /** Returns the last of the pending-delete rows that satisfy {@code predicate}. */
+  @Nullable PendingDeleteRow findPendingDeleteRow(Predicate<ReplayedRow> predicate) {
+    return pendingDeleteRowsByUid.sequencedValues().reversed().stream()
+        .filter(pendingDelete -> predicate.test(pendingDelete.row))
         .findFirst()
         .orElse(null);
   }
 
-  void putDoomedRow(DoomedRow doomed) {
-    doomedRowsByUid.putLast(doomed.row.getUid(), doomed);
+  void putPendingDeleteRow(PendingDeleteRow pendingDelete) {
+    pendingDeleteRowsByUid.putLast(pendingDelete.row.getUid(), pendingDelete);
   }
 
   /** A reference that a cascade has nulled stays NULL, unless the write has set it again. */

@@ -79,8 +79,8 @@ final class FaultInjector {
 
   /**
    * Applies only the delays, losses and duplicates that the network has between faults. Some runs
-   * also delay cascade steps, so that clients meet doomed rows, and most have data that is on the
-   * disk only.
+   * also delay cascade steps, so that clients meet pending-delete rows, and most have data that is
+   * on the disk only.
    */
   void startBaseConditions() {
     simulation.getNetwork().setConditions(baseConditions);

@@ -92,7 +92,8 @@ final class RowWorkload implements Workload {
 
   /**
    * ON CONFLICT DO UPDATE is either an insert, or else two calls: one finds the row live, and one
-   * updates it. A concurrent delete may doom the row in between, as it may before any update.
+   * updates it. A concurrent delete may delete an ancestor of the row in between, as it may before
+   * any update.
    */
   private Promise<Unit> runUpsert(Client client, RowSpace space, Operation.Insert insert) {
     Consumer<Outcome> insertCall = beginCall(space, insert);

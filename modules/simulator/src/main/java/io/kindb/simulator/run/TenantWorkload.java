@@ -104,7 +104,8 @@ final class TenantWorkload implements Workload {
     if (tenant.projectCount() > 0 && random.nextInt(3) == 0) {
       cluster
           .getSimulation()
-          .schedule(random.nextInt(MAX_RACE_DELAY_MILLIS), () -> deleteDoomedProject(tenant));
+          .schedule(
+              random.nextInt(MAX_RACE_DELAY_MILLIS), () -> deletePendingDeleteProject(tenant));
     }
     return changeTenant(client, tenant, formatDelete(tenant), State.PRESENT, State.DELETED)
         .then(
@@ -122,7 +123,7 @@ final class TenantWorkload implements Workload {
   }
 
   /** A complete acknowledgement of the tenant's delete must still cover this project's tasks. */
-  private void deleteDoomedProject(Tenant tenant) {
+  private void deletePendingDeleteProject(Tenant tenant) {
     SimulatedConnection connection = cluster.connect(random.nextInt(cluster.getNodeCount()));
     connection
         .execute(
@@ -133,7 +134,8 @@ final class TenantWorkload implements Workload {
               connection.close();
               if (!result.isTransientFailure()) {
                 statistics.addCount(
-                    "statement: DELETE of a doomed row", result.requireSuccess().getRowCount());
+                    "statement: DELETE of a pending-delete row",
+                    result.requireSuccess().getRowCount());
               }
             });
   }

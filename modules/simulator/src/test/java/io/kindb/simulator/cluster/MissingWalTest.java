@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.control.AdminRequest;
-import io.kindb.replication.ReplicationNode;
+import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.Disk;
 import org.junit.jupiter.api.Test;
 

@@ -16,7 +16,7 @@ import io.kindb.replication.raft.RaftMessageCodec;
 import io.kindb.replication.snapshot.SnapshotRequest;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.Codec;
-import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;

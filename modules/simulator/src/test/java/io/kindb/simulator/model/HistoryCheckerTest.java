@@ -13,7 +13,7 @@ class HistoryCheckerTest {
   private static final Outcome GRANDCHILD = new Outcome.RowFound(2, List.of(1, -1));
 
   @Test
-  void acceptsDoomedRowUntilItIsSeenToBeGone() {
+  void acceptsPendingDeleteRowUntilItIsSeenToBeGone() {
     History history = createChain(Action.CASCADE);
     recordCall(history, new Operation.Delete(0), STILL_CASCADING);
     recordCall(history, new Operation.ReadRow(2), GRANDCHILD);
@@ -86,7 +86,7 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void acceptsDoomedConflictOnlyForRowWithoutLiveParent() {
+  void acceptsPendingDeleteConflictOnlyForRowWithoutLiveParent() {
     History history = createChain(Action.CASCADE);
     recordCall(history, new Operation.Delete(0), STILL_CASCADING);
     recordCall(history, createInsertIfAbsent(1), new Outcome.NoRow());

@@ -74,7 +74,7 @@ class RetryReasonTest extends TwoSessionTestBase {
   }
 
   /**
-   * A statement with setval locks and has a certain snapshot, which rules out the first two
+   * A statement with setval locks and has a global snapshot, which rules out the first two
    * exclusions.
    */
   @ParameterizedTest

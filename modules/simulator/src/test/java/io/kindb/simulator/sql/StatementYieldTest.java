@@ -35,25 +35,25 @@ class StatementYieldTest extends MemoryTestBase {
   }
 
   private void checkYields(String sql) {
-    LongSummaryStatistics turnBytes = measureTurnBytes(sql);
+    LongSummaryStatistics iterationBytes = measureTurnBytes(sql);
 
-    assertThat(turnBytes.getMax()).isLessThan(turnBytes.getSum() / 4);
+    assertThat(iterationBytes.getMax()).isLessThan(iterationBytes.getSum() / 4);
   }
 
   /** The simulator runs all nodes on the calling thread. The first run loads classes and plans. */
   private LongSummaryStatistics measureTurnBytes(String sql) {
     client.executeQuery(sql);
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    var turnBytes = new LongSummaryStatistics();
+    var iterationBytes = new LongSummaryStatistics();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
     var result = client.session.executeQuery(sql);
     simulation.runUntil(
         () -> {
-          turnBytes.accept(
-              threads.getCurrentThreadAllocatedBytes() - startBytes - turnBytes.getSum());
+          iterationBytes.accept(
+              threads.getCurrentThreadAllocatedBytes() - startBytes - iterationBytes.getSum());
           return result.isDone();
         });
     simulation.await(result);
-    return turnBytes;
+    return iterationBytes;
   }
 }

@@ -2,9 +2,9 @@ package io.kindb.sql.activity;
 
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -58,13 +58,13 @@ public record AdvisoryLockCall(Kind kind, List<BoundExpression> operands) implem
     SessionLocks locks = frame.getSession().getAdvisoryLocks();
     return switch (kind) {
       case PG_ADVISORY_LOCK, PG_ADVISORY_XACT_LOCK ->
-          locks.runInTurn(
+          locks.runSerially(
               () ->
                   new AdvisoryLockWait(frame)
                       .awaitLock(() -> tryLock(frame, operandValues).map(frame::checkRunning))
                       .map(_ -> true));
       case PG_TRY_ADVISORY_LOCK, PG_TRY_ADVISORY_XACT_LOCK ->
-          locks.runInTurn(
+          locks.runSerially(
               () -> tryLock(frame, operandValues).map(AdvisoryLocks.Lock.class::isInstance));
       case PG_ADVISORY_UNLOCK -> Promise.of(locks.unlock(createKey(operandValues)));
       case PG_ADVISORY_UNLOCK_ALL -> {

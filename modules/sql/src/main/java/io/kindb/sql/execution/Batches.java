@@ -47,7 +47,8 @@ public final class Batches {
   }
 
   /** Runs {@code action} for each item once that of the previous item has completed. */
-  public static <T> Promise<Unit> forEachInTurn(List<T> items, Function<T, Promise<Unit>> action) {
+  public static <T> Promise<Unit> forEachSerially(
+      List<T> items, Function<T, Promise<Unit>> action) {
     Iterator<T> remaining = items.iterator();
     return Promise.repeatWhile(
         () ->

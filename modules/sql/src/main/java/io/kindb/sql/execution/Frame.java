@@ -201,7 +201,7 @@ public final class Frame extends SessionEvaluation {
       return evaluateInOrder(rows, function, results);
     }
     // A call of nextval holds no memory while it waits, and a batch of them shares one request.
-    return Batches.forEachInTurn(
+    return Batches.forEachSerially(
             execution.callsOnlyNextValue() ? List.of(rows) : splitForConcurrency(rows),
             chunk -> evaluateConcurrently(chunk, function, results))
         .map(_ -> results);
@@ -229,7 +229,7 @@ public final class Frame extends SessionEvaluation {
 
   private <T> boolean tryEvaluateRow(
       @Nullable Object[] row, RowFunction<T> function, VolatileResults calls, List<T> results) {
-    if (execution.isTurnExhausted()) {
+    if (execution.isIterationExhausted()) {
       return false;
     }
     try {
@@ -298,7 +298,7 @@ public final class Frame extends SessionEvaluation {
       List<Promise<Optional<T>>> results) {
     boolean repeatable =
         evaluations.size() > 1 && execution.getSlots().stream().noneMatch(Slot::hasSideEffects);
-    return Batches.forEachInTurn(
+    return Batches.forEachSerially(
         IntStream.range(0, repeatable ? evaluations.size() : 0).boxed().toList(),
         index -> {
           if (evaluations.get(index).hasRefusedSubquery()) {
@@ -387,11 +387,11 @@ public final class Frame extends SessionEvaluation {
     int[] index = {0};
     return Promise.repeatWhile(
         () -> {
-          while (index[0] < count && !execution.isTurnExhausted()) {
+          while (index[0] < count && !execution.isIterationExhausted()) {
             action.accept(index[0]++);
           }
           return index[0] < count
-              ? execution.awaitNextTurn().map(_ -> checkRunning(true))
+              ? execution.awaitNextIteration().map(_ -> checkRunning(true))
               : Promise.of(false);
         });
   }

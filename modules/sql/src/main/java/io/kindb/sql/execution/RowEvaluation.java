@@ -127,7 +127,7 @@ final class RowEvaluation {
               hasRefusedSubquery =
                   failure instanceof SqlException error
                       && error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED;
-              return (hasRefusedSubquery ? execution.awaitNextTurn() : Promise.done())
+              return (hasRefusedSubquery ? execution.awaitNextIteration() : Promise.done())
                   .then(_ -> Promise.failed(failure));
             });
   }
@@ -135,16 +135,16 @@ final class RowEvaluation {
   private <T> Promise<Optional<T>> applyUntilComplete(Frame.RowFunction<T> function) {
     StatementExecution execution = frame.getExecution();
     // Long calls run one at a time, and one that waits in their queue would retain its arguments.
-    if (execution.isTurnExhausted() || execution.hasLongCall()) {
+    if (execution.isIterationExhausted() || execution.hasLongCall()) {
       return Promise.repeatWhile(
               () ->
                   execution
                       .awaitLongCalls()
-                      .then(_ -> execution.awaitNextTurn())
+                      .then(_ -> execution.awaitNextIteration())
                       .map(
                           _ ->
                               frame.checkRunning(
-                                  execution.isTurnExhausted() || execution.hasLongCall())))
+                                  execution.isIterationExhausted() || execution.hasLongCall())))
           .then(_ -> applyUntilComplete(function));
     }
     longCallIndex = 0;

@@ -132,13 +132,13 @@ public final class SessionLocks implements CommitGuard {
    * Calls that acquire a key take turns, with their waits. So a session never conflicts with
    * itself, and takes the keys of a statement in the order of its rows.
    */
-  Promise<Boolean> runInTurn(Supplier<Promise<Boolean>> call) {
+  Promise<Boolean> runSerially(Supplier<Promise<Boolean>> call) {
     lastCall = lastCall.handle(_ -> call.get(), _ -> call.get());
     return lastCall;
   }
 
   /**
-   * Must be called {@linkplain #runInTurn in turn}.
+   * Must be called {@linkplain #runSerially in turn}.
    *
    * @param statementCheck throws if the statement has ended, which then acquires nothing
    */

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** One run of a plan: the state that all its frames share. A retry starts a new one. */
 public final class StatementExecution {
   /** The work, in characters, after which a statement lets other work on the event loop run. */
-  private static final int WORK_PER_TURN = 1 << 22;
+  private static final int WORK_PER_ITERATION = 1 << 22;
 
-  private static final int WORK_PER_ROW = WORK_PER_TURN / 2048;
+  private static final int WORK_PER_ROW = WORK_PER_ITERATION / 2048;
 
   private final ExecutionServices services;
   private final Invocation invocation;
@@ -40,8 +40,8 @@ public final class StatementExecution {
   private @Nullable LockRows soleReader;
   private boolean locksSubqueriesOnDemand;
   private Runnable lockListener = () -> {};
-  private long turnWork;
-  private @Nullable Promise<Unit> nextTurn;
+  private long iterationWork;
+  private @Nullable Promise<Unit> nextIteration;
   private boolean closed;
 
   public StatementExecution(ExecutionServices services, Invocation invocation, List<Slot> slots) {
@@ -210,32 +210,32 @@ public final class StatementExecution {
   Promise<Unit> recordProgress(int rowCount) {
     checkRunning();
     recordWork((rowCount + 1L) * WORK_PER_ROW);
-    return isTurnExhausted() ? awaitNextTurn() : Promise.done();
+    return isIterationExhausted() ? awaitNextIteration() : Promise.done();
   }
 
   void recordWork(long characterCount) {
-    turnWork += characterCount;
+    iterationWork += characterCount;
   }
 
-  boolean isTurnExhausted() {
-    return turnWork >= WORK_PER_TURN;
+  boolean isIterationExhausted() {
+    return iterationWork >= WORK_PER_ITERATION;
   }
 
   /** Resumes the waiters of one turn in their order. */
-  Promise<Unit> awaitNextTurn() {
-    if (nextTurn == null) {
+  Promise<Unit> awaitNextIteration() {
+    if (nextIteration == null) {
       var resumed = new Promise<Unit>();
-      nextTurn = resumed;
+      nextIteration = resumed;
       services
           .loop()
-          .executeNextTurn(
+          .executeNextIteration(
               () -> {
-                turnWork = 0;
-                nextTurn = null;
+                iterationWork = 0;
+                nextIteration = null;
                 resumed.complete(Unit.VALUE);
               });
     }
-    return nextTurn;
+    return nextIteration;
   }
 
   /** Returns the result that belongs to {@code planNode}, computing it on the first call. */

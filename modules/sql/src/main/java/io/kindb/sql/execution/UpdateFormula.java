@@ -65,7 +65,7 @@ final class UpdateFormula implements RowFormula {
     execution.setFixedCatalog(catalog);
     Frame frame = execution.getRootFrame();
     return Promise.start(() -> frame.evaluateRows(rowValues, row -> assignValues(frame, row)))
-        .then(_ -> execution.awaitNextTurn())
+        .then(_ -> execution.awaitNextIteration())
         .andFinally(execution::close);
   }
 

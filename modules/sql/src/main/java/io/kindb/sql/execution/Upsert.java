@@ -57,7 +57,7 @@ public record Upsert(
     var written = new ArrayList<@Nullable Object[]>();
     return findConflicts(frame, batch)
         .then(conflicts -> lockConflicts(frame, conflicts, batch, freeKeys))
-        .then(_ -> Batches.forEachInTurn(batch, proposed -> applyRow(frame, proposed, written)))
+        .then(_ -> Batches.forEachSerially(batch, proposed -> applyRow(frame, proposed, written)))
         .map(_ -> written);
   }
 

@@ -151,7 +151,7 @@ public record Window(
       for (int count = 0;
           nextEntry != null && window.order.compare(requireNonNull(previousEntry), nextEntry) == 0;
           count++) {
-        if (count == BATCH_SIZE || (count > 0 && frame.getExecution().isTurnExhausted())) {
+        if (count == BATCH_SIZE || (count > 0 && frame.getExecution().isIterationExhausted())) {
           return false;
         }
         peers.add((@Nullable Object[]) nextEntry[keyCount]);

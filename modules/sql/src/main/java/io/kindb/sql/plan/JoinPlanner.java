@@ -62,7 +62,7 @@ final class JoinPlanner {
   /** {@code outerConditions} is null unless the unit is the right side of a left join. */
   private record JoinUnit(JoinTree tree, @Nullable List<BoundExpression> outerConditions) {}
 
-  private record Step(
+  private record JoinStep(
       Join.Input input,
       List<BoundExpression> conditions,
       double rowsPerLeftRow,
@@ -252,7 +252,7 @@ final class JoinPlanner {
         unit.outerConditions == null
             ? selectConjuncts(left.pendingConjuncts, columns)
             : unit.outerConditions;
-    Step step = planStep(left.columns, unit.tree, conditions);
+    JoinStep step = planStep(left.columns, unit.tree, conditions);
     double rowCount = left.rowCount * Math.max(1, step.rowsPerLeftRow);
     return applyFilters(
         new Partial(
@@ -268,12 +268,12 @@ final class JoinPlanner {
             left.cost + step.setupCost + rowCount));
   }
 
-  private Step planStep(BitSet leftColumns, JoinTree right, List<BoundExpression> conditions) {
+  private JoinStep planStep(BitSet leftColumns, JoinTree right, List<BoundExpression> conditions) {
     context.countJoinStep();
     if (right instanceof JoinTree.Derived derived && !derived.arguments().isEmpty()) {
       var planner = new DerivedTablePlanner(context, derived);
       List<BoundExpression> filters = planner.selectConjuncts(conditions);
-      return new Step(
+      return new JoinStep(
           new LateralInput(
               planner.planRows(filters, readColumns),
               derived.arguments(),
@@ -291,7 +291,7 @@ final class JoinPlanner {
           && !choice
               .path()
               .equals(choosePath(table, conditions, new BitSet(), DesiredOrder.NONE).path())) {
-        return new Step(
+        return new JoinStep(
             new LookupInput(choice.path(), table.range()),
             removeAll(conditions, choice.appliedConjuncts()),
             choice.rowCount(),
@@ -301,13 +301,14 @@ final class JoinPlanner {
     return planHashStep(leftColumns, right, conditions);
   }
 
-  private Step planHashStep(BitSet leftColumns, JoinTree right, List<BoundExpression> conditions) {
+  private JoinStep planHashStep(
+      BitSet leftColumns, JoinTree right, List<BoundExpression> conditions) {
     List<BoundExpression> rightFilters = selectConjuncts(conditions, right.getColumns());
     Partial build = planTree(right, rightFilters, DesiredOrder.NONE);
     var keys = new HashJoinKeys(context, leftColumns, right, removeAll(conditions, rightFilters));
     HashInput input = keys.createInput(build.operator);
     double rowsPerLeftRow = input.leftKeys().isEmpty() ? build.rowCount : 1;
-    return new Step(
+    return new JoinStep(
         input, keys.getOtherConditions(), rowsPerLeftRow, HASH_BUILD_COST_FACTOR * build.rowCount);
   }
 

@@ -20,7 +20,7 @@ final class ClientSession implements Session {
 
   private final SqlEngine engine;
   private final SessionState state;
-  private final TransactionBlock block;
+  private final SessionBlock block;
   private final NamedObjects objects;
   private final InsertGroup insertGroup;
   private final StatementDispatcher dispatcher;

@@ -19,7 +19,7 @@ final class LargeQueryParser {
 
   private final EventLoop loop;
   private final int maxTokenCount;
-  private Promise<Unit> lastTurn = Promise.done();
+  private Promise<Unit> lastParse = Promise.done();
 
   LargeQueryParser(EventLoop loop, long memoryBytes) {
     this.loop = loop;
@@ -30,9 +30,9 @@ final class LargeQueryParser {
 
   Promise<List<Statement>> parseStatements(String sql) {
     Promise<List<Statement>> statements =
-        lastTurn.then(
+        lastParse.then(
             _ -> loop.executeBlocking(() -> SqlParser.parseStatements(sql, maxTokenCount)));
-    lastTurn = statements.handle(_ -> Promise.done(), _ -> Promise.done());
+    lastParse = statements.handle(_ -> Promise.done(), _ -> Promise.done());
     return statements;
   }
 }

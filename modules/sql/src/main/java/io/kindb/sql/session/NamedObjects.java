@@ -144,7 +144,7 @@ final class NamedObjects {
   }
 
   Promise<Unit> holdPortals(MemoryBudget budget, Interruption caller) {
-    return Batches.forEachInTurn(
+    return Batches.forEachSerially(
         List.copyOf(portals.values()), portal -> portal.holdRows(budget, caller));
   }
 

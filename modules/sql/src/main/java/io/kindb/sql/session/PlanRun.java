@@ -191,7 +191,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     if (plan.command().isWrite()) {
       rows.requireLocking();
     }
-    return (plan.usesTables() ? rows.requireCertainSnapshot() : Promise.done())
+    return (plan.usesTables() ? rows.requireGlobalSnapshot() : Promise.done())
         .then(_ -> rows.confirmCatalog());
   }
 
@@ -347,7 +347,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     if (drained != null) {
       buffer = new ArrayList<>();
       // A later turn bounds the stack, which would otherwise grow with each buffer.
-      services.loop().executeNextTurn(() -> drained.complete(Unit.VALUE));
+      services.loop().executeNextIteration(() -> drained.complete(Unit.VALUE));
     }
     return filled.then(_ -> readBatch());
   }

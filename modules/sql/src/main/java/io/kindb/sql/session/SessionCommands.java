@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Executes the statements that concern only the session: transaction control and settings. */
 final class SessionCommands {
   private final SessionState state;
-  private final TransactionBlock block;
+  private final SessionBlock block;
   private final NamedObjects objects;
 
   SessionCommands(SessionState state, NamedObjects objects) {
@@ -263,7 +263,7 @@ final class SessionCommands {
 
   private void warnIfAutocommit(String command) {
     if (block.isAutocommit()) {
-      state.sendWarning(TransactionBlock.createOutsideBlockError(command));
+      state.sendWarning(SessionBlock.createOutsideBlockError(command));
     }
   }
 }

@@ -50,9 +50,9 @@ final class SessionCursors {
       SessionState state,
       PlanRun.PlanResolver resolver,
       Interruption caller) {
-    TransactionBlock block = state.getBlock();
+    SessionBlock block = state.getBlock();
     if (block.isAutocommit() && !declaration.holdable()) {
-      throw TransactionBlock.createOutsideBlockError("DECLARE CURSOR");
+      throw SessionBlock.createOutsideBlockError("DECLARE CURSOR");
     }
     if (entriesByName.containsKey(declaration.name())) {
       throw new SqlException(
@@ -143,7 +143,7 @@ final class SessionCursors {
   }
 
   private Promise<Unit> holdRows(Predicate<Entry> condition, Interruption caller) {
-    return Batches.forEachInTurn(
+    return Batches.forEachSerially(
         entriesByName.values().stream().filter(condition).toList(),
         entry -> entry.cursor.holdRows(caller));
   }

@@ -36,7 +36,7 @@ final class SessionState implements SessionContext {
   private final SessionMemory memory;
   private final ResultMemory resultMemory;
   private final SessionSettings settings;
-  private final TransactionBlock block;
+  private final SessionBlock block;
   private final SessionLocks advisoryLocks;
   private final long sessionStartMicros;
   private final SessionActivity activity;
@@ -80,7 +80,7 @@ final class SessionState implements SessionContext {
             this::reportParameter,
             memory);
     advisoryLocks = new SessionLocks(database, processId);
-    block = new TransactionBlock(database, settings, memory, advisoryLocks);
+    block = new SessionBlock(database, settings, memory, advisoryLocks);
   }
 
   /** Returns the client, or throws if the session is closed. */
@@ -112,7 +112,7 @@ final class SessionState implements SessionContext {
     return cursors.listDeclarations();
   }
 
-  TransactionBlock getBlock() {
+  SessionBlock getBlock() {
     return block;
   }
 

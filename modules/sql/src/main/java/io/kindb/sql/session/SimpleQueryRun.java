@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** One Query message, whose statements run in turn and share an implicit transaction. */
 final class SimpleQueryRun {
   private static final @Nullable Object[] NO_PARAMETERS = {};
-  private static final int STATEMENTS_PER_TURN = 64;
+  private static final int STATEMENTS_PER_ITERATION = 64;
 
   private final SqlEngine engine;
   private final SessionState state;
@@ -45,10 +45,10 @@ final class SimpleQueryRun {
     }
     return engine
         .getCache()
-        .runQuery(sql, state.mayWaitForMemory(), interruption, this::executeInTurn);
+        .runQuery(sql, state.mayWaitForMemory(), interruption, this::executeSerially);
   }
 
-  private Promise<Unit> executeInTurn(List<CachedStatement> statements) {
+  private Promise<Unit> executeSerially(List<CachedStatement> statements) {
     if (statements.isEmpty()) {
       return dispatcher
           .commitImplicit(interruption)
@@ -76,7 +76,7 @@ final class SimpleQueryRun {
           return executeSimple(cached.getStatement(), resolver, !remaining.hasNext())
               .then(
                   _ ->
-                      remaining.hasNext() && remaining.nextIndex() % STATEMENTS_PER_TURN == 0
+                      remaining.hasNext() && remaining.nextIndex() % STATEMENTS_PER_ITERATION == 0
                           ? yieldLoop()
                           : Promise.done())
               .map(_ -> remaining.hasNext());
@@ -85,9 +85,9 @@ final class SimpleQueryRun {
 
   /** Lets other sessions run, and waits until the client has read enough of the results. */
   private Promise<Unit> yieldLoop() {
-    var nextTurn = new Promise<Unit>();
-    engine.getServices().loop().executeNextTurn(() -> nextTurn.complete(Unit.VALUE));
-    return nextTurn.then(
+    var nextIteration = new Promise<Unit>();
+    engine.getServices().loop().executeNextIteration(() -> nextIteration.complete(Unit.VALUE));
+    return nextIteration.then(
         _ -> state.isClosed() ? Promise.done() : state.getClient().awaitWritable());
   }
 

@@ -19,7 +19,7 @@ import io.kindb.transaction.StatementSettings;
 final class StatementDispatcher {
   private final SqlEngine engine;
   private final SessionState state;
-  private final TransactionBlock block;
+  private final SessionBlock block;
   private final NamedObjects objects;
   private final SessionCommands commands;
   private final InsertGroup insertGroup;
@@ -61,7 +61,7 @@ final class StatementDispatcher {
           case DdlStatement ddl ->
               holdOpenResults(interruption)
                   .then(_ -> executeDdl(ddl, interruption))
-                  .then(this::deliverInNextTurn);
+                  .then(this::deliverInNextIteration);
           case Statement.DeclareCursor cursor ->
               state
                   .getCursors()
@@ -85,15 +85,15 @@ final class StatementDispatcher {
   }
 
   /** DDL in a block waits for nothing, and takes time in proportion to the catalog. */
-  private Promise<StatementResult> deliverInNextTurn(StatementResult result) {
+  private Promise<StatementResult> deliverInNextIteration(StatementResult result) {
     var delivered = new Promise<StatementResult>();
-    engine.getServices().loop().executeNextTurn(() -> delivered.complete(result));
+    engine.getServices().loop().executeNextIteration(() -> delivered.complete(result));
     return delivered;
   }
 
   private Promise<StatementResult> executeDdl(DdlStatement statement, Interruption interruption) {
     if (statement.command() instanceof DdlCommand.LockTable && block.isAutocommit()) {
-      throw TransactionBlock.createOutsideBlockError("LOCK TABLE");
+      throw SessionBlock.createOutsideBlockError("LOCK TABLE");
     }
     if (statement.command() instanceof DdlCommand.DatabaseCommand && !block.isAutocommit()) {
       throw new SqlException(

@@ -31,7 +31,7 @@ final class ClusterViews {
         defineNodes(),
         definePartitions(),
         defineCascades(),
-        DoomedKeyView.DEFINITION,
+        PendingDeleteKeyView.DEFINITION,
         defineSchemaChanges(),
         defineSequences(),
         defineCheck());

@@ -109,7 +109,7 @@ class CatalogFunctionsTest {
     int valueCount = 0;
     for (RelationDefinition<?> definition : SystemRelations.getDefinitions()) {
       if (definition.isStreamed()) {
-        continue; // It needs a cluster, which DoomedKeysTest has.
+        continue; // It needs a cluster, which PendingDeleteKeysTest has.
       }
       VirtualTable table =
           requireNonNull(new SystemRelations(sources).findTable(definition.getName()));

@@ -13,7 +13,7 @@ import org.rocksdb.WriteOptions;
  * <p>An insert into the memtable costs mostly cache misses. A group's keys are adjacent there, so
  * the inserts of one batch share their misses. A batch is therefore held until it is large, the
  * memory limit is reached, or a read may depend on it, which never happens on a follower. See
- * journal/storage.md.
+ * journal/design/storage.md.
  */
 final class GroupBatches implements AutoCloseable {
   // These bound the time for which one batch occupies the event loop.

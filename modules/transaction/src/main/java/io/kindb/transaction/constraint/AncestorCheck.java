@@ -2,8 +2,8 @@ package io.kindb.transaction.constraint;
 
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
+import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
-import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockResult;
 import io.kindb.runtime.MemoryClass;

@@ -125,7 +125,7 @@ final class BlockHistory {
 
   /**
    * A reference that is never released is judged by {@link RemovedKeyCheck}, since a cascade may
-   * excuse it. A stored reference may dangle until the key is first taken.
+   * exempt it. A stored reference may dangle until the key is first taken.
    */
   private static boolean isOrphaned(Edge edge, KeySpan reference, List<KeySpan> holders) {
     if (isImmediate(edge, reference) && findGap(holders, reference.start()) == reference.start()) {

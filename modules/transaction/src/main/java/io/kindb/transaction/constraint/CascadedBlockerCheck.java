@@ -25,7 +25,7 @@ import java.util.TreeSet;
  * Checks the RESTRICT references of rows that a statement's cascade removes in the buffer. No probe
  * finds those rows, but such a reference refuses the statement if it also deletes the parent. So
  * the result is the same whether or not a delete is expanded. Likewise, an ON UPDATE action that
- * changes a shared column does not excuse an ON UPDATE RESTRICT reference.
+ * changes a shared column does not exempt an ON UPDATE RESTRICT reference.
  */
 final class CascadedBlockerCheck {
   private record Reference(Edge edge, Row child, byte[] parentKey) {}
@@ -134,7 +134,7 @@ final class CascadedBlockerCheck {
         .matchPrefix(edge.getChild(), edge.getReverseIndex(), prefix)
         .then(
             children ->
-                new DoomCheck(scope, member)
+                new DeletedAncestorCheck(scope, member)
                     .checkBlockers(
                         edge,
                         DeleteBehavior.RESTRICT,

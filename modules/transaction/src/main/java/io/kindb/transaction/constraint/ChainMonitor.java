@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  * Keeps inserts from outrunning a cascade along a chain of self-references (I11). One event loop
  * owns each instance.
  *
- * <p>A plain insert checks only its direct parent, so it can extend a doomed chain. Checking the
- * ancestors of every insert would cost the depth of the chain each time. Instead samples of the
- * committed inserts into tables on a cycle are examined in the background. If one is doomed,
- * inserts into its table apply the ancestor check for a while, which stops the chain from growing.
+ * <p>A plain insert checks only its direct parent, so it can extend a pending-delete chain.
+ * Checking the ancestors of every insert would cost the depth of the chain each time. Instead
+ * samples of the committed inserts into tables on a cycle are examined in the background. If one is
+ * pending deletion, inserts into its table apply the ancestor check for a while, which stops the
+ * chain from growing.
  *
  * <p>One row per second is a sample, and every other row with a fixed probability. So a chain is
  * examined after a few hundred of its rows, however many others are inserted meanwhile.
@@ -85,12 +86,13 @@ public final class ChainMonitor {
     EventLoop loop = gateway.loop();
     nextSampleMillis = loop.getMonotonicMillis() + SAMPLE_INTERVAL_MILLIS;
     runningSampleCountsByTableId.merge(table.getId(), 1, Integer::sum);
-    new DoomCheck(WriteScope.createReadOnly(gateway, schema, null, errors, new Cancellation()))
-        .isDoomed(table, row, MAX_ANCESTOR_COUNT)
+    new DeletedAncestorCheck(
+            WriteScope.createReadOnly(gateway, schema, null, errors, new Cancellation()))
+        .hasDeletedAncestor(table, row, MAX_ANCESTOR_COUNT)
         .reportDefect(loop, "the sample of a self-referencing insert")
         .onComplete(
-            (doomed, _) -> {
-              if (Boolean.TRUE.equals(doomed) && strictTableIds.add(table.getId())) {
+            (pendingDelete, _) -> {
+              if (Boolean.TRUE.equals(pendingDelete) && strictTableIds.add(table.getId())) {
                 loop.schedule(STRICT_PERIOD_MILLIS, () -> strictTableIds.remove(table.getId()));
               }
               runningSampleCountsByTableId.computeIfPresent(

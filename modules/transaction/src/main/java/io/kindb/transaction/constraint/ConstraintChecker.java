@@ -108,7 +108,7 @@ public final class ConstraintChecker {
         .buffer()
         .runPass(deltas, locks::addDelta)
         .then(_ -> locks.tryLockAll())
-        .then(locked -> locked ? checkInParallel() : checkInTurn(locks));
+        .then(locked -> locked ? checkInParallel() : checkSerially(locks));
   }
 
   private Promise<Unit> checkInParallel() {
@@ -125,7 +125,7 @@ public final class ConstraintChecker {
    * A violation that an earlier part finds is reported without waiting for the locks of a later
    * one.
    */
-  private Promise<Unit> checkInTurn(WriteLocks locks) {
+  private Promise<Unit> checkSerially(WriteLocks locks) {
     return locks
         .lockRowsAndArbiters()
         .then(_ -> new UniqueCheck(scope, request, new CommitPlan()).checkArbiters(deltas))
@@ -177,7 +177,7 @@ public final class ConstraintChecker {
   /**
    * Returns whether a delete needs a lock and a probe. It does not if conditions on its own
    * reverse-index ranges decide it: all blocking edges are directly below the row, and no cascade
-   * of this transaction can excuse a reference on them.
+   * of this transaction can exempt a reference on them.
    */
   private boolean isProbeRoot(RowDelta delta, boolean optimistic) {
     Kind kind = delta.change().kind();
@@ -189,7 +189,8 @@ public final class ConstraintChecker {
           kind == Kind.BLIND_DELETE && !(optimistic && edge.getForeignKey().referencesPrimaryKey());
       if (DeleteProbe.leadsToBlockingEdge(edge)
           || edge.mayViolateCheck()
-          || (edge.getDeleteBehavior().isBlocking() && (needsRow || mayBeExcused(edge)))) {
+          || (edge.getDeleteBehavior().isBlocking()
+              && (needsRow || mayBeRemovedByOwnCascade(edge)))) {
         return true;
       }
     }
@@ -210,7 +211,7 @@ public final class ConstraintChecker {
             .anyMatch(edge -> RemovedKeyCheck.findSuccessor(scope.buffer(), edge, oldRow) != null);
   }
 
-  private boolean mayBeExcused(Edge edge) {
+  private boolean mayBeRemovedByOwnCascade(Edge edge) {
     if (ownCascades == null) {
       ownCascades = new PendingCascades(scope.schema(), scope.buffer());
     }
@@ -235,7 +236,7 @@ public final class ConstraintChecker {
   }
 
   private Promise<Unit> checkRemovals(List<RowDelta> probeRoots, RemovedKeyCheck removedKeys) {
-    if (probeRoots.isEmpty() && !removedKeys.hasEdge(this::mayBeExcused)) {
+    if (probeRoots.isEmpty() && !removedKeys.hasEdge(this::mayBeRemovedByOwnCascade)) {
       return removedKeys.checkKeys();
     }
     var subtreeLocks = new SubtreeLocks(scope, plan);
@@ -243,7 +244,7 @@ public final class ConstraintChecker {
     return locked.then(_ -> runProbe(probeRoots, subtreeLocks)).then(_ -> removedKeys.checkKeys());
   }
 
-  /** A root with no blocking edge needs a lock too, since its cascade may excuse a blocker. */
+  /** A root with no blocking edge needs a lock too, since its cascade may exempt a blocker. */
   private Promise<Unit> lockSubtrees(SubtreeLocks subtreeLocks) {
     for (RowDelta delta : deltas) {
       if (isProbeRoot(delta, request.isOptimistic())

@@ -212,11 +212,11 @@ final class DeleteProbe {
     DeleteBehavior behavior = scope.timing().getDeleteBehavior(task.edge);
     if (behavior.isBlocking()) {
       history.checkCascadedParent(task.edge, parent.getRow(), task.statementNumber);
-      return new DoomCheck(scope, member)
+      return new DeletedAncestorCheck(scope, member)
           .checkBlockers(task.edge, behavior, parent, page.getRows(), task.statementNumber);
     }
     if (task.edge.mayViolateCheck()) {
-      return new DoomCheck(scope, member)
+      return new DeletedAncestorCheck(scope, member)
           .checkBlockers(
               task.edge,
               DeleteBehavior.NOT_NULL_VIOLATION,
@@ -245,7 +245,7 @@ final class DeleteProbe {
 
   /**
    * Returns whether {@code row} still has to be searched. It is searched again for an earlier
-   * statement, for which fewer references are excused.
+   * statement, for which fewer references are exempted.
    */
   private boolean markVisited(Task task, Row row) {
     int statementNumber = task.statementNumber;

@@ -20,7 +20,7 @@ import java.util.function.Predicate;
  *
  * <p>Tombstones have no history, so a candidate from a snapshot is confirmed in the newest state:
  * first its parent and ancestors are read, and then the row itself. A tombstone outlives the rows
- * that it dooms, so a row that still holds its reference at the end was covered by none.
+ * below it, so a row that still holds its reference at the end was covered by none.
  */
 public final class OrphanSearch {
   /** Bounds the parent rows that are in flight, which no transaction's size may count. */
@@ -38,7 +38,9 @@ public final class OrphanSearch {
   public Promise<List<Row>> findOrphans(Edge edge, List<Row> children) {
     return selectWithoutParent(snapshotScope, edge, children)
         .then(rows -> selectWithoutParent(latestScope, edge, rows))
-        .then(rows -> new DoomCheck(latestScope).selectNotDoomed(edge.getChild(), rows))
+        .then(
+            rows ->
+                new DeletedAncestorCheck(latestScope).selectNotPendingDelete(edge.getChild(), rows))
         .then(rows -> selectUnchanged(edge, rows));
   }
 
@@ -62,9 +64,10 @@ public final class OrphanSearch {
                                     : Promise.failed(createRetry(rows))));
   }
 
-  private RetryException createRetry(List<Row> doomedRows) {
+  private RetryException createRetry(List<Row> pendingDeleteRows) {
     return new RetryException(
-        doomedRows.stream().allMatch(row -> latestScope.buffer().findChange(row.key()) == null)
+        pendingDeleteRows.stream()
+                .allMatch(row -> latestScope.buffer().findChange(row.key()) == null)
             ? RetryException.Reason.CASCADE_RUNNING
             : RetryException.Reason.WRITE_CONFLICT);
   }

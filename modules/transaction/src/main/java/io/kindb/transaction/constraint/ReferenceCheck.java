@@ -85,7 +85,7 @@ final class ReferenceCheck {
     if (violations.isEmpty() || scope.buffer().getTombstoneTableIds().isEmpty()) {
       return Promise.of(violations);
     }
-    return new DoomCheck(scope)
+    return new DeletedAncestorCheck(scope)
         .selectNotCascaded(
             violations, Reference::child, reference -> reference.edge.allowsTransientViolations());
   }
@@ -246,8 +246,8 @@ final class ReferenceCheck {
     byte[] tombstoneKey = reference.parent.matches.getTombstoneKey();
     return tombstoneKey != null
         ? Promise.failed(new RetryException(RetryException.Reason.CASCADE_RUNNING, tombstoneKey))
-        : new DoomCheck(scope)
-            .failUnlessMovedRowIsDoomed(reference.edge.getChild(), row, violation);
+        : new DeletedAncestorCheck(scope)
+            .failUnlessMovedRowIsPendingDelete(reference.edge.getChild(), row, violation);
   }
 
   private AncestorGraph getGraph() {

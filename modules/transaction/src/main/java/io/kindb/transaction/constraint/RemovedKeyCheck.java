@@ -198,7 +198,7 @@ final class RemovedKeyCheck {
       // Another transaction has added these children since the action was applied.
       return Promise.failed(new RetryException(RetryException.Reason.WRITE_CONFLICT));
     }
-    return new DoomCheck(scope, member)
+    return new DeletedAncestorCheck(scope, member)
         .checkBlockers(
             key.edge,
             key.behavior,

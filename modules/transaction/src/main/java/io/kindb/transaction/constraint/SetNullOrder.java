@@ -74,7 +74,7 @@ final class SetNullOrder {
       }
       level =
           level.stream()
-              .filter(DoomCheck::passesCascade)
+              .filter(DeletedAncestorCheck::passesCascade)
               .flatMap(node -> node.parents.stream())
               .filter(visited::add)
               .toList();

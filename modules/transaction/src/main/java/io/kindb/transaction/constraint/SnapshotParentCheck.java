@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
+import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
-import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.state.KeyMap;

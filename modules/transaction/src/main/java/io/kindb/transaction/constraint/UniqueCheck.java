@@ -186,7 +186,8 @@ final class UniqueCheck {
     }
     return hasKeyAssumedAbsent(table, holder)
         ? Promise.failed(new RetryException(Reason.KEY_CONFLICT))
-        : new DoomCheck(scope, member).failUnlessDoomed(table, holder, violation);
+        : new DeletedAncestorCheck(scope, member)
+            .failUnlessAncestorDeleted(table, holder, violation);
   }
 
   /** The new row hides a holder with its own primary key from the checks of its UNIQUE keys. */

@@ -132,7 +132,7 @@ public final class WriteApplier {
   /**
    * Replaces all the transaction's cascading deletes with the changes that they would make. Other
    * transactions may have added RESTRICT references since the probes, so each statement's deletes
-   * are checked again, in order: the cascade of an earlier statement excuses a reference.
+   * are checked again, in order: the cascade of an earlier statement exempts a reference.
    */
   public static Promise<Unit> expandCascades(WriteScope scope) {
     var deletesByStatement = new TreeMap<Integer, List<RowWrite>>();

@@ -50,7 +50,7 @@ record AttemptMode(Access access, boolean verifies) {
    */
   record Failure(
       Reason reason,
-      StatementKind kind,
+      CompletionMode kind,
       boolean repeatableRead,
       Progress progress,
       boolean canRunBody) {}
@@ -60,8 +60,8 @@ record AttemptMode(Access access, boolean verifies) {
   private static final AttemptMode FIRST_AUTOCOMMIT = new AttemptMode(Access.OPTIMISTIC, false);
   private static final AttemptMode FIRST_IN_BLOCK = new AttemptMode(Access.LOCKING, false);
 
-  static AttemptMode selectFirstMode(StatementKind kind) {
-    return kind == StatementKind.AUTOCOMMIT ? FIRST_AUTOCOMMIT : FIRST_IN_BLOCK;
+  static AttemptMode selectFirstMode(CompletionMode kind) {
+    return kind == CompletionMode.AUTOCOMMIT ? FIRST_AUTOCOMMIT : FIRST_IN_BLOCK;
   }
 
   boolean isLocking() {
@@ -82,8 +82,8 @@ record AttemptMode(Access access, boolean verifies) {
   }
 
   private Repetition selectRepetition(Failure failure) {
-    boolean autocommit = failure.kind == StatementKind.AUTOCOMMIT;
-    boolean hasBody = autocommit || failure.kind == StatementKind.IN_BLOCK;
+    boolean autocommit = failure.kind == CompletionMode.AUTOCOMMIT;
+    boolean hasBody = autocommit || failure.kind == CompletionMode.IN_BLOCK;
     boolean mayReadAgain = failure.canRunBody && !failure.repeatableRead;
     return switch (failure.reason) {
       case READ_RESTART -> mayReadAgain ? Repetition.READS : Repetition.NONE;

@@ -5,7 +5,7 @@ import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Schema;
 import io.kindb.runtime.Codec;
-import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.codec.RecordCodec;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

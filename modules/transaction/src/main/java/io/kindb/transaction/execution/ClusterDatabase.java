@@ -34,7 +34,7 @@ public final class ClusterDatabase implements Database {
 
   private <T> Promise<T> runAutocommit(StatementSettings settings, StatementBody<T> body) {
     var state = new TransactionState(resources, IsolationLevel.READ_COMMITTED);
-    return new StatementRun<>(state, StatementKind.AUTOCOMMIT, settings, body)
+    return new StatementRun<>(state, CompletionMode.AUTOCOMMIT, settings, body)
         .execute()
         .andFinally(state::close);
   }

@@ -12,7 +12,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.buffer.RowReader;
-import io.kindb.transaction.constraint.DoomCheck;
+import io.kindb.transaction.constraint.DeletedAncestorCheck;
 import io.kindb.transaction.constraint.Edges;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,8 +24,8 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The key lookups of ON CONFLICT in one run of a statement's body. A doomed row is no conflict: the
- * statement waits for its cascade and runs again (I10).
+ * The key lookups of ON CONFLICT in one run of a statement's body. A pending-delete row is no
+ * conflict: the statement waits for its cascade and runs again (I10).
  *
  * <p>Under REPEATABLE READ the lookups see the newest keys, and a conflict with a row that is newer
  * than the snapshot is a serialization failure.
@@ -33,16 +33,20 @@ import org.jspecify.annotations.Nullable;
 final class ConflictFinder {
   private final RowReader reader;
   private final StatementWrites writes;
-  private final DoomCheck doomCheck;
+  private final DeletedAncestorCheck deletedAncestorCheck;
   private final boolean keysOnly;
   private final Set<byte[]> checkedHolderKeys = new TreeSet<>(Bytes.ORDER);
 
   /** The holder of each key that has been read, or null if the key was free. */
   private final Map<byte[], @Nullable Row> holdersByKey = new TreeMap<>(Bytes.ORDER);
 
-  ConflictFinder(RowReader reader, StatementWrites writes, DoomCheck doomCheck, boolean keysOnly) {
+  ConflictFinder(
+      RowReader reader,
+      StatementWrites writes,
+      DeletedAncestorCheck deletedAncestorCheck,
+      boolean keysOnly) {
     this.keysOnly = keysOnly;
-    this.doomCheck = doomCheck;
+    this.deletedAncestorCheck = deletedAncestorCheck;
     this.reader = reader;
     this.writes = writes;
   }
@@ -128,8 +132,8 @@ final class ConflictFinder {
   }
 
   /**
-   * A holder with the parents of its proposed row usually needs no check: if it is doomed, so is
-   * that row. So an upsert that keeps its parents reads no ancestor.
+   * A holder with the parents of its proposed row usually needs no check: if it is pending
+   * deletion, so is that row. So an upsert that keeps its parents reads no ancestor.
    */
   private Promise<Unit> checkHolders(
       TableSchema table, List<byte @Nullable []> keys, List<@Nullable Object[]> rowValues) {
@@ -138,12 +142,14 @@ final class ConflictFinder {
       byte[] key = keys.get(index);
       Row holder = key == null ? null : holdersByKey.get(key);
       if (holder != null
-          && !DoomCheck.hasAllParentsOf(table, holder, rowValues.get(index))
+          && !DeletedAncestorCheck.hasAllParentsOf(table, holder, rowValues.get(index))
           && checkedHolderKeys.add(holder.key())) {
         holders.add(holder);
       }
     }
-    return holders.isEmpty() ? Promise.done() : doomCheck.requireNotDoomed(table, holders);
+    return holders.isEmpty()
+        ? Promise.done()
+        : deletedAncestorCheck.requireLiveAncestors(table, holders);
   }
 
   private @Nullable Row findHolder(byte[] key) {

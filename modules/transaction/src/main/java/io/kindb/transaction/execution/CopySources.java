@@ -123,7 +123,7 @@ final class CopySources {
   }
 
   /**
-   * {@code snapshot} must be certain. That of a table's first read stays pinned.
+   * {@code snapshot} must be a global snapshot. That of a table's first read stays pinned.
    *
    * @param isInPlace whether this is a read with which an UPDATE finds its rows
    */

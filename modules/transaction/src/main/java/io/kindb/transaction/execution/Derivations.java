@@ -57,7 +57,7 @@ final class Derivations {
     discardIf(
         earlier ->
             earlier.sourceId == sourceId && earlier.destination.overlapsDestination(destination));
-    if (snapshot.isCertain() && (destination.isCopy() || !inputIds.isEmpty())) {
+    if (snapshot.hasNoUncertaintyInterval() && (destination.isCopy() || !inputIds.isEmpty())) {
       derivations.add(
           new Derivation(destination, sourceId, inputIds, snapshot.createCopy(), bufferSize));
     }

@@ -73,7 +73,7 @@ final class FillReplay {
   }
 
   private Promise<Unit> runAttempt(int attemptNumber) {
-    return new StatementRun<>(state, StatementKind.IN_BLOCK, settings, this::replayTables)
+    return new StatementRun<>(state, CompletionMode.IN_BLOCK, settings, this::replayTables)
         .execute()
         .map(
             unit -> {

@@ -25,7 +25,7 @@ final class LatestSchemaRequests {
   }
 
   Schema selectSchema() {
-    return state.getTransactionSchema().selectSchema(StatementKind.IN_BLOCK);
+    return state.getTransactionSchema().selectSchema(CompletionMode.IN_BLOCK);
   }
 
   <T> Promise<T> sendRequest(Function<Schema, Promise<T>> request) {

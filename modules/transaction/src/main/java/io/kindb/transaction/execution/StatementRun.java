@@ -6,9 +6,9 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
-import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.partition.protocol.Write;
@@ -32,11 +32,11 @@ import org.jspecify.annotations.Nullable;
  * is pinned and the tables are the same in both, or it is a fixed {@link TargetSnapshot}.
  */
 final class StatementRun<T> {
-  /** After this many, the body reads a certain snapshot, which outlasts its catalog version. */
+  /** After this many, the body reads a global snapshot, which outlasts its catalog version. */
   private static final int MAX_SUPERSEDED_COUNT = 2;
 
   private final TransactionState state;
-  private final StatementKind kind;
+  private final CompletionMode kind;
   private final StatementSettings settings;
   private final StatementBody<T> body;
   private Snapshot snapshot;
@@ -58,10 +58,10 @@ final class StatementRun<T> {
   /** Whether one has repeated a body that reads. The commit of an insert plan passes no version. */
   private boolean readingBodySuperseded;
 
-  private @Nullable BodyAttempt bodyAttempt;
+  private @Nullable StatementAttempt statementAttempt;
   private @Nullable WriteAttempt writeAttempt;
 
-  /** The result of {@code bodyAttempt}, or null if the body has to run. */
+  /** The result of {@code statementAttempt}, or null if the body has to run. */
   private @Nullable T result;
 
   /** The position between the locks of the body and those of the checks. */
@@ -75,7 +75,7 @@ final class StatementRun<T> {
 
   StatementRun(
       TransactionState state,
-      StatementKind kind,
+      CompletionMode kind,
       StatementSettings settings,
       StatementBody<T> body) {
     this.state = state;
@@ -101,14 +101,14 @@ final class StatementRun<T> {
     settings.cancellation().throwIfCancelled();
     Schema schema = state.getTransactionSchema().selectSchema(kind);
     writeAttempt = null;
-    state.beginAttempt(settings, mode.isLocking(), kind == StatementKind.AUTOCOMMIT);
+    state.beginAttempt(settings, mode.isLocking(), kind == CompletionMode.AUTOCOMMIT);
     return Promise.start(() -> runBody(schema))
         .handle(value -> continueAttempt(schema, value), failure -> failAttempt(schema, failure));
   }
 
   /** The later steps are chained only now, since those of most reads complete at once. */
   private Promise<Boolean> continueAttempt(Schema schema, T value) {
-    BodyAttempt attempt = requireNonNull(bodyAttempt);
+    StatementAttempt attempt = requireNonNull(statementAttempt);
     boolean isReused = result != null;
     result = value;
     return Promise.start(
@@ -136,7 +136,7 @@ final class StatementRun<T> {
       throw new RetryException(Reason.STALE_CATALOG);
     }
     state.getTransactionSchema().adoptSchema(schema);
-    if (result != null && canReuseWrites(requireNonNull(bodyAttempt), schema)) {
+    if (result != null && canReuseWrites(requireNonNull(statementAttempt), schema)) {
       return Promise.of(result);
     }
     if (hasAwaitedLocks) {
@@ -144,17 +144,19 @@ final class StatementRun<T> {
       return state.releaseStatementLocks(checkLockMark).then(_ -> runBody(schema));
     }
     // An older snapshot may precede the backfill of an index or table that this version reads.
-    if (bodyAttempt != null && bodyAttempt.getCatalogVersion() != schema.getVersion()) {
-      supersededCount += result == null && bodyAttempt.getKeyReader().isVersionConfirmed() ? 1 : 0;
-      readingBodySuperseded |= bodyAttempt.getKeyReader().isVersionConfirmed();
-      lockingBodySuperseded |= bodyAttempt.hasLockRequest();
+    if (statementAttempt != null && statementAttempt.getCatalogVersion() != schema.getVersion()) {
+      supersededCount +=
+          result == null && statementAttempt.getKeyReader().isVersionConfirmed() ? 1 : 0;
+      readingBodySuperseded |= statementAttempt.getKeyReader().isVersionConfirmed();
+      lockingBodySuperseded |= statementAttempt.hasLockRequest();
       snapshotOutdated = true;
     }
     result = null;
-    if (bodyAttempt != null) {
-      bodyAttempt.getKeyReader().stopRecording();
+    if (statementAttempt != null) {
+      statementAttempt.getKeyReader().stopRecording();
     }
-    TargetSnapshot targetSnapshot = bodyAttempt == null ? null : bodyAttempt.findTargetSnapshot();
+    TargetSnapshot targetSnapshot =
+        statementAttempt == null ? null : statementAttempt.findTargetSnapshot();
     if (targetSnapshot != null) {
       targetSnapshot.beginAttempt(schema);
       if (targetSnapshot.repeatsSelection(snapshot.getTimestamp())) {
@@ -166,22 +168,22 @@ final class StatementRun<T> {
       replaceSnapshot();
     }
     var attempt =
-        new BodyAttempt(
+        new StatementAttempt(
             state, schema, snapshot, settings, mode.access(), findPinnedView(), targetSnapshot);
-    bodyAttempt = attempt;
+    statementAttempt = attempt;
     // Pinned reads confirm no version, and an unconfirmed lock request fails on any newer one.
-    if (lockingBodySuperseded && snapshot.isCertain()) {
+    if (lockingBodySuperseded && snapshot.hasNoUncertaintyInterval()) {
       return attempt.confirmCatalog().then(_ -> runValidatedBody(attempt));
     }
     return supersededCount >= MAX_SUPERSEDED_COUNT
-            || (kind == StatementKind.IN_BLOCK
+            || (kind == CompletionMode.IN_BLOCK
                 && (isRepeatableRead() || state.getTransactionSchema().hasUnexportedCopySource()))
-        ? attempt.getKeyReader().requireCertainty().then(_ -> runValidatedBody(attempt))
+        ? attempt.getKeyReader().requireGlobalTimestamp().then(_ -> runValidatedBody(attempt))
         : runValidatedBody(attempt);
   }
 
   /** An error may result from inconsistent reads too. */
-  private Promise<T> runValidatedBody(BodyAttempt attempt) {
+  private Promise<T> runValidatedBody(StatementAttempt attempt) {
     return body.run(attempt)
         .handle(
             value -> attempt.validateReads().map(_ -> value),
@@ -193,7 +195,7 @@ final class StatementRun<T> {
   }
 
   /** Writes that cannot be recomputed move to a new catalog version. */
-  private static boolean canReuseWrites(BodyAttempt attempt, Schema schema) {
+  private static boolean canReuseWrites(StatementAttempt attempt, Schema schema) {
     if (attempt.isRetryDisabled()) {
       attempt.moveWrites(schema);
       return true;
@@ -201,7 +203,7 @@ final class StatementRun<T> {
     return attempt.getCatalogVersion() == schema.getVersion();
   }
 
-  private Promise<Unit> runWrites(Schema schema, BodyAttempt attempt) {
+  private Promise<Unit> runWrites(Schema schema, StatementAttempt attempt) {
     attemptLockMark = state.getLockMark();
     if (!hasAwaitedLocks) {
       checkLockMark = attemptLockMark;
@@ -229,19 +231,19 @@ final class StatementRun<T> {
   }
 
   private boolean checksBuffer() {
-    return kind == StatementKind.RECHECK || kind == StatementKind.COMMIT;
+    return kind == CompletionMode.RECHECK || kind == CompletionMode.COMMIT;
   }
 
   /** What was derived from the catalog alone needs a partition's confirmation (I13). */
   private boolean needsConfirmation() {
-    return bodyAttempt != null
-        && bodyAttempt.needsConfirmation()
+    return statementAttempt != null
+        && statementAttempt.needsConfirmation()
         && (writeAttempt == null || !writeAttempt.isVersionConfirmed());
   }
 
   private Promise<Unit> confirmVersion() {
     return needsConfirmation()
-        ? requireNonNull(bodyAttempt).getKeyReader().confirmVersion()
+        ? requireNonNull(statementAttempt).getKeyReader().confirmVersion()
         : Promise.done();
   }
 
@@ -260,17 +262,20 @@ final class StatementRun<T> {
 
   private Promise<Unit> checkConcurrentCause(RuntimeException failure) {
     TransactionSchema staging = state.getTransactionSchema();
-    if (!(failure instanceof SqlException error) || !staging.isStaging() || bodyAttempt == null) {
+    if (!(failure instanceof SqlException error)
+        || !staging.isStaging()
+        || statementAttempt == null) {
       return Promise.done();
     }
     return switch (error.getSqlState()) {
       case UNIQUE_VIOLATION ->
-          staging.checkInsertTargets(bodyAttempt.getWrites().getWrites(), settings.cancellation());
+          staging.checkInsertTargets(
+              statementAttempt.getWrites().getWrites(), settings.cancellation());
       case FOREIGN_KEY_VIOLATION ->
           checksBuffer()
               ? staging.checkDeferredParents(error, settings.cancellation())
               : staging.checkInsertParents(
-                  bodyAttempt.getWrites().getWrites(), error, settings.cancellation());
+                  statementAttempt.getWrites().getWrites(), error, settings.cancellation());
       default -> Promise.done();
     };
   }
@@ -286,17 +291,17 @@ final class StatementRun<T> {
     if (writeAttempt != null) {
       writeAttempt.finish();
     }
-    if (kind == StatementKind.AUTOCOMMIT) {
+    if (kind == CompletionMode.AUTOCOMMIT) {
       return state.releaseStatementLocks(0).map(_ -> false);
     }
-    requireNonNull(bodyAttempt).recordDerivations();
+    requireNonNull(statementAttempt).recordDerivations();
     state.retainLocks();
     return Promise.of(false);
   }
 
   private Promise<Boolean> handleFailure(Schema schema, RuntimeException failure) {
-    if (bodyAttempt != null) {
-      bodyAttempt.endLockWaits();
+    if (statementAttempt != null) {
+      statementAttempt.endLockWaits();
     }
     if (writeAttempt != null) {
       writeAttempt.undoWrites();
@@ -343,7 +348,7 @@ final class StatementRun<T> {
     Progress progress = Progress.UNFINISHED;
     if (result != null) {
       progress =
-          requireNonNull(bodyAttempt).hasOnlyPlainInserts()
+          requireNonNull(statementAttempt).hasOnlyPlainInserts()
               ? Progress.PLAIN_INSERTS
               : Progress.FINISHED;
     }
@@ -352,8 +357,9 @@ final class StatementRun<T> {
             || reason == Reason.WRITE_CONFLICT
             || reason == Reason.KEY_CONFLICT;
     boolean canRunBody =
-        bodyAttempt == null
-            || !(bodyAttempt.isRetryDisabled() || (needsNewSnapshot && findPinnedView() != null));
+        statementAttempt == null
+            || !(statementAttempt.isRetryDisabled()
+                || (needsNewSnapshot && findPinnedView() != null));
     return new AttemptMode.Failure(reason, kind, isRepeatableRead(), progress, canRunBody);
   }
 
@@ -390,7 +396,7 @@ final class StatementRun<T> {
   private Promise<Unit> checkBlockCanCommit(Reason reason) {
     boolean awaitsCascade = reason == Reason.CASCADE_RUNNING;
     boolean isBlockConflict =
-        kind != StatementKind.AUTOCOMMIT
+        kind != CompletionMode.AUTOCOMMIT
             && (awaitsCascade
                 || reason == Reason.WRITE_CONFLICT
                 || reason == Reason.KEY_CONFLICT
@@ -439,8 +445,8 @@ final class StatementRun<T> {
     }
   }
 
-  private BodyAttempt.@Nullable PinnedView findPinnedView() {
-    return bodyAttempt == null ? null : bodyAttempt.findPinnedView();
+  private StatementAttempt.@Nullable PinnedView findPinnedView() {
+    return statementAttempt == null ? null : statementAttempt.findPinnedView();
   }
 
   private boolean isRepeatableRead() {

@@ -7,10 +7,10 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.lock.LockSettings;
-import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
@@ -23,7 +23,7 @@ import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.WaitPolicy;
-import io.kindb.transaction.constraint.DoomCheck;
+import io.kindb.transaction.constraint.DeletedAncestorCheck;
 import io.kindb.transaction.constraint.Edges;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -158,7 +158,7 @@ final class StoredColumnFill implements ColumnFill {
     batchState.getTransactionSchema().joinBlock(settings.minCatalogVersion(), getSources());
     return new StatementRun<>(
             batchState,
-            StatementKind.AUTOCOMMIT,
+            CompletionMode.AUTOCOMMIT,
             settings,
             rows -> updateBatch(batchState, rows, batch, parentWasMissing))
         .execute()
@@ -233,10 +233,10 @@ final class StoredColumnFill implements ColumnFill {
               List<Row> current = found.stream().filter(Objects::nonNull).toList();
               Promise<Unit> live =
                   parentWasMissing
-                      ? new DoomCheck(
+                      ? new DeletedAncestorCheck(
                               batchState.createWriteScope(
                                   rows.getSchema(), settings.cancellation()))
-                          .requireNotDoomed(published, current)
+                          .requireLiveAncestors(published, current)
                       : Promise.done();
               return live.then(_ -> lockIfRequired(rows, published, current));
             })

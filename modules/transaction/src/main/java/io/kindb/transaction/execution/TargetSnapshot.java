@@ -136,10 +136,10 @@ final class TargetSnapshot {
   }
 
   /**
-   * Returns whether a wait must be preceded by a certain snapshot, which stays readable. Otherwise
-   * a new snapshot can replace it without loss.
+   * Returns whether a wait must be preceded by a global snapshot, which stays readable. Otherwise a
+   * new snapshot can replace it without loss.
    */
-  boolean needsCertainty() {
+  boolean needsGlobalSnapshot() {
     return !fixed && !targets.isComplete();
   }
 

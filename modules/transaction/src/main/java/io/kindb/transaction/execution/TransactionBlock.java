@@ -31,7 +31,7 @@ final class TransactionBlock implements Transaction {
   @Override
   public <T> Promise<T> executeStatement(StatementSettings settings, StatementBody<T> body) {
     return statementQueue.executeStatement(
-        () -> new StatementRun<>(state, StatementKind.IN_BLOCK, settings, body).execute());
+        () -> new StatementRun<>(state, CompletionMode.IN_BLOCK, settings, body).execute());
   }
 
   @Override
@@ -59,7 +59,8 @@ final class TransactionBlock implements Transaction {
       StatementSettings settings, int databaseId, List<String> constraintNames, boolean deferred) {
     // Unlike IN_BLOCK, a RECHECK takes no REPEATABLE READ snapshot. Without writes, it checks
     // nothing.
-    StatementKind kind = deferred && hasWrites() ? StatementKind.IN_BLOCK : StatementKind.RECHECK;
+    CompletionMode kind =
+        deferred && hasWrites() ? CompletionMode.IN_BLOCK : CompletionMode.RECHECK;
     StatementBody<Unit> body =
         rows -> {
           state.setTiming(
@@ -106,12 +107,12 @@ final class TransactionBlock implements Transaction {
         hasWrites() || state.getTransactionSchema().isStaging()
             ? new StatementRun<>(
                     state,
-                    StatementKind.COMMIT,
+                    CompletionMode.COMMIT,
                     settings,
                     _ ->
                         state
                             .getTransactionSchema()
-                            .checkEarlierReferences(StatementKind.COMMIT, settings.cancellation()))
+                            .checkEarlierReferences(CompletionMode.COMMIT, settings.cancellation()))
                 .execute()
             : verifyLocks(settings);
     return committed.handle(
@@ -141,7 +142,7 @@ final class TransactionBlock implements Transaction {
           return state.verifyLocks(false);
         };
     return state.holdsLocks()
-        ? new StatementRun<>(state, StatementKind.IN_BLOCK, settings, body).execute()
+        ? new StatementRun<>(state, CompletionMode.IN_BLOCK, settings, body).execute()
         : Promise.done();
   }
 }

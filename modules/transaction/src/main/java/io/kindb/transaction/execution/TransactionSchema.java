@@ -115,7 +115,7 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   /** Returns the schema of the next attempt at a statement of {@code kind}. */
-  Schema selectSchema(StatementKind kind) {
+  Schema selectSchema(CompletionMode kind) {
     if (retainsCatalog() && hasRepeatableSnapshot()) {
       return requireNonNull(snapshotSchema);
     }
@@ -130,7 +130,7 @@ final class TransactionSchema implements SchemaStaging {
     if (latest.getVersion() > schema.getVersion()) {
       throw SchemaStaging.createReversedError();
     }
-    return kind == StatementKind.RECHECK
+    return kind == CompletionMode.RECHECK
         ? compileCatalog(schema.getCatalog(), changedTableIds)
         : schema;
   }
@@ -200,7 +200,7 @@ final class TransactionSchema implements SchemaStaging {
     }
   }
 
-  /** Returns whether the next statement needs a certain snapshot, for {@link CopySources}. */
+  /** Returns whether the next statement needs a global snapshot, for {@link CopySources}. */
   boolean hasUnexportedCopySource() {
     return copySources != null && copySources.hasUnexportedTable();
   }
@@ -224,7 +224,7 @@ final class TransactionSchema implements SchemaStaging {
   Promise<Unit> checkDeferredParents(SqlException violation, Cancellation cancellation) {
     MissingParentCheck check = createParentCheck(cancellation);
     return retryReads(
-        () -> check.checkBufferedRows(selectSchema(StatementKind.IN_BLOCK), violation),
+        () -> check.checkBufferedRows(selectSchema(CompletionMode.IN_BLOCK), violation),
         cancellation);
   }
 
@@ -326,8 +326,7 @@ final class TransactionSchema implements SchemaStaging {
     return state.getBuffer().listChanges().stream()
         .filter(change -> getCopySources().isTracked(change.tableId()))
         .allMatch(
-            change ->
-                SourceChange.NONE.addChange(getBaseTable(change), change) == SourceChange.NONE);
+            change -> change.addTo(SourceChange.NONE, getBaseTable(change)) == SourceChange.NONE);
   }
 
   private Table getBaseTable(RowChange change) {
@@ -399,7 +398,7 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   /** Runs the deferred checks that preceded a table rewrite, in a statement of {@code kind}. */
-  Promise<Unit> checkEarlierReferences(StatementKind kind, Cancellation cancellation) {
+  Promise<Unit> checkEarlierReferences(CompletionMode kind, Cancellation cancellation) {
     return earlierReferences == null
         ? Promise.done()
         : earlierReferences.runChecks(
@@ -559,8 +558,7 @@ final class TransactionSchema implements SchemaStaging {
     for (RowChange change : state.getBuffer().listChanges()) {
       if (getCopySources().isTracked(change.tableId())) {
         Table table = getBaseTable(change);
-        changesByTableId.computeIfPresent(
-            table.id(), (_, earlier) -> earlier.addChange(table, change));
+        changesByTableId.computeIfPresent(table.id(), (_, earlier) -> change.addTo(earlier, table));
       }
     }
     return changesByTableId;
@@ -604,7 +602,7 @@ final class TransactionSchema implements SchemaStaging {
   @Override
   public boolean hasRepeatableSnapshot() {
     Snapshot snapshot = state.getRepeatableSnapshot();
-    return snapshot != null && snapshot.isCertain();
+    return snapshot != null && snapshot.hasNoUncertaintyInterval();
   }
 
   /** Runs {@code check} as a statement, unless the buffer is empty. */
@@ -614,7 +612,7 @@ final class TransactionSchema implements SchemaStaging {
         ? Promise.done()
         : new StatementRun<>(
                 state,
-                StatementKind.IN_BLOCK,
+                CompletionMode.IN_BLOCK,
                 settings,
                 _ -> check.apply(state.createWriteScope(getCurrent(), settings.cancellation())))
             .execute();
@@ -624,7 +622,7 @@ final class TransactionSchema implements SchemaStaging {
     return snapshot ->
         new KeyReader(
             state.getGateway(),
-            selectSchema(StatementKind.IN_BLOCK),
+            selectSchema(CompletionMode.IN_BLOCK),
             snapshot,
             state.createCancellationCheck(cancellation));
   }
@@ -652,7 +650,7 @@ final class TransactionSchema implements SchemaStaging {
     return Promise.repeatWhile(
         () -> {
           cancellation.throwIfCancelled();
-          long version = selectSchema(StatementKind.IN_BLOCK).getVersion();
+          long version = selectSchema(CompletionMode.IN_BLOCK).getVersion();
           return Promise.start(operation)
               .handle(
                   _ -> Promise.of(false),

@@ -8,9 +8,9 @@ import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.CommitOutcome;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
-import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
@@ -39,7 +39,7 @@ final class WriteAttempt {
   private static final String INTEGRITY_VIOLATION_CLASS = "23";
 
   private final TransactionState state;
-  private final StatementKind kind;
+  private final CompletionMode kind;
   private final StatementSettings settings;
   private final WriteScope scope;
 
@@ -48,14 +48,14 @@ final class WriteAttempt {
   private boolean committed;
 
   WriteAttempt(
-      TransactionState state, StatementKind kind, StatementSettings settings, Schema schema) {
+      TransactionState state, CompletionMode kind, StatementSettings settings, Schema schema) {
     this.state = state;
     this.kind = kind;
     this.settings = settings;
     scope = state.createCheckScope(schema, state.createCancellationCheck(settings.cancellation()));
   }
 
-  Promise<Unit> execute(BodyAttempt body, boolean optimistic) {
+  Promise<Unit> execute(StatementAttempt body, boolean optimistic) {
     List<RowWrite> writes = body.getWrites().getWrites();
     return state
         .prepareWrites(scope.schema(), writes, settings.cancellation())
@@ -145,19 +145,19 @@ final class WriteAttempt {
         || wasOptimistic()) {
       return Promise.failed(failure);
     }
-    int firstPosition = kind == StatementKind.COMMIT ? 0 : startPosition;
+    int firstPosition = kind == CompletionMode.COMMIT ? 0 : startPosition;
     return new OutdatedChangeCheck(scope)
         .checkReplacedRows(firstPosition)
         .then(_ -> Promise.failed(failure));
   }
 
-  private CheckRequest createCheckRequest(BodyAttempt body, boolean optimistic) {
+  private CheckRequest createCheckRequest(StatementAttempt body, boolean optimistic) {
     CheckMode commitMode = optimistic ? CheckMode.OPTIMISTIC_COMMIT : CheckMode.VERIFIED_COMMIT;
     return new CheckRequest(
         kind.commits() ? commitMode : CheckMode.STATEMENT,
-        kind == StatementKind.IN_BLOCK ? startPosition : 0,
+        kind == CompletionMode.IN_BLOCK ? startPosition : 0,
         state.getTiming(),
-        kind == StatementKind.COMMIT ? _ -> state.hasUsedConflictLookup() : body::assumedAbsent,
+        kind == CompletionMode.COMMIT ? _ -> state.hasUsedConflictLookup() : body::assumedAbsent,
         state.getResources().chains());
   }
 
@@ -190,7 +190,7 @@ final class WriteAttempt {
     Gateway gateway = state.getGateway();
     return gateway
         .committer()
-        .runInTurn(
+        .runSerially(
             request,
             state.getAge(),
             () ->

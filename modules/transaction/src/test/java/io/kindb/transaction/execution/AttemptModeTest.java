@@ -50,7 +50,7 @@ class AttemptModeTest {
       Repetition repetition,
       Access nextAccess,
       boolean verifies) {
-    var failure = new Failure(reason, StatementKind.AUTOCOMMIT, false, progress, canRunBody);
+    var failure = new Failure(reason, CompletionMode.AUTOCOMMIT, false, progress, canRunBody);
 
     assertThat(new AttemptMode(access, false).selectTransition(failure))
         .isEqualTo(new Transition(repetition, new AttemptMode(nextAccess, verifies)));
@@ -76,13 +76,13 @@ class AttemptModeTest {
           """)
   void blockNeverRepeatsWhatItsClientHasSeen(
       Reason reason, Repetition readCommitted, Repetition repeatableRead, Repetition commit) {
-    AttemptMode mode = AttemptMode.selectFirstMode(StatementKind.IN_BLOCK);
+    AttemptMode mode = AttemptMode.selectFirstMode(CompletionMode.IN_BLOCK);
 
     assertThat(
             Stream.of(
-                    new Failure(reason, StatementKind.IN_BLOCK, false, Progress.FINISHED, true),
-                    new Failure(reason, StatementKind.IN_BLOCK, true, Progress.FINISHED, true),
-                    new Failure(reason, StatementKind.COMMIT, false, Progress.PLAIN_INSERTS, true))
+                    new Failure(reason, CompletionMode.IN_BLOCK, false, Progress.FINISHED, true),
+                    new Failure(reason, CompletionMode.IN_BLOCK, true, Progress.FINISHED, true),
+                    new Failure(reason, CompletionMode.COMMIT, false, Progress.PLAIN_INSERTS, true))
                 .map(failure -> mode.selectTransition(failure).repetition()))
         .containsExactly(readCommitted, repeatableRead, commit);
   }
@@ -91,7 +91,7 @@ class AttemptModeTest {
   @EnumSource
   void noFailureMakesTheNextAttemptLessCareful(Reason reason) {
     var careful = new AttemptMode(Access.LOCKING, true);
-    var failure = new Failure(reason, StatementKind.AUTOCOMMIT, false, Progress.FINISHED, true);
+    var failure = new Failure(reason, CompletionMode.AUTOCOMMIT, false, Progress.FINISHED, true);
 
     assertThat(careful.selectTransition(failure).nextMode()).isEqualTo(careful);
   }

@@ -182,12 +182,15 @@ record FamilyStatements(Session session, Family family) {
 
   private Response.Snapshot queryRows(String sql, List<Object> parameters) throws SQLException {
     try (ResultSet result = bindStatement(sql, parameters).executeQuery()) {
-      return new SnapshotReader(family).readRows(result);
+      return new HistorySnapshotReader(family).readRows(result);
     }
   }
 
   private String formatSelect(HistoryTable table) {
-    return "SELECT " + SnapshotReader.COLUMNS + " FROM " + family.layout().getTableName(table);
+    return "SELECT "
+        + HistorySnapshotReader.COLUMNS
+        + " FROM "
+        + family.layout().getTableName(table);
   }
 
   /** Returns a WHERE clause for the ids of {@code groups}, and appends to {@code parameters}. */

@@ -8,14 +8,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of one family in the sequential specification.
  *
- * <p>A delete takes effect at one instant. A descendant is then <em>doomed</em>: it may be read as
- * present or absent until one read finds it absent. It cannot be re-parented, and accepts only new
- * references that do not restrict, which the cascade reaches too. A reference that will be nulled
- * is treated likewise. A cascade completes at a later instant, which precedes an acknowledgement
- * without a NOTICE and a new insert of its key.
+ * <p>A delete takes effect at one instant. A descendant is then <em>pending deletion</em>: it may
+ * be read as present or absent until one read finds it absent. It cannot be re-parented, and
+ * accepts only new references that do not restrict, which the cascade reaches too. A reference that
+ * will be nulled is treated likewise. A cascade completes at a later instant, which precedes an
+ * acknowledgement without a NOTICE and a new insert of its key.
  *
  * @param writtenRows the reference that each group was last given
- * @param deletedGroups one bit for each group that was deleted or doomed
+ * @param deletedGroups one bit for each group that was deleted or pending deletion
  * @param acknowledgedGroups one bit for each group that an acknowledgement showed to be removed or
  *     nulled
  * @param changedKeyGroups one bit for each group whose key has changed since its last insert
@@ -194,7 +194,7 @@ public record FamilyState(
       return rejectReference(group);
     }
     return switch (group.getTable().getAction(linkAction)) {
-      case CASCADE -> new Accepted(written.doomGroup(group));
+      case CASCADE -> new Accepted(written.markGroupPendingDelete(group));
       case SET_NULL -> new Accepted(written.replaceStates(group, reference | RowStates.UNATTACHED));
       case RESTRICT -> rejectReference(group);
     };
@@ -225,7 +225,7 @@ public record FamilyState(
   }
 
   private FamilyState cascadeDelete(RowGroup group, DeleteAction linkAction) {
-    FamilyState state = doomGroup(group);
+    FamilyState state = markGroupPendingDelete(group);
     for (RowGroup child : RowGroup.values()) {
       if (rows.includesReference(child, group)) {
         state =
@@ -237,7 +237,7 @@ public record FamilyState(
     return state;
   }
 
-  private FamilyState doomGroup(RowGroup group) {
+  private FamilyState markGroupPendingDelete(RowGroup group) {
     return new FamilyState(
         rows.addStates(group, RowStates.ABSENT),
         writtenRows,

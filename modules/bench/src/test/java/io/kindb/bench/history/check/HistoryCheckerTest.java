@@ -125,7 +125,7 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void rejectsARestrictingReferenceToADoomedRow() {
+  void rejectsARestrictingReferenceToAPendingDeleteRow() {
     recordRace(new Insert(APPROVAL, TASK_0), new Delete(PROJECT_0));
     assertViolations(Guarantee.RESTRICT);
   }
@@ -221,7 +221,7 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void rejectsADoomedRowThatIsReparented() {
+  void rejectsAPendingDeleteRowThatIsReparented() {
     recordWrite(new Delete(PROJECT_0));
     recordWrite(new Reparent(TASK_0, PROJECT_1));
     assertViolations(Guarantee.CASCADE_COMPLETES);
@@ -350,7 +350,7 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void acceptsOnlyANonRestrictingReferenceToADoomedProject() {
+  void acceptsOnlyANonRestrictingReferenceToAPendingDeleteProject() {
     recordWrite(new Delete(WORKSPACE));
     recordWrite(new Insert(NOTE_0, PROJECT_0));
     recordWrite(new Reparent(NOTE_0, PROJECT_1));

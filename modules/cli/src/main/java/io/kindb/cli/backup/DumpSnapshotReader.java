@@ -1,0 +1,83 @@
+package io.kindb.cli.backup;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+
+/** Runs queries in one read-only REPEATABLE READ transaction, under the catalog of its snapshot. */
+final class DumpSnapshotReader {
+  interface RowMapper<T> {
+    T mapRow(ResultSet row) throws SQLException;
+  }
+
+  interface LineConsumer {
+    void acceptLine(String line) throws IOException;
+  }
+
+  private final Connection connection;
+
+  /** Ends any transaction that is open on {@code connection}. */
+  DumpSnapshotReader(Connection connection) throws SQLException {
+    this.connection = connection;
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("ROLLBACK");
+      statement.execute("SET client_stall_timeout = 0");
+      statement.execute("SET TimeZone = 'UTC'");
+      // PostgreSQL cannot read the minimum interval in the default style.
+      statement.execute("SET IntervalStyle = iso_8601");
+      // Every regclass is then printed with its schema.
+      statement.execute("SET search_path = ''");
+      statement.execute("SET retain_catalog = on");
+      statement.execute("SET kindb.dumping = on");
+      statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+      // The first query takes and pins the snapshot.
+      statement.execute("SELECT 1");
+    }
+  }
+
+  /** Runs a query whose result fits in memory. */
+  <T> List<T> queryRows(String query, RowMapper<T> mapper) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(query)) {
+      var results = new ArrayList<T>();
+      while (rows.next()) {
+        results.add(mapper.mapRow(rows));
+      }
+      return results;
+    }
+  }
+
+  <K, V> Map<K, V> queryMap(String query, RowMapper<K> keyMapper, RowMapper<V> valueMapper)
+      throws SQLException {
+    var results = new HashMap<K, V>();
+    queryRows(query, row -> Map.entry(keyMapper.mapRow(row), valueMapper.mapRow(row)))
+        .forEach(entry -> results.put(entry.getKey(), entry.getValue()));
+    return results;
+  }
+
+  List<String> queryStrings(String query) throws SQLException {
+    return queryRows(query, row -> row.getString(1));
+  }
+
+  /**
+   * Streams rows in the text format of COPY, without their line terminators.
+   *
+   * @param source a table name, or a query in parentheses
+   */
+  void streamLines(String source, LineConsumer consumer) throws SQLException, IOException {
+    CopyOut copy =
+        connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY " + source + " TO STDOUT");
+    for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+      consumer.acceptLine(new String(line, 0, line.length - 1, StandardCharsets.UTF_8));
+    }
+  }
+}

@@ -1,0 +1,277 @@
+package io.kindb.kvclient.read;
+
+import io.kindb.catalog.KeyCodec;
+import io.kindb.catalog.Keys;
+import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.Parallel;
+import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.RoundMonitor;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.HybridClock;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the timestamp of a global snapshot in two rounds to all partitions. The first opens a
+ * barrier to commits and reads the clocks. The second raises the clocks to the highest of them, and
+ * closes the barrier. While rounds are slow, the reader waits before it opens one, so that readers
+ * cannot stall writers. A new catalog version neither ends nor repeats that wait.
+ *
+ * <p>A partition that accepts the catalog version in the second round has accepted no later one, so
+ * every write of a later version follows the timestamp too.
+ */
+final class BarrierTimestamp {
+  static final int MIN_BARRIER_CLUSTER_VERSION = 4;
+
+  /** The time for which an unreachable node or a crashed reader keeps a barrier open. */
+  private static final long INITIAL_TIMEOUT_MILLIS = 100;
+
+  private static final long MAX_TIMEOUT_MILLIS = 3_200;
+  private static final int MAX_ATTEMPT_COUNT = 16;
+
+  private static final int MIN_ROUNDS_PER_PERIOD = 6;
+  private static final long MAX_PERIOD_MILLIS = 4_096;
+
+  /** The result of a round in which a partition reports an expired barrier. */
+  private static final long EXPIRED = Long.MAX_VALUE;
+
+  private final Gateway gateway;
+  private final ReadSender sender;
+  private final Snapshot snapshot;
+  private final boolean recordsTombstones;
+
+  BarrierTimestamp(
+      Gateway gateway, ReadSender sender, Snapshot snapshot, boolean recordsTombstones) {
+    this.snapshot = snapshot;
+    this.recordsTombstones = recordsTombstones;
+    this.gateway = gateway;
+    this.sender = sender;
+  }
+
+  Promise<Long> chooseTimestamp() {
+    if (gateway.clusterVersion().getActive() >= MIN_BARRIER_CLUSTER_VERSION) {
+      long roundMillis = snapshot.takeFencedRoundMillis();
+      return roundMillis > RoundMonitor.MAX_FAST_ROUND_MILLIS
+          ? runBarrierRounds(0, roundMillis)
+          : chooseWithBarrier(0);
+    }
+    return runRound(ReadTime.LATEST)
+        .then(
+            timestamp ->
+                runRound(new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.NO_UNCERTAINTY)));
+  }
+
+  /** As {@link #chooseTimestamp}, for reads of {@code partitionIds} only. */
+  Promise<Long> choosePartialTimestamp(List<Integer> partitionIds) {
+    if (gateway.clusterVersion().getActive() >= MIN_BARRIER_CLUSTER_VERSION) {
+      return chooseWithPartialBarrier(partitionIds, 0);
+    }
+    return askPartitions(partitionIds, ReadTime.LATEST)
+        .then(
+            timestamp ->
+                askPartitions(
+                    partitionIds,
+                    new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.NO_UNCERTAINTY)));
+  }
+
+  /** A round without a barrier finds the slow partitions, and fails if one is unavailable. */
+  private Promise<Long> chooseWithPartialBarrier(List<Integer> partitionIds, int attemptIndex) {
+    if (attemptIndex == MAX_ATTEMPT_COUNT) {
+      return Promise.failed(new RetryException(RetryException.Reason.READ_RESTART));
+    }
+    long startMillis = gateway.loop().getMonotonicMillis();
+    var slowIds = new ArrayList<Integer>();
+    var fastIds = new ArrayList<Integer>();
+    return Parallel.map(
+            partitionIds,
+            partitionIds.size(),
+            id ->
+                sender
+                    .send(id, createRequest(ReadTime.LATEST))
+                    .map(
+                        _ -> {
+                          long elapsedMillis = gateway.loop().getMonotonicMillis() - startMillis;
+                          (elapsedMillis > RoundMonitor.MAX_FAST_ROUND_MILLIS ? slowIds : fastIds)
+                              .add(id);
+                          return elapsedMillis;
+                        }))
+        .map(Collections::max)
+        .then(
+            roundMillis ->
+                awaitBarrierPeriod(roundMillis)
+                    .then(_ -> runPartialBarrier(slowIds, fastIds, attemptIndex, roundMillis)))
+        .then(
+            timestamp ->
+                timestamp == EXPIRED
+                    ? chooseWithPartialBarrier(partitionIds, attemptIndex + 1)
+                    : Promise.of(timestamp));
+  }
+
+  /** Opens the barrier at {@code slowIds} first, so no commit of {@code fastIds} waits for them. */
+  private Promise<Long> runPartialBarrier(
+      List<Integer> slowIds, List<Integer> fastIds, int attemptIndex, long roundMillis) {
+    TransactionId id = gateway.committer().createTransactionId();
+    var open =
+        new ReadTime.OpenBarrier(
+            id, computeTimeoutMillis(attemptIndex, roundMillis), recordsTombstones);
+    List<Integer> partitionIds = Stream.concat(fastIds.stream(), slowIds.stream()).toList();
+    return askPartitions(slowIds, open)
+        .then(slowClock -> askPartitions(fastIds, open).map(clock -> Math.max(clock, slowClock)))
+        .then(timestamp -> askPartitions(partitionIds, new ReadTime.CloseBarrier(id, timestamp)))
+        .recover(
+            failure -> {
+              var close =
+                  createRequest(new ReadTime.CloseBarrier(id, gateway.clock().nextTimestamp()));
+              partitionIds.forEach(partitionId -> gateway.router().sendRead(partitionId, close));
+              return Promise.failed(failure);
+            });
+  }
+
+  private static long computeTimeoutMillis(int attemptIndex, long roundMillis) {
+    return Math.min((INITIAL_TIMEOUT_MILLIS << attemptIndex) + 3 * roundMillis, MAX_TIMEOUT_MILLIS);
+  }
+
+  private Promise<Long> chooseWithBarrier(int attemptIndex) {
+    if (attemptIndex == MAX_ATTEMPT_COUNT) {
+      return Promise.failed(new RetryException(RetryException.Reason.READ_RESTART));
+    }
+    if (!gateway.roundMonitor().isSlow()) {
+      return runBarrierRounds(attemptIndex, 0);
+    }
+    return estimateRoundMillis()
+        .then(
+            roundMillis ->
+                awaitBarrierPeriod(roundMillis)
+                    .then(_ -> runBarrierRounds(attemptIndex, roundMillis)));
+  }
+
+  /** One slow round may only have waited for an election or a pause, so a second one follows. */
+  private Promise<Long> estimateRoundMillis() {
+    return measureRoundMillis()
+        .then(
+            firstMillis ->
+                firstMillis <= RoundMonitor.MAX_FAST_ROUND_MILLIS
+                    ? Promise.of(firstMillis)
+                    : measureRoundMillis()
+                        .map(secondMillis -> Math.min(firstMillis, secondMillis)));
+  }
+
+  /** Runs a round without a barrier. Fails if a partition is unavailable, but ignores its fence. */
+  private Promise<Long> measureRoundMillis() {
+    long startMillis = gateway.loop().getMonotonicMillis();
+    return runRound(ReadTime.LATEST, _ -> 0)
+        .map(_ -> gateway.loop().getMonotonicMillis() - startMillis);
+  }
+
+  /**
+   * Delays a slow barrier until the hybrid clock is a multiple of its period. Periods are powers of
+   * two, so the barriers of all gateways coincide, and commits run freely between them.
+   */
+  private Promise<Unit> awaitBarrierPeriod(long roundMillis) {
+    if (roundMillis <= RoundMonitor.MAX_FAST_ROUND_MILLIS) {
+      return Promise.done();
+    }
+    long periodMillis =
+        Math.min(2 * Long.highestOneBit(MIN_ROUNDS_PER_PERIOD * roundMillis), MAX_PERIOD_MILLIS);
+    long clockMillis =
+        TimeUnit.MICROSECONDS.toMillis(gateway.clock().nextTimestamp() >> HybridClock.LOGICAL_BITS);
+    return sender.interruptOnCancel(
+        gateway.loop().sleep(Math.floorMod(-clockMillis, periodMillis)));
+  }
+
+  /** {@code roundMillis} is the expected duration of a round. A barrier lasts for up to two. */
+  private Promise<Long> runBarrierRounds(int attemptIndex, long roundMillis) {
+    TransactionId id = gateway.committer().createTransactionId();
+    long timeoutMillis = computeTimeoutMillis(attemptIndex, roundMillis);
+    return runRound(new ReadTime.OpenBarrier(id, timeoutMillis, recordsTombstones))
+        .then(timestamp -> runRound(new ReadTime.CloseBarrier(id, timestamp)))
+        .recover(
+            failure -> {
+              abandonBarrier(id);
+              if (failure instanceof RetryException retry
+                  && (retry.getReason() == RetryException.Reason.STALE_CATALOG
+                      || retry.getReason() == RetryException.Reason.PARTITION_BEHIND)) {
+                snapshot.setFencedRoundMillis(roundMillis);
+              }
+              return Promise.failed(failure);
+            })
+        .then(
+            timestamp ->
+                timestamp == EXPIRED ? chooseWithBarrier(attemptIndex + 1) : Promise.of(timestamp));
+  }
+
+  /** Closes the barrier in the background, also after a cancellation or a restart. */
+  private void abandonBarrier(TransactionId id) {
+    var closingSender =
+        new ReadSender(gateway, sender.getTag(), sender.getPartitionCount(), () -> {});
+    sendMergedRound(closingSender, new ReadTime.CloseBarrier(id, gateway.clock().nextTimestamp()))
+        .reportDefect(gateway.loop(), "closing an abandoned barrier");
+  }
+
+  private static Promise<Optional<PartitionResponse.Page>> sendMergedRound(
+      ReadSender sender, ReadTime time) {
+    byte[] key = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, 0);
+    return sender.sendMergedScan(new KeyRange(key, key, false, 0), time, 1, 1);
+  }
+
+  /**
+   * Has every partition confirm the catalog version at {@code time}. Yields the highest timestamp.
+   */
+  private Promise<Long> runRound(ReadTime time) {
+    return runRound(time, this::getTimestamp);
+  }
+
+  /** {@code timestampReader} gets each partition's response if one refuses the merged request. */
+  private Promise<Long> runRound(ReadTime time, ToLongFunction<PartitionResponse> timestampReader) {
+    Promise<Long> round =
+        sendMergedRound(sender, time)
+            .then(
+                page ->
+                    page.isPresent()
+                        ? Promise.of(page.get().timestamp())
+                        : askEachPartition(time, timestampReader));
+    return gateway.roundMonitor().monitorRound(round);
+  }
+
+  private Promise<Long> askEachPartition(
+      ReadTime time, ToLongFunction<PartitionResponse> timestampReader) {
+    PartitionRequest.Read request = createRequest(time);
+    return Parallel.map(
+            IntStream.rangeClosed(1, sender.getPartitionCount()).boxed().toList(),
+            id -> sender.send(id, request).map(timestampReader::applyAsLong))
+        .map(Collections::max);
+  }
+
+  /**
+   * Yields the highest timestamp of {@code partitionIds} at {@code time}, or 0 if there are none.
+   */
+  private Promise<Long> askPartitions(List<Integer> partitionIds, ReadTime time) {
+    PartitionRequest.Read request = createRequest(time);
+    return Parallel.map(
+            partitionIds,
+            partitionIds.size(),
+            id -> sender.send(id, request).map(this::getTimestamp))
+        .map(timestamps -> timestamps.stream().reduce(0L, Math::max));
+  }
+
+  private PartitionRequest.Read createRequest(ReadTime time) {
+    return new PartitionRequest.GetRows(sender.getTag(), time, List.of());
+  }
+
+  private long getTimestamp(PartitionResponse response) {
+    return response instanceof PartitionResponse.SnapshotUnavailable
+        ? EXPIRED
+        : ((PartitionResponse.Rows) sender.checkFence(response)).timestamp();
+  }
+}

@@ -1,0 +1,2 @@
+/** Reads and writes the rows of internal tables, without SQL. */
+package io.kindb.kvclient.system;

@@ -1,0 +1,217 @@
+package io.kindb.replication.node;
+
+import io.kindb.replication.CommittedState;
+import io.kindb.replication.InvalidStoreException;
+import io.kindb.replication.Replica;
+import io.kindb.replication.ReplicaHost;
+import io.kindb.replication.ReplicationOptions;
+import io.kindb.replication.StateMachine;
+import io.kindb.replication.host.Checkpointer;
+import io.kindb.replication.host.LoopHost;
+import io.kindb.replication.host.NodeServices;
+import io.kindb.replication.peer.PeerMonitor;
+import io.kindb.replication.snapshot.SnapshotFile;
+import io.kindb.replication.store.CheckpointStore;
+import io.kindb.replication.store.DivergenceMarkers;
+import io.kindb.replication.store.RecoveredStore;
+import io.kindb.replication.store.StampRenewer;
+import io.kindb.replication.store.StoreIdentity;
+import io.kindb.runtime.Disk;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.LoopCalls;
+import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.storage.Storage;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas of one node, on all its event loops. Thread-safe. */
+public final class ReplicationNode implements AutoCloseable {
+  private final NodeServices services;
+  private final StoreIdentity identity;
+  private final PeerMonitor monitor;
+  private final List<LoopHost> hosts;
+  private final Consumer<InvalidStoreException> invalidStoreListener;
+  private final AtomicBoolean isInvalid = new AtomicBoolean();
+
+  private ReplicationNode(
+      NodeRuntime runtime,
+      Storage storage,
+      ReplicationOptions options,
+      StateMachine.Factory factory,
+      Consumer<InvalidStoreException> invalidStoreListener,
+      RecoveredStore store) {
+    this.invalidStoreListener = invalidStoreListener;
+    services =
+        new NodeServices(
+            runtime,
+            storage,
+            options,
+            store.wal(),
+            new DivergenceMarkers(runtime.getDisk()),
+            factory,
+            this::invalidate);
+    identity = store.identity();
+    monitor = new PeerMonitor(runtime, options, store, this::invalidate);
+    hosts =
+        runtime.getEventLoops().stream()
+            .map(loop -> new LoopHost(services, loop, monitor))
+            .toList();
+  }
+
+  /**
+   * Recovers the node's replicas. Blocks on the disk, and may be called from any thread once the
+   * node has its identity, while no loop uses {@code storage}. Each loop then creates its state
+   * machines and replays their logs in a task that this method submits, so it precedes every task
+   * that the caller submits afterwards.
+   *
+   * @param invalidStoreListener called at most once, on event loop 0, when a peer proves that the
+   *     store was rolled back or a read fails its checksum. No replica votes or leads afterwards.
+   * @throws InvalidStoreException if the store is corrupt
+   */
+  public static ReplicationNode open(
+      NodeRuntime runtime,
+      Storage storage,
+      ReplicationOptions options,
+      StateMachine.Factory stateMachineFactory,
+      Consumer<InvalidStoreException> invalidStoreListener) {
+    // A loop's random source belongs to its thread, and boot ids only need to differ between boots.
+    var random =
+        new SplittableRandom(runtime.getWallClockMicros() ^ runtime.getClock().nextTimestamp());
+    RecoveredStore store =
+        RecoveredStore.recover(
+            runtime.getDisk(),
+            storage.getSession(runtime.getEventLoop(0)),
+            options,
+            random,
+            runtime.getClusterVersion().getActive());
+    try {
+      SnapshotFile.deleteOtherFiles(runtime.getDisk(), store.listSnapshotFileIds());
+      var node =
+          new ReplicationNode(
+              runtime, storage, options, stateMachineFactory, invalidStoreListener, store);
+      node.start(store);
+      return node;
+    } catch (RuntimeException exception) {
+      store.wal().close();
+      throw exception;
+    }
+  }
+
+  /**
+   * Blocks loop 0 to read the replica of the metadata group from a used store, before {@link
+   * #open}. Returns null if there is none.
+   *
+   * @throws InvalidStoreException if the store is corrupt
+   */
+  public static @Nullable CommittedState readMetadataReplica(
+      NodeRuntime runtime, Storage storage, ReplicationOptions options) {
+    EventLoop loop = runtime.getEventLoop(0);
+    return RecoveredStore.readCommittedState(
+        runtime.getDisk(),
+        storage.getSession(loop),
+        options,
+        loop.getRandom(),
+        Replica.METADATA_GROUP_ID);
+  }
+
+  /** Blocks to find out whether {@code disk} may hold replicas. */
+  public static boolean isStoreUsed(Disk disk) {
+    return StoreIdentity.isStoreUsed(disk);
+  }
+
+  /**
+   * Blocks to check, before {@link #open}, a store that is known to have a replica. One of cluster
+   * version 3 has no other evidence of its WAL until its first checkpoint or second boot.
+   *
+   * @throws InvalidStoreException if the WAL is absent
+   */
+  public static void checkWalOfVoter(Disk disk) {
+    if (StoreIdentity.lacksWalAndEndMarker(disk)) {
+      throw new InvalidStoreException("WAL ends at position=0, but the node has replicas");
+    }
+  }
+
+  /**
+   * Blocks to check a store without storage, before an empty one is created.
+   *
+   * @throws InvalidStoreException if the store has had a checkpoint
+   */
+  public static void checkEmptyStorageAllowed(Disk disk) {
+    CheckpointStore.verifyReplayPosition(disk, /* storedPosition= */ 0);
+  }
+
+  /** Returns whether the store has started as a copy since {@link #recordRestoreReport}. */
+  public boolean hasUnreportedRestore() {
+    return identity.hasUnreportedRestore();
+  }
+
+  /** Blocks to record that the cluster knows of the restore. */
+  public Unit recordRestoreReport() {
+    return identity.recordRestoreReport();
+  }
+
+  public ReplicaHost getHost(EventLoop loop) {
+    return hosts.get(loop.getIndex());
+  }
+
+  /** Closes the WAL's files and records the stop. Called after the event loops have stopped. */
+  @Override
+  public void close() {
+    services.wal().close();
+    if (!isInvalid.get()) {
+      identity.recordStop();
+    }
+  }
+
+  private void start(RecoveredStore store) {
+    NodeRuntime runtime = services.runtime();
+    var pendingLoopCount = new AtomicInteger(hosts.size());
+    for (EventLoop loop : runtime.getEventLoops()) {
+      loop.execute(
+          () -> {
+            hosts.get(loop.getIndex()).start(store);
+            if (pendingLoopCount.decrementAndGet() == 0) {
+              runtime.getEventLoop(0).execute(() -> startNodeTasks(store));
+            }
+          });
+    }
+  }
+
+  /** Heartbeats start last, so peers do not count on a node that is still replaying. */
+  private void startNodeTasks(RecoveredStore store) {
+    if (isInvalid.get()) {
+      return;
+    }
+    monitor.start();
+    new Checkpointer(services, hosts, store.replayPosition()).start();
+    NodeRuntime runtime = services.runtime();
+    new StampRenewer(runtime.getEventLoop(0), store.identity())
+        .start(() -> LoopCalls.callAll(runtime, index -> hosts.get(index).awaitRestoreComplete()));
+  }
+
+  private void invalidate(InvalidStoreException cause) {
+    if (isInvalid.getAndSet(true)) {
+      return;
+    }
+    NodeRuntime runtime = services.runtime();
+    runtime
+        .getEventLoop(0)
+        .execute(
+            () -> {
+              monitor.stop();
+              LoopCalls.callAll(runtime, this::stopHost)
+                  .onValue(_ -> invalidStoreListener.accept(cause));
+            });
+  }
+
+  private Promise<Unit> stopHost(int loopIndex) {
+    hosts.get(loopIndex).stop();
+    return Promise.done();
+  }
+}

@@ -1,0 +1,2 @@
+/** Assembles the replication services of one node. */
+package io.kindb.replication.node;

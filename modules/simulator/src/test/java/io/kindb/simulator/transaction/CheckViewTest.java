@@ -1,0 +1,59 @@
+package io.kindb.simulator.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CheckViewTest {
+  @Test
+  void reportsReplicasThatWereNotCompared() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3, 4);
+    SimulatedConnection connection = cluster.connect(0);
+    assertThat(connection.query("SELECT * FROM kindb.check")).isEmpty();
+
+    cluster.killNode(2);
+    cluster.getSimulation().runFor(5_000);
+    assertThat(connection.query("SELECT kind, detail FROM kindb.check"))
+        .containsExactly(
+            List.of(
+                "unchecked_replicas",
+                "4 replicas were not compared, because they are down, behind or moving."));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "code"})
+  void checksReferencesToWideParents(String parentColumn) {
+    SimulatedConnection connection = SimulatedCluster.start(1, 3, 1).connect(0);
+    connection.query("CREATE TABLE files (id int PRIMARY KEY, code int UNIQUE, body text)");
+    connection.query(
+        "CREATE TABLE links (id int PRIMARY KEY, file int REFERENCES files (%s))"
+            .formatted(parentColumn));
+    connection.query("INSERT INTO files SELECT i, i FROM generate_series(1, 200) i");
+    connection.query("INSERT INTO links SELECT id, id FROM files");
+    for (int id = 1; id <= 200; id++) {
+      connection.query("UPDATE files SET body = repeat('x', 250000) WHERE id = " + id);
+    }
+
+    assertThat(connection.query("SELECT * FROM kindb.check")).isEmpty();
+  }
+
+  @Test
+  void statementTimeoutEndsTheCheck() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 3, 4);
+    SimulatedConnection connection = cluster.connect(0);
+    connection.query("SET statement_timeout = 200");
+    cluster.getMachine(1).pause();
+    cluster.getMachine(2).pause();
+
+    var result = connection.execute("SELECT * FROM kindb.check");
+    cluster.getSimulation().runFor(1_000);
+
+    assertThat(result.isDone()).isTrue();
+    assertThat(cluster.getSimulation().await(result).toString()).contains("statement timeout");
+  }
+}

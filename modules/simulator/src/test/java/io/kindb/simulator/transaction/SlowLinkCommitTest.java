@@ -1,0 +1,36 @@
+package io.kindb.simulator.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.cluster.TwoClientTestBase;
+import io.kindb.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
+/** Commits of 4 MB over links of 8 Mbit/s. */
+class SlowLinkCommitTest extends TwoClientTestBase {
+  @Test
+  @ExpectedFailure("large messages delay heartbeats and votes, and the commit gets 40001")
+  void largeCommitSucceeds() {
+    assertThat(insertOverSlowLinks(400).error()).isNull();
+  }
+
+  /** A lagging follower installs a snapshot that contains the prepared transaction. */
+  @Test
+  void commitOfWideRowsIsAtomic() {
+    SqlResult insert = insertOverSlowLinks(4);
+    simulation.getNetwork().setBytesPerSecond(1_000_000_000);
+    simulation.runFor(60_000);
+
+    assertThat(countRows("files")).isIn(4L, insert.error() == null ? 4L : 0L);
+    assertThat(client.query("TABLE kindb.check")).isEmpty();
+  }
+
+  private SqlResult insertOverSlowLinks(int rowCount) {
+    client.query("CREATE TABLE files (id int PRIMARY KEY, body text)");
+    simulation.getNetwork().setBytesPerSecond(1_000_000);
+    return client.awaitResult(
+        "INSERT INTO files SELECT n, repeat('x', %d) FROM generate_series(1, %d) n"
+            .formatted(4_000_000 / rowCount, rowCount));
+  }
+}
