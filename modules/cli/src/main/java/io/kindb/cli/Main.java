@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "kindb",
     description = "A partitioned SQL database that enforces foreign keys across machines.",
-    version = "KinDB 0.3.0",
+    version = "KinDB 0.4.0",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       ClusterCommand.class,

@@ -12,10 +12,13 @@ import io.kindb.runtime.codec.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -23,7 +26,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Compares the declarations of stored and sent types with the description of each format version. A
  * released description never changes, except to follow the renaming of a type or a member. Versions
- * 1 and 2 list only stored types, because no node sends them.
+ * 1 and 2 list only stored types, because no node sends them. From version 5 on, a description is a
+ * directory with one file for each module.
  */
 class FormatCompatibilityTest {
   private static final Set<String> CODEC_FACTORY_NAMES =
@@ -31,15 +35,14 @@ class FormatCompatibilityTest {
 
   private static final List<Class<?>> CODED_TYPES = listCodedTypes();
 
-  static IntStream listVersions() {
-    return IntStream.rangeClosed(1, ClusterVersion.LATEST);
+  static IntStream listReleasedVersions() {
+    return IntStream.range(1, ClusterVersion.LATEST);
   }
 
   @ParameterizedTest
-  @MethodSource("listVersions")
+  @MethodSource("listReleasedVersions")
   void typesKeepTheirLayoutInVersion(int version) throws IOException {
-    SortedMap<String, String> expected =
-        FormatDescription.parseLines(Files.readAllLines(getDescriptionPath(version)));
+    SortedMap<String, String> expected = FormatDescription.parseLines(readDescription(version));
     SortedMap<String, String> actual = FormatDescription.describeTypes(CODED_TYPES, version);
     actual.keySet().retainAll(expected.keySet());
     assertThat(FormatDescription.formatLines(actual))
@@ -47,20 +50,50 @@ class FormatCompatibilityTest {
         .containsExactlyInAnyOrderElementsOf(FormatDescription.formatLines(expected));
   }
 
+  /** scripts/update-formats sets the property. */
   @Test
   void latestDescriptionIsComplete() throws IOException {
-    List<String> lines =
-        FormatDescription.formatLines(
-            FormatDescription.describeTypes(CODED_TYPES, ClusterVersion.LATEST));
-    Path generatedPath = Files.write(Path.of("target", "latest-formats.txt"), lines);
-    Path path = getDescriptionPath(ClusterVersion.LATEST);
-    assertThat(path)
-        .as("if its version is unreleased, copy %s to %s", generatedPath.toAbsolutePath(), path)
-        .hasSameTextualContentAs(generatedPath);
+    SortedMap<String, List<String>> actual =
+        FormatDescription.describeModules(CODED_TYPES, ClusterVersion.LATEST);
+    Path directory = getDescriptionDirectory(ClusterVersion.LATEST);
+    if (Boolean.getBoolean("kindb.updateFormats")) {
+      writeModuleFiles(directory, actual);
+    }
+    assertThat(actual.values().stream().flatMap(List::stream))
+        .as("if version=%d is unreleased, run scripts/update-formats", ClusterVersion.LATEST)
+        .containsExactlyInAnyOrderElementsOf(readDescription(ClusterVersion.LATEST));
   }
 
-  private static Path getDescriptionPath(int version) {
-    return Path.of("src/test/resources/formats", "version-" + version + ".txt");
+  private static void writeModuleFiles(Path directory, Map<String, List<String>> linesByModule)
+      throws IOException {
+    for (Path file : listFiles(Files.createDirectories(directory))) {
+      Files.delete(file);
+    }
+    for (Map.Entry<String, List<String>> module : linesByModule.entrySet()) {
+      Files.write(directory.resolve(module.getKey() + ".txt"), module.getValue());
+    }
+  }
+
+  private static List<String> readDescription(int version) throws IOException {
+    Path directory = getDescriptionDirectory(version);
+    var lines = new ArrayList<String>();
+    for (Path file :
+        Files.isDirectory(directory)
+            ? listFiles(directory)
+            : List.of(Path.of(directory + ".txt"))) {
+      lines.addAll(Files.readAllLines(file));
+    }
+    return lines;
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.toList();
+    }
+  }
+
+  private static Path getDescriptionDirectory(int version) {
+    return Path.of("src/test/resources/formats", "version-" + version);
   }
 
   /** Returns the class literals in the code that creates codecs. */

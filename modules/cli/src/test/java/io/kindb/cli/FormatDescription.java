@@ -1,5 +1,7 @@
 package io.kindb.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.lang.reflect.AnnotatedElement;
@@ -40,10 +42,26 @@ final class FormatDescription {
     return description.layoutsByName;
   }
 
+  /** Returns the lines of {@link #describeTypes}, by the module that declares each type. */
+  static SortedMap<String, List<String>> describeModules(Collection<Class<?>> roots, int version) {
+    var description = new FormatDescription(version);
+    roots.forEach(description::visitType);
+    var linesByModule = new TreeMap<String, List<String>>();
+    for (Map.Entry<String, String> layout : description.layoutsByName.entrySet()) {
+      String packageName =
+          requireNonNull(description.typesByName.get(layout.getKey())).getPackageName();
+      String moduleName = packageName.replaceFirst("io\\.kindb\\.(\\w+).*", "$1");
+      linesByModule.computeIfAbsent(moduleName, _ -> new ArrayList<>()).add(formatLine(layout));
+    }
+    return linesByModule;
+  }
+
   static List<String> formatLines(SortedMap<String, String> layoutsByName) {
-    return layoutsByName.entrySet().stream()
-        .map(entry -> entry.getKey() + ": " + entry.getValue())
-        .toList();
+    return layoutsByName.entrySet().stream().map(FormatDescription::formatLine).toList();
+  }
+
+  private static String formatLine(Map.Entry<String, String> layout) {
+    return layout.getKey() + ": " + layout.getValue();
   }
 
   static SortedMap<String, String> parseLines(List<String> lines) {

@@ -17,7 +17,7 @@ public final class ClusterVersion {
   public static final int OLDEST = 3;
 
   /** The newest version that this release defines. */
-  public static final int LATEST = 4;
+  public static final int LATEST = 5;
 
   private record RemovalListener(int maxAnnouncedVersion, Runnable action) {}
 
@@ -41,6 +41,11 @@ public final class ClusterVersion {
 
   public int getActive() {
     return active.get();
+  }
+
+  /** Returns whether every member supports {@code feature}. Once true, it stays true. */
+  public boolean isActive(ClusterFeature feature) {
+    return feature.isActiveIn(getActive());
   }
 
   public int getMaxSupported() {

@@ -11,8 +11,8 @@ import java.lang.annotation.Target;
  *
  * <p>A component is absent from older data, and decodes as 0, false, null, an empty value or the
  * constant with tag 0. Writing any other value, or a new constant or alternative, in an older
- * version violates an invariant: code must test {@link ClusterVersion#getActive} before it uses a
- * feature that is newer than {@link ClusterVersion#OLDEST}.
+ * version violates an invariant: code must test a {@link ClusterFeature} before it uses an addition
+ * that is newer than {@link ClusterVersion#OLDEST}.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.RECORD_COMPONENT, ElementType.FIELD, ElementType.TYPE})

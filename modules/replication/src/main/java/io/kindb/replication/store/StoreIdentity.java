@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.wal.WriteAheadLog;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Unit;
@@ -52,9 +53,6 @@ public final class StoreIdentity {
 
   /** Matches no stamp, so the next boot suspects a restore too. */
   private static final long NO_FINGERPRINT = 0;
-
-  /** Every store of a cluster with this version has had a boot that created the end marker. */
-  private static final int END_MARKER_VERSION = 4;
 
   private final Disk disk;
   private final WalEndMarker endMarker;
@@ -127,7 +125,7 @@ public final class StoreIdentity {
     }
     boolean isMarkerIntact =
         endMarker.verifyPosition(walPosition)
-            || (clusterVersion < END_MARKER_VERSION && endMarker.isAbsent());
+            || (!ClusterFeature.WAL_END_MARKER.isActiveIn(clusterVersion) && endMarker.isAbsent());
     long bootNumber = boots.isEmpty() ? 1 : getBootNumber(boots.getLast().bootId) + 1;
     boots.add(new Boot(bootNumber << 32 | Integer.toUnsignedLong(random.nextInt()), walPosition));
     if (boots.size() > MAX_BOOT_COUNT) {

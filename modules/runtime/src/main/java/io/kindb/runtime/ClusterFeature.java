@@ -1,0 +1,25 @@
+package io.kindb.runtime;
+
+/**
+ * A behavior that needs the support of every member, with the {@link ClusterVersion} that added it.
+ * Code tests a feature, and never compares version numbers. The constants are in alphabetical
+ * order.
+ */
+public enum ClusterFeature {
+  /** Every store has had a boot that created the marker of its WAL's end. */
+  WAL_END_MARKER(4);
+
+  private final int version;
+
+  ClusterFeature(int version) {
+    this.version = version;
+  }
+
+  /**
+   * For a version that is part of replicated or stored state. Other code calls {@link
+   * ClusterVersion#isActive}.
+   */
+  public boolean isActiveIn(int clusterVersion) {
+    return clusterVersion >= version;
+  }
+}
