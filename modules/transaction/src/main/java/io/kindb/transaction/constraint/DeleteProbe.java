@@ -33,18 +33,17 @@ import org.jspecify.annotations.Nullable;
  * lead to every descendant (I1), and a path is confirmed only when it ends at a reference.
  *
  * <p>Pages are read in parallel from a stack, so memory grows with the depth of the subtree and not
- * with its size. The exception is a cycle of tables, whose visited keys must be remembered. Rows
- * that very many paths can reach are remembered too, in a cache.
+ * with its size. The exceptions are a cycle of tables, and rows that very many paths can reach.
+ * Their visited keys count towards the transaction's memory, and give SQLSTATE 54000 if they exceed
+ * it.
  */
 final class DeleteProbe {
   private static final int MAX_ENTRIES_PER_ROUND = 16_384;
   private static final int MAX_VISITED_KEY_COUNT = 2_000_000;
   private static final long HEAP_BYTES_PER_VISITED_KEY = 96;
 
-  /** A row that more paths can reach is read and cached, so that not each of them is followed. */
-  private static final int MAX_UNCACHED_PATH_COUNT = 64;
-
-  private static final long MAX_CACHED_BYTES = 2 << 20;
+  /** A row that more paths can reach is remembered, so that not each of them is followed. */
+  private static final int MAX_FOLLOWED_PATH_COUNT = 64;
 
   /**
    * The references to {@code parent} on one edge: those in {@code remainder}, or else all.
@@ -65,9 +64,7 @@ final class DeleteProbe {
   private final Deque<Task> tasks = new ArrayDeque<>();
   private final Map<Integer, Boolean> cyclicByTableId = new HashMap<>();
   private final Map<ByteBuffer, Integer> statementNumbersByVisitedKey = new HashMap<>();
-  private final Map<ByteBuffer, Integer> statementNumbersByCachedKey = new HashMap<>();
   private long visitedBytes;
-  private long cachedBytes;
 
   DeleteProbe(WriteScope scope, CheckRequest request, BlockHistory history) {
     this.history = history;
@@ -110,7 +107,7 @@ final class DeleteProbe {
     for (Edge parentEdge : edge.getChild().getParentEdges()) {
       pathCount += leadsToBlockingEdge(parentEdge) ? parentPathCount : 0;
     }
-    return Math.min(pathCount, MAX_UNCACHED_PATH_COUNT + 1);
+    return Math.min(pathCount, MAX_FOLLOWED_PATH_COUNT + 1);
   }
 
   private boolean isSearched(Edge edge) {
@@ -163,7 +160,7 @@ final class DeleteProbe {
    */
   private boolean skipsRows(Task task) {
     Edge edge = task.edge;
-    if (task.pathCount > MAX_UNCACHED_PATH_COUNT
+    if (task.pathCount > MAX_FOLLOWED_PATH_COUNT
         || !leadsToBlockingEdge(edge)
         || edge.isColocated()
         || isCyclic(edge.getChild())) {
@@ -249,13 +246,13 @@ final class DeleteProbe {
    */
   private boolean markVisited(Task task, Row row) {
     int statementNumber = task.statementNumber;
-    if (!isCyclic(task.edge.getChild())) {
-      return task.pathCount <= MAX_UNCACHED_PATH_COUNT || cacheVisit(row, statementNumber);
+    if (!isCyclic(task.edge.getChild()) && task.pathCount <= MAX_FOLLOWED_PATH_COUNT) {
+      return true;
     }
     if (statementNumbersByVisitedKey.size() >= MAX_VISITED_KEY_COUNT) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "delete must search more than %d rows of self-referencing tables for blocking references"
+          "delete must search more than %d rows on cyclic or repeated CASCADE paths for blocking references"
               .formatted(MAX_VISITED_KEY_COUNT));
     }
     ByteBuffer key = ByteBuffer.wrap(row.key());
@@ -266,21 +263,6 @@ final class DeleteProbe {
       visitedBytes += HEAP_BYTES_PER_VISITED_KEY + row.key().length;
       scope.buffer().checkCapacity(0, 0, visitedBytes);
     }
-    return true;
-  }
-
-  /** As {@link #markVisited}, but a row that was evicted is searched again. */
-  private boolean cacheVisit(Row row, int statementNumber) {
-    ByteBuffer key = ByteBuffer.wrap(row.key());
-    if (statementNumbersByCachedKey.getOrDefault(key, Integer.MAX_VALUE) <= statementNumber) {
-      return false;
-    }
-    if (cachedBytes > MAX_CACHED_BYTES) {
-      statementNumbersByCachedKey.clear();
-      cachedBytes = 0;
-    }
-    statementNumbersByCachedKey.put(key, statementNumber);
-    cachedBytes += HEAP_BYTES_PER_VISITED_KEY + row.key().length;
     return true;
   }
 }
