@@ -1,7 +1,9 @@
 package io.kindb.pgwire;
 
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.netty.ConnectionLimits;
 import io.kindb.runtime.netty.LoopBufferAllocator;
+import io.kindb.runtime.netty.SocketLimiter;
 import io.kindb.sql.session.SessionFactory;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -21,8 +23,6 @@ import java.util.function.Supplier;
 
 /** Accepts PostgreSQL clients. The public methods block, so they are called outside the loops. */
 public final class PgServer implements AutoCloseable {
-  /** The sockets allowed beyond {@code maxConnections}, for cancel requests and refusals. */
-  private static final int SPARE_SOCKET_COUNT = 1024;
 
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
@@ -57,20 +57,20 @@ public final class PgServer implements AutoCloseable {
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
-            if (clients.size() - SPARE_SOCKET_COUNT >= options.maxConnections()) {
-              Channels.close(channel);
-              return;
-            }
+
             clients.add(channel);
             EventLoop loop = getEventLoop.apply(channel);
             StartupHandler.install(channel, loop, admission, () -> getSessionFactory.apply(loop));
           }
         };
+    // Cancel requests and refusals need sockets beyond maxConnections.
+    int spareSocketCount = ConnectionLimits.readProcessLimits().getMaxHandshakeCount();
     bootstrap =
         new ServerBootstrap()
             .group(group)
             .channel(channelClass)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(new SocketLimiter(options.maxConnections() + spareSocketCount))
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.ALLOCATOR, LoopBufferAllocator.INSTANCE)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)

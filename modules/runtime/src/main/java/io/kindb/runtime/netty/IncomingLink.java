@@ -47,6 +47,7 @@ final class IncomingLink extends TcpLink {
       throw exception;
     }
     if (runtime.getNetwork().admitPeer(hello)) {
+      transport.recordAuthentication(getChannel());
       moveToLoop(hello);
     } else if (runtime.getNetwork().getLocalNodeId() == Network.NO_NODE) {
       // The node is still starting or joining, which is not worth a warning in the peer's log.

@@ -38,6 +38,8 @@ final class TcpTransport implements Transport {
   private final NettyRuntime runtime;
   private final LoopGroup group;
   private final RuntimeOptions options;
+  private final SocketLimiter handshakeLimiter =
+      new SocketLimiter(ConnectionLimits.readProcessLimits().getMaxHandshakeCount());
   private volatile long nextWarningNanos = System.nanoTime();
 
   TcpTransport(NettyRuntime runtime, LoopGroup group, RuntimeOptions options) {
@@ -52,6 +54,7 @@ final class TcpTransport implements Transport {
             .group(group)
             .channel(LoopGroup.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(handshakeLimiter)
             .childHandler(createInitializer(() -> new IncomingLink(this, runtime, group)))
             .bind(address, port)
             .awaitUninterruptibly();
@@ -93,6 +96,11 @@ final class TcpTransport implements Transport {
           logWarning(
               "closed the connection with " + channel.remoteAddress() + ": " + cause.getMessage());
     }
+  }
+
+  /** Ends the counting of {@code channel} toward the limit on unauthenticated sockets. */
+  void recordAuthentication(Channel channel) {
+    handshakeLimiter.excludeSocket(channel);
   }
 
   MemoryBudget getMemoryBudget() {

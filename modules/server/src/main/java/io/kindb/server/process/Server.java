@@ -9,6 +9,7 @@ import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.netty.ConnectionLimits;
 import io.kindb.runtime.netty.LoopFutures;
 import io.kindb.runtime.netty.NettyRuntime;
 import io.kindb.runtime.netty.PeerSecurity;
@@ -35,7 +36,6 @@ import org.slf4j.LoggerFactory;
 /** One run of a {@link Node} on real threads, sockets and files. Used outside the event loops. */
 final class Server implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
-  private static final int MAX_CLIENT_COUNT = 16_384;
   private static final long DRAIN_TIMEOUT_MILLIS = 5_000;
 
   private final ServerOptions options;
@@ -43,6 +43,7 @@ final class Server implements AutoCloseable {
   private final Storage storage;
   private final NettyRuntime runtime;
   private final Node node;
+  private final ConnectionLimits connectionLimits = ConnectionLimits.readProcessLimits();
   private final CompletableFuture<Node.Exit> exit = new CompletableFuture<>();
   private @Nullable PgServer sqlServer;
   private @Nullable AdminServer adminServer;
@@ -142,7 +143,10 @@ final class Server implements AutoCloseable {
   private PgServer listenForClients() {
     var sqlOptions =
         new PgServerOptions(
-            getPasswords(), MAX_CLIENT_COUNT, runtime.getMemoryBudget(), options.tlsContext());
+            getPasswords(),
+            connectionLimits.getMaxSessionCount(),
+            runtime.getMemoryBudget(),
+            options.tlsContext());
     sqlServer =
         new PgServer(
             runtime.getEventLoopGroup(),
@@ -170,6 +174,10 @@ final class Server implements AutoCloseable {
             node.createStatusCollector(),
             () -> acceptingSessions && !draining,
             clients::getConnectionCount);
+    System.getProperties()
+        .putIfAbsent(
+            "jdk.httpserver.maxConnections",
+            Integer.toString(connectionLimits.getMaxHttpConnectionCount()));
     adminServer =
         new AdminServer(
             new InetSocketAddress(
