@@ -18,3 +18,5 @@ A tester of the fix found that they are also lost after a `TRUNCATE`, or a rewri
 **Cost.** One pass over the write buffer for each dropped deferred key. Not measured.
 
 **Test.** `DroppedKeyCheckTest`, where the open cases are expected to fail.
+
+**Replaced.** Pending checks now [run before the DDL](../design/deferred-checks-before-ddl.md).

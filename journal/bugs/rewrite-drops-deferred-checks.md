@@ -21,3 +21,5 @@ None measured.
 ## Test
 
 `MigrationConstraintTest.deferredCheckSurvivesRewrites` and `conversionOfAKeyColumnRunsItsDeferredChecks`.
+
+**Replaced.** Pending checks now [run before the DDL](../design/deferred-checks-before-ddl.md).

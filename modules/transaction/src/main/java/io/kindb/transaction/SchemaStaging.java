@@ -72,17 +72,11 @@ public interface SchemaStaging {
    */
   Promise<Unit> exemptEarlierWrites(int foreignKeyId, StatementSettings settings);
 
-  /** Keeps the timing and the deferred checks of {@code key}. Precedes its {@link #setCatalog}. */
-  Promise<Unit> replaceKey(ReplacedKey key, StatementSettings settings);
+  /** Runs the pending checks of a key, before DDL drops it or replaces one of its tables. */
+  Promise<Unit> runDeferredChecks(int foreignKeyId, StatementSettings settings);
 
-  /**
-   * Keeps the deferred checks of a key for a NOT VALID key between the same columns. Precedes the
-   * {@link #setCatalog} that drops it. {@code savepoint} is the marker of the next savepoint.
-   */
-  void recordDroppedKey(int foreignKeyId, int savepoint);
-
-  /** Undoes each {@link #recordDroppedKey} with a marker above {@code savepoint}. */
-  void discardDroppedKeysAfter(int savepoint);
+  /** Keeps the SET CONSTRAINTS state of {@code key} under its new id. */
+  void replaceKey(ReplacedKey key);
 
   /** Yields those of {@code children} that have no parent once its cascade has passed them. */
   Promise<List<Row>> confirmOrphans(Edge edge, List<Row> children, Cancellation cancellation);

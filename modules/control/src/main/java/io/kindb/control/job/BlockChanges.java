@@ -4,7 +4,6 @@ import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
-import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.ColumnRenamer;
@@ -30,7 +29,6 @@ import io.kindb.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +114,7 @@ final class BlockChanges implements StagedChanges {
               history.subList(savepoint, history.size()).clear();
               history.add(restored);
               lastIsSavepoint = true;
-              staging.discardDroppedKeysAfter(savepoint);
+
               staging.prepareReversal();
               return setCatalog(restored.view());
             });
@@ -183,33 +181,27 @@ final class BlockChanges implements StagedChanges {
     return staging
         .expandDeletes(stage.listChangedTableIds(), settings.cancellation())
         .then(
-            _ -> {
-              StatementStage.Plan plan =
-                  stage.planStatement(staging.listWrittenTableIds(), renamer);
-              checkSnapshotFits(plan);
-              Catalog previousView = history.getLast().view();
-              if (!lastIsSavepoint) {
-                history.removeLast();
-              }
-              history.add(plan.staged());
-              lastIsSavepoint = false;
-              recordDroppedKeys(plan, previousView);
-              return getJob()
-                  .runBatch(plan.batch(), settings, cancellation)
-                  .then(
-                      _ ->
-                          staging.runValidation(() -> runLocalWorks(plan, previousView, settings)));
-            });
+            _ ->
+                Tasks.runForEach(
+                    stage.listRemovedDeferrableKeyIds(),
+                    1,
+                    id -> staging.runDeferredChecks(id, settings)))
+        .then(_ -> runStage(stage, settings, cancellation));
   }
 
-  private void recordDroppedKeys(StatementStage.Plan plan, Catalog previousView) {
-    var droppedIds = new TreeSet<Integer>();
-    previousView.foreignKeys().stream()
-        .filter(ForeignKey::isDeferrable)
-        .forEach(key -> droppedIds.add(key.id()));
-    plan.staged().view().foreignKeys().forEach(key -> droppedIds.remove(key.id()));
-    plan.replacedKeys().forEach(key -> droppedIds.remove(key.oldId()));
-    droppedIds.forEach(id -> staging.recordDroppedKey(id, history.size() - 1));
+  private Promise<Unit> runStage(
+      StatementStage stage, StatementSettings settings, Promise<Unit> cancellation) {
+    StatementStage.Plan plan = stage.planStatement(staging.listWrittenTableIds(), renamer);
+    checkSnapshotFits(plan);
+    Catalog previousView = history.getLast().view();
+    if (!lastIsSavepoint) {
+      history.removeLast();
+    }
+    history.add(plan.staged());
+    lastIsSavepoint = false;
+    return getJob()
+        .runBatch(plan.batch(), settings, cancellation)
+        .then(_ -> staging.runValidation(() -> runLocalWorks(plan, previousView, settings)));
   }
 
   /** Any other block fails at its commit if another session has written a filled table. */
@@ -219,16 +211,12 @@ final class BlockChanges implements StagedChanges {
 
   private Promise<Unit> runLocalWorks(
       StatementStage.Plan plan, Catalog previousView, StatementSettings settings) {
-    if (!plan.replacedKeys().isEmpty()) {
-      // The statement's batch has closed the version number that this view had.
-      setCatalog(previousView);
-    }
-    return Tasks.runForEach(plan.replacedKeys(), 1, key -> staging.replaceKey(key, settings))
-        .then(
-            _ ->
-                plan.localCopies().isEmpty()
-                    ? Promise.done()
-                    : runLocalCopies(plan, previousView, settings))
+    plan.replacedKeys().forEach(staging::replaceKey);
+    Promise<Unit> copied =
+        plan.localCopies().isEmpty()
+            ? Promise.done()
+            : runLocalCopies(plan, previousView, settings);
+    return copied
         .map(_ -> setCatalog(plan.staged().view()))
         .then(
             _ ->

@@ -122,6 +122,15 @@ public final class StatementStage {
     return tableIds;
   }
 
+  /** Returns the deferrable keys that are dropped, or get new ids with a replaced table. */
+  public List<Integer> listRemovedDeferrableKeyIds() {
+    return delta.removedIds().stream()
+        .flatMap(id -> Stream.ofNullable(previousKeys.get(id)))
+        .filter(ForeignKey::isDeferrable)
+        .map(ForeignKey::id)
+        .toList();
+  }
+
   /** Called once. {@code bufferedTableIds} are the tables that the block has written so far. */
   public Plan planStatement(Set<Integer> bufferedTableIds, ColumnRenamer renamer) {
     writtenTableIds.addAll(bufferedTableIds);

@@ -4,16 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.simulator.cluster.TwoClientTestBase;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * The deferred checks of a dropped foreign key still run if the block adds it again as NOT VALID.
- */
+/** Pending deferred checks run before DDL drops their key, or rewrites or truncates its tables. */
 class DroppedKeyCheckTest extends TwoClientTestBase {
   private static final String DELETE_PARENT = "DELETE FROM projects WHERE id = 1;";
   private static final String INSERT_ORPHAN = "INSERT INTO tasks VALUES (7, 77);";
@@ -40,81 +37,76 @@ class DroppedKeyCheckTest extends TwoClientTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        DROP_KEY,
         REPLACE_KEY,
-        REPLACE_KEY + REPLACE_KEY,
-        DROP_KEY + ADD_KEY,
+        REWRITE,
         ADD_KEY + DROP_KEY,
-        REWRITE + DROP_KEY + REWRITE + ADD_KEY + REWRITE,
-        "SAVEPOINT s;" + DROP_KEY + "RELEASE s;" + ADD_KEY,
-        "SAVEPOINT s;" + REPLACE_KEY + "ROLLBACK TO s;",
-        DROP_KEY + "SAVEPOINT s;" + ADD_KEY + "ROLLBACK TO s;" + ADD_KEY,
-        REPLACE_KEY + "SAVEPOINT s; DELETE FROM tasks; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s"
+        DROP_KEY + "ALTER TABLE tasks ALTER project_id TYPE bigint;" + ADD_KEY,
+        DROP_KEY + "TRUNCATE projects;" + ADD_KEY,
+        "ALTER TABLE projects ADD token uuid DEFAULT gen_random_uuid()",
+        "ALTER TABLE tasks DROP project_id",
+        "TRUNCATE tasks",
+        "TRUNCATE projects CASCADE",
+        "DROP TABLE tasks",
+        "DROP TABLE projects CASCADE"
       })
-  void pendingCheckSurvivesTheReplacement(String migration) {
+  void pendingViolationFailsTheDdl(String ddl) {
     for (String write :
         List.of(
             DELETE_PARENT,
             INSERT_ORPHAN,
             "UPDATE projects SET id = 2;",
-            "UPDATE tasks SET project_id = 77;")) {
-      assertViolation(write + migration, "COMMIT");
-      assertViolation(write + migration, "SET CONSTRAINTS ALL IMMEDIATE");
+            "UPDATE tasks SET project_id = 77;",
+            REWRITE + DELETE_PARENT,
+            REPLACE_KEY + INSERT_ORPHAN,
+            "TRUNCATE tasks;" + INSERT_ORPHAN,
+            "TRUNCATE projects CASCADE; INSERT INTO projects VALUES (1); INSERT INTO tasks VALUES (1, 1);"
+                + REPLACE_KEY
+                + DELETE_PARENT)) {
+      assertViolation(write, ddl);
     }
   }
 
   @Test
-  void setConstraintsOnTheReplacementRunsThePendingCheck() {
-    assertViolation(INSERT_ORPHAN + REPLACE_KEY, "SET CONSTRAINTS project IMMEDIATE");
+  void checkIsPendingAgainAfterItsDdlIsRolledBack() {
+    assertViolation(
+        INSERT_ORPHAN + "SAVEPOINT s; DELETE FROM tasks;" + REPLACE_KEY + "ROLLBACK TO s",
+        "COMMIT");
   }
 
   @Test
-  @ExpectedFailure("the pending values have the old type, and are not converted")
-  void pendingCheckSurvivesATypeChangeAfterTheDrop() {
-    assertViolation(
-        DELETE_PARENT + DROP_KEY + "ALTER TABLE tasks ALTER project_id TYPE bigint;" + ADD_KEY,
-        "COMMIT");
+  void blockContinuesFromASavepointAfterTheViolation() {
+    client.query("BEGIN;" + INSERT_ORPHAN + "SAVEPOINT s");
+    assertThat(client.awaitResult(REWRITE).getSqlState()).isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+    client.query("ROLLBACK TO s; INSERT INTO projects VALUES (77);" + REWRITE + "COMMIT");
+    assertThat(countRows("tasks JOIN projects ON projects.id = project_id")).isEqualTo(2);
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        DELETE_PARENT + REPLACE_KEY + "DELETE FROM tasks;",
-        DELETE_PARENT + DROP_KEY + "INSERT INTO projects VALUES (1);" + ADD_KEY,
-        INSERT_ORPHAN
-            + DROP_KEY
-            + ADD_KEY
-            + "SET CONSTRAINTS ALL DEFERRED; INSERT INTO projects VALUES (77);",
+        DELETE_PARENT + "DELETE FROM tasks;" + REPLACE_KEY,
+        DELETE_PARENT + "INSERT INTO projects VALUES (1);" + DROP_KEY + ADD_KEY,
+        INSERT_ORPHAN + "INSERT INTO projects VALUES (77);" + REWRITE + DROP_KEY + ADD_KEY,
+        INSERT_ORPHAN + "ALTER TABLE tasks ADD note text; INSERT INTO projects VALUES (77);",
         "INSERT INTO tasks VALUES (2, 1);" + DROP_KEY + ADD_KEY + DELETE_PARENT,
-        DELETE_PARENT + DROP_KEY,
-        INSERT_ORPHAN + REPLACE_KEY + DROP_KEY,
-        REPLACE_KEY + "COMMIT; BEGIN;" + INSERT_ORPHAN + DROP_KEY,
-        DELETE_PARENT + "DROP TABLE tasks;",
-        INSERT_ORPHAN + "DROP TABLE projects CASCADE;",
-        INSERT_ORPHAN + "ALTER TABLE tasks DROP project_id;",
         DROP_KEY + DELETE_PARENT + INSERT_ORPHAN + ADD_KEY,
-        "SAVEPOINT s;"
+        DROP_KEY
             + INSERT_ORPHAN
-            + DROP_KEY
-            + "ROLLBACK TO s;"
-            + DROP_KEY
-            + INSERT_ORPHAN
-            + ADD_KEY
+            + "ALTER TABLE tasks ADD CONSTRAINT project"
+            + DEFINITION
+            + "INITIALLY DEFERRED NOT VALID;"
+            + REWRITE
+            + REPLACE_KEY,
+        "SAVEPOINT s;" + INSERT_ORPHAN + "ROLLBACK TO s;" + DROP_KEY + INSERT_ORPHAN + ADD_KEY
       })
-  void commitsWithoutAPendingViolationOfARemainingKey(String statements) {
+  void commitsWithoutAPendingViolation(String statements) {
     client.query("BEGIN;" + statements);
-
     assertThat(client.awaitResult("COMMIT").error()).isNull();
     assertThat(otherClient.query("SELECT * FROM kindb.check")).isEmpty();
   }
 
   @Test
-  @ExpectedFailure("the new table id is not matched with that of the dropped key")
-  void pendingCheckSurvivesATruncatedParent() {
-    assertViolation(INSERT_ORPHAN + DROP_KEY + "TRUNCATE projects;" + ADD_KEY, "COMMIT");
-  }
-
-  @Test
-  @ExpectedFailure("every earlier write counts as pending")
   void completedCheckIsNotRepeated() {
     client.query("BEGIN; INSERT INTO tasks VALUES (2, 1); SET CONSTRAINTS ALL IMMEDIATE");
     client.query("SET CONSTRAINTS ALL DEFERRED;" + DROP_KEY + DELETE_PARENT + ADD_KEY);

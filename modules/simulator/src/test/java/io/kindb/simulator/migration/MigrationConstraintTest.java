@@ -70,24 +70,25 @@ class MigrationConstraintTest {
           ''        | projects | INSERT INTO tasks VALUES (2, 99)  | INSERT INTO projects VALUES (99)
           ''        | tasks    | INSERT INTO tasks VALUES (2, 99)  | INSERT INTO projects VALUES (99)
           """)
-  void deferredCheckSurvivesRewrites(
+  void deferredCheckRunsBeforeEachRewrite(
       String validity, String table, String violation, String repair) {
     if (!validity.isEmpty()) {
       migration.query("INSERT INTO tasks VALUES (7, 77)");
     }
     migration.query(ADD_KEY + "DEFERRABLE " + validity);
-    String block =
-        "BEGIN; SET CONSTRAINTS project DEFERRED; "
-            + violation
-            + "; ALTER TABLE %s ALTER size TYPE int USING 0".formatted(table).repeat(2);
-    for (String check : List.of("COMMIT", "SET CONSTRAINTS ALL IMMEDIATE")) {
-      migration.query(block);
-      assertThat(migration.awaitResult(check).getSqlState())
-          .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
-      migration.query("ROLLBACK");
+    String begin = "BEGIN; SET CONSTRAINTS project DEFERRED; ";
+    String rewrite = "ALTER TABLE %s ALTER size TYPE int USING 0; ".formatted(table);
+    for (String check : List.of(rewrite, "COMMIT", "SET CONSTRAINTS ALL IMMEDIATE")) {
+      for (String prefix : List.of(begin, begin + rewrite)) {
+        migration.query(prefix + violation);
+        assertThat(migration.awaitResult(check).getSqlState())
+            .as("%s after %s", check, prefix)
+            .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+        migration.query("ROLLBACK");
+      }
     }
 
-    migration.query("%s; %s; COMMIT".formatted(block, repair));
+    migration.query("%s %s; %s; %s COMMIT".formatted(begin, violation, repair, rewrite.repeat(2)));
   }
 
   /** The cascade removes the status at once, and the task only when its lock is released. */

@@ -13,37 +13,25 @@ import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.transaction.ReplacedKey;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowDelta;
 import io.kindb.transaction.constraint.AncestorGraph.Node;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The checks of the references that a block wrote before their foreign key had its present id: the
- * block then added the key as NOT VALID, or rewrote one of its tables. The commit cannot derive
- * those checks from the buffer, in which a rewrite leaves only inserts. Stored rows may also
- * reference a parent that exists only in the buffer.
+ * The foreign-key checks that a block's commit cannot derive from the net effect of its writes,
+ * because the block has changed the key or one of its tables.
+ *
+ * <p>Invariant: no deferred check is pending when DDL drops its key, or rewrites or truncates
+ * either table. So no check has to follow a key to a new id, type or table.
  */
 public final class EarlierReferences {
-  /**
-   * The values of the keys whose deferred check is pending. Ids that were rolled back never recur.
-   */
-  private final SortedMap<Integer, List<@Nullable Object[]>> pendingValuesByKeyId = new TreeMap<>();
 
-  private final DroppedKeyChecks droppedKeyChecks;
-
-  /** {@code baseIdResolver} maps a table's id to its id before the block's rewrites. */
-  public EarlierReferences(IntUnaryOperator baseIdResolver) {
-    droppedKeyChecks = new DroppedKeyChecks(baseIdResolver);
-  }
+  private EarlierReferences() {}
 
   /**
    * Locks the parents that the buffered references on {@code edge} have, as their writes would
@@ -57,37 +45,16 @@ public final class EarlierReferences {
     return lockExistingParents(scope, edge, keyValues).map(_ -> Unit.VALUE);
   }
 
-  /**
-   * Passes the deferred checks of a key in the scope's schema to its replacement. If the rewrite
-   * converts the key's values, they run now.
-   */
-  public Promise<Unit> transferChecks(WriteScope scope, ReplacedKey key) {
-    Edge edge = scope.schema().getEdge(key.oldId());
-    if (!scope.timing().isDeferred(edge.getForeignKey())) {
-      return Promise.done();
-    }
-    if (key.convertsValues()) {
-      return checkValues(scope, edge, listPendingValues(scope, edge));
-    }
-    pendingValuesByKeyId.put(key.newId(), listPendingValues(scope, edge));
-    return Promise.done();
-  }
-
-  /** Adds the deferred checks of a key in the scope's schema to the {@link DroppedKeyChecks}. */
-  public void recordDroppedKey(WriteScope scope, int foreignKeyId, int savepoint) {
+  /** Runs the pending checks of the key {@code foreignKeyId}, if it is deferred. */
+  public static Promise<Unit> runDeferredChecks(WriteScope scope, int foreignKeyId) {
     Edge edge = scope.schema().getEdge(foreignKeyId);
-    if (scope.timing().isDeferred(edge.getForeignKey())) {
-      droppedKeyChecks.addChecks(savepoint, edge, listPendingValues(scope, edge));
-    }
+    return scope.timing().isDeferred(edge.getForeignKey())
+        ? checkValues(scope, edge, listPendingValues(scope, edge))
+        : Promise.done();
   }
 
-  public void discardDroppedKeysAfter(int savepoint) {
-    droppedKeyChecks.rollbackToSavepoint(savepoint);
-  }
-
-  private List<@Nullable Object[]> listPendingValues(WriteScope scope, Edge edge) {
-    var keyValues =
-        new ArrayList<>(pendingValuesByKeyId.getOrDefault(edge.getForeignKey().id(), List.of()));
+  private static List<@Nullable Object[]> listPendingValues(WriteScope scope, Edge edge) {
+    var keyValues = new ArrayList<@Nullable Object[]>();
     int exemptCount = Math.max(KeySpan.STORED, scope.buffer().countExemptStatements(edge));
     for (RowDelta delta : scope.buffer().collectDeltas(scope.schema(), 0)) {
       if (hasNewReference(edge, delta)
@@ -99,34 +66,23 @@ public final class EarlierReferences {
     return keyValues;
   }
 
-  /** Runs the transferred checks: all for a commit, and otherwise those that are not deferred. */
-  public Promise<Unit> runChecks(WriteScope scope, boolean isCommit) {
+  /**
+   * Checks the removed parents of changed tables, which stored rows may reference although they
+   * existed only in the buffer. Deferred keys are included only if {@code isCommit}.
+   */
+  public static Promise<Unit> checkRemovedKeys(WriteScope scope, boolean isCommit) {
     Promise<Unit> checked = Promise.done();
     for (ForeignKey key : scope.schema().getCatalog().foreignKeys()) {
       if (key.isDeferrable() && (isCommit || !scope.timing().isDeferred(key))) {
         Edge edge = scope.schema().getEdge(key.id());
-        var keyValues = new ArrayList<>(pendingValuesByKeyId.getOrDefault(key.id(), List.of()));
         if (edge.getChild().checksNetEffect()) {
+          var keyValues = new ArrayList<@Nullable Object[]>();
           addRemovedKeys(scope, edge, keyValues);
+          checked = checked.then(_ -> checkValues(scope, edge, keyValues));
         }
-        checked = checked.then(_ -> checkValues(scope, edge, keyValues));
-      }
-      if (!key.validated() && !droppedKeyChecks.isEmpty()) {
-        checked = checked.then(_ -> runInheritedChecks(scope, key, isCommit));
       }
     }
     return checked;
-  }
-
-  /** The checks have the timing of {@code key} if it is deferrable, or else of the dropped key. */
-  private Promise<Unit> runInheritedChecks(WriteScope scope, ForeignKey key, boolean isCommit) {
-    Edge edge = scope.schema().getEdge(key.id());
-    List<@Nullable Object[]> keyValues =
-        droppedKeyChecks.listInheritedValues(
-            edge,
-            droppedKey ->
-                isCommit || !scope.timing().isDeferred(key.isDeferrable() ? key : droppedKey));
-    return checkValues(scope, edge, keyValues);
   }
 
   private static Promise<Unit> checkValues(

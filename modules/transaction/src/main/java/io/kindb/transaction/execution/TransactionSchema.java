@@ -18,6 +18,7 @@ import io.kindb.kvclient.read.Snapshot;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
+import io.kindb.transaction.ColumnFill;
 import io.kindb.transaction.ReplacedKey;
 import io.kindb.transaction.RowFormula;
 import io.kindb.transaction.RowToLock;
@@ -83,7 +84,6 @@ final class TransactionSchema implements SchemaStaging {
   private final Map<Integer, Integer> savedColumnCountsByTableId = new HashMap<>(0);
 
   private @Nullable CopySources copySources;
-  private @Nullable EarlierReferences earlierReferences;
   private boolean validating;
   private boolean hasReadBeforeStaging;
 
@@ -397,11 +397,11 @@ final class TransactionSchema implements SchemaStaging {
     return request;
   }
 
-  /** Runs the deferred checks that preceded a table rewrite, in a statement of {@code kind}. */
+  /** Runs {@link EarlierReferences#checkRemovedKeys} in a statement of {@code kind}. */
   Promise<Unit> checkEarlierReferences(CompletionMode kind, Cancellation cancellation) {
-    return earlierReferences == null
+    return !isStaging()
         ? Promise.done()
-        : earlierReferences.runChecks(
+        : EarlierReferences.checkRemovedKeys(
             state.createWriteScope(selectSchema(kind), cancellation), kind.commits());
   }
 
@@ -420,9 +420,7 @@ final class TransactionSchema implements SchemaStaging {
     Schema schema = compileCatalog(catalog, Set.of());
     adoptSchema(schema);
     base = schema;
-    earlierReferences =
-        new EarlierReferences(
-            id -> getCopySources().isTracked(id) ? getCopySources().getBaseId(id) : id);
+
     copySources = new CopySources(Row.generateStamp(state.getGateway().loop().getRandom()));
     if (hasReadBeforeStaging) {
       copySources.getFillHistory().discardFills();
@@ -497,24 +495,13 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   @Override
-  public Promise<Unit> replaceKey(ReplacedKey key, StatementSettings settings) {
+  public Promise<Unit> runDeferredChecks(int foreignKeyId, StatementSettings settings) {
+    return checkBuffer(settings, scope -> EarlierReferences.runDeferredChecks(scope, foreignKeyId));
+  }
+
+  @Override
+  public void replaceKey(ReplacedKey key) {
     state.setTiming(state.getTiming().withReplacedKey(key.oldId(), key.newId()));
-    return checkBuffer(
-        settings, scope -> requireNonNull(earlierReferences).transferChecks(scope, key));
-  }
-
-  @Override
-  public void recordDroppedKey(int foreignKeyId, int savepoint) {
-    if (state.getBuffer().getSize() > 0) {
-      requireNonNull(earlierReferences)
-          .recordDroppedKey(
-              state.createWriteScope(getCurrent(), new Cancellation()), foreignKeyId, savepoint);
-    }
-  }
-
-  @Override
-  public void discardDroppedKeysAfter(int savepoint) {
-    requireNonNull(earlierReferences).discardDroppedKeysAfter(savepoint);
   }
 
   @Override
