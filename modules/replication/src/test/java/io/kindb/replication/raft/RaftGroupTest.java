@@ -202,6 +202,19 @@ final class RaftGroupTest {
   }
 
   @Test
+  void restoredReplicaOfFiveVotersWaitsForTheOnlyIntactHolder() {
+    var replica = new ScriptedReplica(/* isRestored= */ true, List.of(1, 2, 3, 4, 5));
+    var shortLog = new EntryId(1, 1);
+    for (int nodeId : List.of(2, 3, 4)) {
+      replica.group.handleMessage(nodeId, new RaftMessage.LogReport(1, shortLog, false));
+    }
+    assertThat(replica.campaign(2, 3, 4)).isNull();
+
+    replica.group.handleMessage(5, new RaftMessage.LogReport(1, shortLog, false));
+    assertThat(replica.campaign(2, 3, 4)).isNotNull();
+  }
+
+  @Test
   void confirmationAsksOnePeerAndIgnoresAnswersToEarlierRounds() {
     var replica = new ScriptedReplica(1, 2, 3);
     Leader leader = replica.campaign(2);
