@@ -218,10 +218,8 @@ class ReleasedDataTest {
   private void extractFixture(String version, int port) throws Exception {
     Path archive = Path.of("src/test/resources/released", version + ".tar.gz");
     Programs.runProgram(List.of("tar", "-xzf", archive.toString(), "-C", directory.toString()));
-    if (version.equals("0.3.0") || version.startsWith("format-4")) {
-      // From format 4 on, the copy of a sole replica needs the operator's confirmation.
-      Files.createFile(directory.resolve("node0/assume-complete"));
-    }
+    // The copy of a sole replica needs the operator's confirmation.
+    Files.createFile(directory.resolve("node0/assume-complete"));
     var mapper = new ObjectMapper();
     var definitionFile = directory.resolve("cluster.json").toFile();
     mapper.writeValue(

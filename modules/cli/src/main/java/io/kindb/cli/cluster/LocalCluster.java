@@ -74,10 +74,7 @@ public final class LocalCluster {
     } catch (IOException exception) {
       throw new CommandException("cannot create the directory %s: %s", directory, exception);
     }
-    if (definition.nodeCount() == 1 && !Files.exists(directory.resolve("node1"))) {
-      // No node was added to this directory, so a copy of it is a backup of the whole cluster.
-      cluster.getNodes().getFirst().declareReleasedStoreComplete();
-    }
+
     cluster.startNodes(cluster.getNodes().stream().filter(node -> !node.isRemoved()).toList());
     return cluster;
   }

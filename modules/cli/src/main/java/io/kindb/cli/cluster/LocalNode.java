@@ -100,21 +100,6 @@ public final class LocalNode {
     return NodeProcess.isRemoved(dataDirectory);
   }
 
-  /** Lets a copy of a store without an end marker, as of release 0.2.0, serve without peers. */
-  void declareReleasedStoreComplete() {
-    if (isRunning()
-        || !Files.exists(dataDirectory.resolve("replication"))
-        || Files.exists(dataDirectory.resolve("replication/wal-end"))) {
-      return;
-    }
-    Path overrideFile = dataDirectory.resolve("assume-complete");
-    try {
-      Files.write(overrideFile, new byte[0]);
-    } catch (IOException exception) {
-      throw new CommandException("cannot write %s: %s", overrideFile, exception);
-    }
-  }
-
   /** Otherwise another program's answers could be taken for this node's. */
   void checkPortsAreFree() {
     for (int port : List.of(address.port(), address.getPeerPort(), address.getAdminPort())) {

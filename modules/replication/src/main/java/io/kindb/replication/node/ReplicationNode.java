@@ -28,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas of one node, on all its event loops. Thread-safe. */
@@ -138,12 +139,13 @@ public final class ReplicationNode implements AutoCloseable {
   }
 
   /**
-   * Blocks to check a store without storage, before an empty one is created.
+   * Blocks to check storage before it is created or opened for writing.
    *
-   * @throws InvalidStoreException if the store has had a checkpoint
+   * @param valueReader returns the stored value of a key, or null
+   * @throws InvalidStoreException if storage lacks the last checkpoint
    */
-  public static void checkEmptyStorageAllowed(Disk disk) {
-    CheckpointStore.verifyReplayPosition(disk, /* storedPosition= */ 0);
+  public static void checkStorage(Disk disk, Function<byte[], byte @Nullable []> valueReader) {
+    CheckpointStore.readReplayPosition(disk, valueReader);
   }
 
   /** Returns whether the store has started as a copy since {@link #recordRestoreReport}. */

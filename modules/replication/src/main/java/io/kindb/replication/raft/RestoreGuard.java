@@ -11,8 +11,8 @@ import java.util.TreeSet;
  * forgotten (I4).
  *
  * <p>Every term and entry that the replica helped to decide is known to some other member of each
- * majority. The replica therefore takes no part until every other voter has reported its
- * term and log. After that it supports only candidates whose log covers all the reports.
+ * majority. The replica therefore takes no part until every other voter has reported its term and
+ * log. After that it supports only candidates whose log covers all the reports.
  *
  * <p>The copy's voters may have been replaced since. The report of a leader that a majority without
  * this replica has just confirmed is therefore enough too.
@@ -63,8 +63,8 @@ final class RestoreGuard {
   }
 
   /**
-   * A majority is insufficient, because each other voter may have been restored too. A
-   * sole voter cannot know that it still is one, so it needs a confirmed leader.
+   * A majority is insufficient, because each other voter may have been restored too. A sole voter
+   * cannot know that it still is one, so it needs a confirmed leader.
    */
   private boolean hasEnoughReports() {
     int otherVoterCount = getVoters().size() - (getVoters().contains(state.localNodeId) ? 1 : 0);

@@ -7,6 +7,8 @@ import io.kindb.storage.StorageReader;
 import io.kindb.storage.StorageSession;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of checkpoints: one image per group in storage, and a file with the WAL position
@@ -46,16 +48,14 @@ public final class CheckpointStore {
     disk.replaceFile(POSITION_FILE, POSITION_FORMAT.encode(new ReplayPosition(position)));
   }
 
-  static long readReplayPosition(Disk disk, StorageReader reader) {
-    byte[] stored = reader.get(POSITION_KEY);
-    return verifyReplayPosition(disk, stored == null ? 0 : POSITION_FORMAT.decode(stored).position);
-  }
-
   /**
    * Blocks to return the published position. Throws {@link InvalidStoreException} if it is beyond
-   * {@code storedPosition}, that of the storage's checkpoint.
+   * that of the storage's checkpoint, which {@code valueReader} reads by its key.
    */
-  public static long verifyReplayPosition(Disk disk, long storedPosition) {
+  public static long readReplayPosition(
+      Disk disk, Function<byte[], byte @Nullable []> valueReader) {
+    byte[] stored = valueReader.apply(POSITION_KEY);
+    long storedPosition = stored == null ? 0 : POSITION_FORMAT.decode(stored).position;
     ReplayPosition published = POSITION_FORMAT.readFile(disk, POSITION_FILE);
     long position = published == null ? 0 : published.position;
     if (storedPosition < position) {

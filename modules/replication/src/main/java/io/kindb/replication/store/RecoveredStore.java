@@ -31,7 +31,7 @@ public record RecoveredStore(
       RandomGenerator random,
       int clusterVersion) {
     int salt = StoreIdentity.readOrCreateSalt(disk, random);
-    long replayPosition = CheckpointStore.readReplayPosition(disk, reader);
+    long replayPosition = CheckpointStore.readReplayPosition(disk, reader::get);
     var replicas = new TreeMap<Integer, RecoveredReplica>();
     WriteAheadLog wal = readReplicas(disk, reader, options, salt, replayPosition, replicas);
     try {
@@ -56,7 +56,7 @@ public record RecoveredStore(
       RandomGenerator random,
       int groupId) {
     int salt = StoreIdentity.readOrCreateSalt(disk, random);
-    long replayPosition = CheckpointStore.readReplayPosition(disk, reader);
+    long replayPosition = CheckpointStore.readReplayPosition(disk, reader::get);
     var replicas = new TreeMap<Integer, RecoveredReplica>();
     try (WriteAheadLog wal = readReplicas(disk, reader, options, salt, replayPosition, replicas)) {
       RecoveredReplica replica = replicas.get(groupId);

@@ -24,7 +24,6 @@ import io.kindb.storage.rocksdb.RocksStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -54,9 +53,8 @@ final class Server implements AutoCloseable {
   Server(ServerOptions options, DataDirectory directory, Consumer<Throwable> fatalErrorHandler) {
     this.options = options;
     this.directory = directory;
-    if (Files.notExists(directory.getStoragePath())) {
-      ReplicationNode.checkEmptyStorageAllowed(directory.getDisk());
-    }
+    ReplicationNode.checkStorage(
+        directory.getDisk(), key -> RocksStorage.readValue(directory.getStoragePath(), key));
     ResourceBudget budget = options.budget();
     var runtimeOptions =
         new RuntimeOptions(

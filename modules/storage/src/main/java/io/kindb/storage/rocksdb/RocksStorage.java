@@ -11,13 +11,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
@@ -38,6 +41,7 @@ public final class RocksStorage implements Storage {
   private static final long BACKLOG_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final int CACHE_LINE_BYTES = 64;
+  private static final String CURRENT_FILE_NAME = "CURRENT";
 
   /** The reads from the disk that all loops together run at once. */
   private static final int MAX_LOAD_COUNT = 24;
@@ -75,6 +79,7 @@ public final class RocksStorage implements Storage {
    * @throws UnknownFormatException if a later version of RocksDB wrote them
    */
   public static RocksStorage open(Path directory, long memoryBudgetBytes, int loopCount) {
+    boolean isNew = !hasDatabase(directory);
     loadNativeLibrary(directory);
     long tierBytes = memoryBudgetBytes / 3;
     var configuration =
@@ -82,19 +87,31 @@ public final class RocksStorage implements Storage {
     try {
       return new RocksStorage(
           configuration,
-          RocksDB.open(configuration.getOptions(), directory.toString()),
+          RocksDB.open(configuration.getOptions().setCreateIfMissing(isNew), directory.toString()),
           tierBytes,
           loopCount);
     } catch (RocksDBException exception) {
       configuration.close();
-      String message = "cannot open the store in " + directory + ": " + exception.getMessage();
-      if (isUnknownFormat(exception)) {
-        throw new UnknownFormatException(
-            directory.toString(), String.valueOf(exception.getMessage()));
-      }
-      throw isCorruption(exception) || isManifestMissing(directory)
-          ? new CorruptDataException(message)
-          : new UncheckedIOException(message, new IOException(exception));
+      throw createOpenFailure(directory, exception);
+    }
+  }
+
+  /**
+   * Returns the value of {@code key}, or null if the key or the store is absent. It changes no
+   * file, whereas {@link #open} deletes the table files that a truncated manifest omits. Throws as
+   * {@link #open} does.
+   */
+  public static byte @Nullable [] readValue(Path directory, byte[] key) {
+    if (!hasDatabase(directory)) {
+      return null;
+    }
+    loadNativeLibrary(directory);
+    try (var configuration =
+            new RocksConfiguration(/* memoryBudgetBytes= */ 0, /* backgroundThreadCount= */ 1);
+        RocksDB database = RocksDB.openReadOnly(configuration.getOptions(), directory.toString())) {
+      return database.get(key);
+    } catch (RocksDBException exception) {
+      throw createOpenFailure(directory, exception);
     }
   }
 
@@ -150,6 +167,36 @@ public final class RocksStorage implements Storage {
             Math.max(1, MAX_LOAD_COUNT / loopCount)));
   }
 
+  /**
+   * Throws {@link CorruptDataException} for data files without {@code CURRENT}, which RocksDB would
+   * delete when it creates a database.
+   */
+  private static boolean hasDatabase(Path directory) {
+    if (Files.exists(directory.resolve(CURRENT_FILE_NAME))) {
+      return true;
+    }
+    try (DirectoryStream<Path> dataFiles = Files.newDirectoryStream(directory, "*.{sst,log}")) {
+      if (dataFiles.iterator().hasNext()) {
+        throw new CorruptDataException(directory.resolve(CURRENT_FILE_NAME) + " is missing");
+      }
+      return false;
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot list " + directory + ": " + exception, exception);
+    }
+  }
+
+  private static RuntimeException createOpenFailure(Path directory, RocksDBException cause) {
+    if (isUnknownFormat(cause)) {
+      return new UnknownFormatException(directory.toString(), String.valueOf(cause.getMessage()));
+    }
+    String message = "cannot open the store in " + directory + ": " + cause.getMessage();
+    return isCorruption(cause) || isManifestMissing(directory)
+        ? new CorruptDataException(message)
+        : new UncheckedIOException(message, new IOException(cause));
+  }
+
   private static boolean isUnknownFormat(RocksDBException exception) {
     return isCorruption(exception)
         && UNKNOWN_FORMAT_MESSAGE.matcher(String.valueOf(exception.getMessage())).find();
@@ -157,7 +204,7 @@ public final class RocksStorage implements Storage {
 
   /** RocksDB reports this as an I/O error. {@code CURRENT} holds the name of the manifest. */
   private static boolean isManifestMissing(Path directory) {
-    Path current = directory.resolve("CURRENT");
+    Path current = directory.resolve(CURRENT_FILE_NAME);
     try (Stream<Path> files = Files.list(directory)) {
       if (!Files.exists(current)) {
         return false;
