@@ -2,6 +2,8 @@ package io.kindb.pgwire;
 
 import io.kindb.runtime.EventLoop;
 import io.netty.channel.Channel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
 import java.util.Objects;
 import org.slf4j.Logger;
@@ -16,6 +18,12 @@ final class Channels {
   @SuppressWarnings("FutureReturnValueIgnored") // A failure to close leaves nothing to do.
   static void close(Channel channel) {
     channel.close();
+  }
+
+  /** Returns whether {@code event} reports the client's FIN or its TLS close_notify. */
+  static boolean isEndOfInput(Object event) {
+    return event instanceof ChannelInputShutdownEvent
+        || (event instanceof SslCloseCompletionEvent completion && completion.isSuccess());
   }
 
   /** Closes {@code channel} after a pipeline failure. An {@link Error} also stops the node. */

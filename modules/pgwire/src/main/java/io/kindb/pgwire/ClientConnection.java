@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * Drives an open session from its channel's events. It processes one message at a time, in constant
  * stack depth, and flushes only when it can make no further progress.
  *
+ * <p>The end of the client's input counts as a Terminate, so the messages before it still run. When
+ * the session ends, its locks are released at once, but the channel stays open until the socket has
+ * accepted the remaining output, or until the client has stalled for {@code client_stall_timeout}.
+ *
  * <p>A turn writes to its clients last, so those system calls do not delay the messages to peers.
  * See journal/design/transport.md.
  */
@@ -52,7 +56,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   private boolean isInProcessingLoop;
   private boolean exceedsOutputMemory;
   private boolean isDraining;
-  private boolean isClosed;
+  private boolean hasInputEnded;
+  private boolean isClosing;
+  private boolean isSessionClosed;
 
   /** Opens the session, which writes its initial ParameterStatus messages. */
   ClientConnection(
@@ -73,7 +79,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
         new QueryProcessor(session, endpoint, writer, input, budget.getDecodedInputLimitBytes());
     flushTask = writer.output()::flush;
     acknowledgementTimer = new AcknowledgementTimer(channel);
-    timer = new ClientTimer(channel, loop, this::terminate);
+    timer = new ClientTimer(channel, loop, this::handleTimeout);
     settings = session.getConnectionSettings();
   }
 
@@ -89,7 +95,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (message instanceof FrontendMessage.FramingError(SqlException error)) {
+    if (isClosing) {
+      input.discardMessages();
+    } else if (message instanceof FrontendMessage.FramingError(SqlException error)) {
       terminate(error);
     } else {
       input.add((FrontendMessage) message);
@@ -119,15 +127,30 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     if (event == ConnectionEvent.DRAIN) {
       isDraining = true;
       processMessages();
+    } else if (Channels.isEndOfInput(event) && !hasInputEnded) {
+      hasInputEnded = true;
+      input.add(new FrontendMessage.Terminate());
+      resume();
+      if (!isClosing) {
+        new DisconnectProbe(channel, loop, writer).scheduleProbe();
+      }
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    isClosed = true;
+    isClosing = true;
     timer.stop();
     acknowledgementTimer.cancelCheck();
     outputMemory.close();
+    closeSession();
+  }
+
+  private void closeSession() {
+    if (isSessionClosed) {
+      return;
+    }
+    isSessionClosed = true;
     session.close();
     endpoint.interruptWait(
         new SqlException(SqlState.CONNECTION_FAILURE, "connection to client lost"));
@@ -140,7 +163,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   private void resume() {
-    if (!isClosed) {
+    if (!isClosing) {
       endpoint.resumeSession();
       processMessages();
     }
@@ -151,7 +174,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
       return;
     }
     isInProcessingLoop = true;
-    while (!isMessageRunning && !isClosed && channel.isWritable()) {
+    while (!isMessageRunning && !isClosing && channel.isWritable()) {
       FrontendMessage message = input.poll();
       if (message == null) {
         break;
@@ -163,7 +186,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
       loop.executeAfterFlush(flushTask);
     }
     updateTimeout();
-    if (isDraining && !isMessageRunning && !isClosed && processor.isIdle()) {
+    if (isDraining && !isMessageRunning && !isClosing && processor.isIdle()) {
       terminate(
           new SqlException(
               SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
@@ -187,7 +210,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   private void finishMessage(FrontendMessage message, @Nullable RuntimeException failure) {
     isMessageRunning = false;
-    if (isClosed) {
+    if (isClosing) {
       writer.output().flush();
       return;
     }
@@ -198,10 +221,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   @Override
   @SuppressWarnings("ReferenceEquality") // The settings are replaced whenever one changes.
   public void updateTimeout() {
-    if (isClosed || !channel.isActive()) {
+    if (!channel.isActive()) {
       return;
     }
-    if (session.getConnectionSettings() != settings) {
+    if (!isClosing && session.getConnectionSettings() != settings) {
       settings = session.getConnectionSettings();
       applyKeepAlive();
     }
@@ -209,7 +232,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   private ClientTimer.@Nullable Wait findWait() {
-    if (!channel.isWritable()) {
+    if (isAwaitingOutput()) {
       return exceedsOutputMemory ? ClientTimer.Wait.OUTPUT_WITHOUT_MEMORY : ClientTimer.Wait.OUTPUT;
     }
     if (isMessageRunning) {
@@ -229,6 +252,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     return isTransactionLarge()
         ? ClientTimer.Wait.IDLE_WITH_MEMORY
         : ClientTimer.Wait.IDLE_IN_TRANSACTION;
+  }
+
+  private boolean isAwaitingOutput() {
+    return isClosing || !channel.isWritable();
+  }
+
+  private void handleTimeout(SqlException error) {
+    boolean discardsOutput = isAwaitingOutput();
+    terminate(error);
+    if (discardsOutput) {
+      Channels.close(channel);
+    }
   }
 
   private boolean isTransactionLarge() {
@@ -252,8 +287,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   private void close() {
-    isClosed = true;
-    writer.output().flush();
-    Channels.close(channel);
+    if (isClosing) {
+      return;
+    }
+    isClosing = true;
+    input.discardMessages();
+    // The session itself may be the caller.
+    loop.execute(this::closeSession);
+    writer.output().closeAfterFlush();
+    updateTimeout();
   }
 }

@@ -39,9 +39,13 @@ final class InputQueue {
   /**
    * Removes the next message, or returns null to wait for more input. An Execute is withheld until
    * its successor arrives, which decides whether it runs in autocommit mode. No client can depend
-   * on it earlier, because its response is due only after a Sync or Flush.
+   * on it earlier, because its response is due only after a Sync or Flush. A Terminate is never
+   * removed, so that it still ends the connection after it has failed a COPY.
    */
   @Nullable FrontendMessage poll() {
+    if (messages.peek() instanceof FrontendMessage.Terminate terminate) {
+      return terminate;
+    }
     if (messages.size() > (messages.peek() instanceof FrontendMessage.Execute ? 1 : 0)) {
       FrontendMessage message = messages.remove();
       awaitsExecute =
@@ -64,6 +68,13 @@ final class InputQueue {
       channel.config().setAutoRead(true);
     }
     return null;
+  }
+
+  /** Resumes reading too: closing a socket with unread input discards its unsent output. */
+  void discardMessages() {
+    messages.clear();
+    decoder.releaseMemory();
+    channel.config().setAutoRead(true);
   }
 
   /**

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,8 @@ final class OutputBuffer {
 
   /** The end of the last complete message. Bytes after it are never sent. */
   private int completedLength;
+
+  private boolean isClosing;
 
   OutputBuffer(Channel channel) {
     this.channel = channel;
@@ -62,9 +66,22 @@ final class OutputBuffer {
       int length = completedLength;
       buffer = null;
       completedLength = 0;
-      channel.writeAndFlush(
-          channel.alloc().ioBuffer(length).writeBytes(pending.getBuffer(), 0, length),
-          channel.voidPromise());
+      if (!isClosing) {
+        channel.writeAndFlush(
+            channel.alloc().ioBuffer(length).writeBytes(pending.getBuffer(), 0, length),
+            channel.voidPromise());
+      }
     }
+  }
+
+  /**
+   * Closes the channel once its socket has accepted all messages so far, and discards later ones.
+   * {@link Channel#close} alone would discard the pending writes.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver.
+  void closeAfterFlush() {
+    flush();
+    isClosing = true;
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
   }
 }

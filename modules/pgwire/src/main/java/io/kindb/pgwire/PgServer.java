@@ -72,6 +72,7 @@ public final class PgServer implements AutoCloseable {
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(new SocketLimiter(options.maxConnections() + spareSocketCount))
             .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childOption(ChannelOption.ALLOCATOR, LoopBufferAllocator.INSTANCE)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
             .childHandler(initializer);

@@ -58,6 +58,7 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
   /** The messages that have arrived while the login is being prepared, or null at other times. */
   private @Nullable List<Object> deferredMessages;
 
+  private @Nullable Object deferredEndOfInput;
   private boolean isClosed;
 
   private StartupHandler(
@@ -112,6 +113,12 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event == ConnectionEvent.DRAIN) {
       close();
+    } else if (Channels.isEndOfInput(event) && !isClosed) {
+      if (deferredMessages == null) {
+        close();
+      } else {
+        deferredEndOfInput = event;
+      }
     }
   }
 
@@ -225,6 +232,9 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
       channel.config().setAutoRead(true);
       messages.forEach(decoderContext::fireChannelRead);
       decoderContext.fireChannelReadComplete();
+      if (deferredEndOfInput != null) {
+        decoderContext.fireUserEventTriggered(deferredEndOfInput);
+      }
     }
   }
 

@@ -139,7 +139,6 @@ class ClientTimeoutTest {
   }
 
   private void advanceSeconds(long seconds) {
-    client.channel.advanceTimeBy(seconds, TimeUnit.SECONDS);
-    client.channel.runPendingTasks();
+    client.advanceMillis(TimeUnit.SECONDS.toMillis(seconds));
   }
 }

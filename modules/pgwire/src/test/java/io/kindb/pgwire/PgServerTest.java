@@ -10,6 +10,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.math.BigDecimal;
 import java.net.InetAddress;
+import java.net.Socket;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -92,6 +93,21 @@ class PgServerTest {
       assertSqlState("57014", () -> statement.execute("wait"));
       assertThat(connection.isValid(0)).isTrue();
     }
+  }
+
+  @Test
+  void answersAHalfClosedSocketAndDetectsItsClose() throws Exception {
+    startServer(null);
+    try (var socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), port)) {
+      socket.getOutputStream().write(ProtocolClient.STARTUP);
+      socket.getOutputStream().write(ProtocolClient.encodeMessage('Q', "wait"));
+      socket.shutdownOutput();
+      int byteCountWithProbes = 150;
+      assertThat(socket.getInputStream().readNBytes(byteCountWithProbes))
+          .hasSize(byteCountWithProbes);
+    }
+    server.drain(60_000);
+    assertThat(server.getConnectionCount()).isZero();
   }
 
   private void startServer(String password) {

@@ -12,7 +12,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
 
 /** Exchanges raw messages with a connection's pipeline, without a socket. */
 final class ProtocolClient {
@@ -20,6 +22,7 @@ final class ProtocolClient {
   static final byte[] BIND = encodeMessage('B', "", "", (short) 0, (short) 0, (short) 0);
   static final byte[] EXECUTE = encodeMessage('E', "", 0);
   static final byte[] SYNC = encodeMessage('S');
+  private static final String FLUSH_BLOCKER_NAME = "flush-blocker";
 
   final EmbeddedChannel channel = new EmbeddedChannel();
   ScriptedSession session;
@@ -48,10 +51,25 @@ final class ProtocolClient {
     channel
         .pipeline()
         .addFirst(
+            FLUSH_BLOCKER_NAME,
             new ChannelOutboundHandlerAdapter() {
               @Override
               public void flush(ChannelHandlerContext context) {}
             });
+  }
+
+  void resumeReading() {
+    channel.pipeline().remove(FLUSH_BLOCKER_NAME);
+    channel.flush();
+  }
+
+  void shutDownOutput() {
+    channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+  }
+
+  void advanceMillis(long millis) {
+    channel.advanceTimeBy(millis, TimeUnit.MILLISECONDS);
+    channel.runPendingTasks();
   }
 
   static byte[] encodeParse(String sql) {
