@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a session resolves names: its database, and the schemas of its {@code search_path}. */
 public record NameScope(int databaseId, List<String> searchPath) {
+  /** It holds no object of a user, and is searched first wherever the path lists it. */
+  public static final String SYSTEM_SCHEMA_NAME = "pg_catalog";
+
   public static final NameScope DEFAULT =
       new NameScope(DatabaseEntry.DEFAULT.id(), List.of(NamespaceKey.PUBLIC_NAME));
 
@@ -30,6 +33,8 @@ public record NameScope(int databaseId, List<String> searchPath) {
 
   /** Returns the schemas of the search path that exist. New objects are created in the first. */
   public List<String> listExistingSchemas(Catalog catalog) {
-    return searchPath.stream().filter(name -> catalog.hasNamespace(getNamespace(name))).toList();
+    return searchPath.stream()
+        .filter(name -> name.equals(SYSTEM_SCHEMA_NAME) || catalog.hasNamespace(getNamespace(name)))
+        .toList();
   }
 }

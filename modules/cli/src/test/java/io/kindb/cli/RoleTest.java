@@ -3,7 +3,6 @@ package io.kindb.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kindb.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -11,6 +10,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -80,13 +80,17 @@ class RoleTest {
   }
 
   @Test
-  @ExpectedFailure("SET ROLE and SET SESSION AUTHORIZATION check membership, but change no role")
-  void setRoleChangesTheCurrentUser() throws SQLException {
+  void setRoleAcceptsOnlyTheRoleOfTheSession() throws SQLException {
     cluster.execute("CREATE USER schema_owner PASSWORD 'p' IN ROLE kindb");
     try (Connection session = connect("schema_owner", "p")) {
-      execute(session, "SET ROLE kindb");
+      execute(session, "SET ROLE schema_owner; SET ROLE NONE; RESET SESSION AUTHORIZATION");
+      for (String sql : List.of("SET ROLE kindb", "SET SESSION AUTHORIZATION kindb")) {
+        assertThatThrownBy(() -> execute(session, sql))
+            .hasFieldOrPropertyWithValue("SQLState", "0A000");
+      }
 
-      assertThat(queryText(session, "SELECT current_user")).isEqualTo("kindb");
+      assertThat(queryText(session, "SELECT current_user")).isEqualTo("schema_owner");
+      assertThat(queryText(session, "SHOW session_authorization")).isEqualTo("schema_owner");
     } finally {
       cluster.execute("DROP ROLE schema_owner");
     }

@@ -95,7 +95,6 @@ class ExpressionCompatibilityTest extends TwoSessionTestBase {
         "SELECT CASE WHEN id = 1 THEN title ELSE title END FROM tasks",
         "SELECT title FROM tasks UNION SELECT title FROM tasks"
       })
-  @ExpectedFailure("the common type of several values has no modifier")
   void keepsACommonTypeModifier(String sql) {
     client.executeQuery("CREATE TABLE tasks (id int PRIMARY KEY, title varchar(8))");
     client.prepare("", sql);

@@ -147,7 +147,6 @@ class ParameterOrderTest extends TwoSessionTestBase {
   }
 
   @Test
-  @ExpectedFailure("inside an expression, a parameter keeps the first of two inferred types")
   void refusesTwoTypesInARowComparison() {
     assertFails(
         SqlState.AMBIGUOUS_PARAMETER,

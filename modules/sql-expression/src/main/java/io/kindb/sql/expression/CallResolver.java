@@ -131,7 +131,7 @@ public final class CallResolver {
       return argument;
     }
     if (parameterType == SqlType.ANY_ARRAY
-        && argument.type().isVector()
+        && argument.type().getLowerBound() == 0
         && argument.type().getElementType() == elementType) {
       return argument;
     }

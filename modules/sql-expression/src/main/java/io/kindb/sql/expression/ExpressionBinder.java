@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Turns parsed expressions into {@link BoundExpression}s within one {@link BindingScope}. The depth
@@ -40,9 +41,11 @@ public final class ExpressionBinder {
   private final ArrayBinder arrays;
   private final PredicateRewriter predicates;
 
-  /** The columns of an expanded {@code table.*} that their names do not identify. */
-  private final IdentityHashMap<Expression, BoundExpression> ambiguousColumns =
-      new IdentityHashMap<>(0);
+  /**
+   * The fields of rows that were bound in advance: parameters, and the columns of an expanded
+   * {@code table.*} that their names do not identify.
+   */
+  private final IdentityHashMap<Expression, BoundExpression> boundFields = new IdentityHashMap<>(0);
 
   private int depth;
   private int nodeCount;
@@ -82,14 +85,43 @@ public final class ExpressionBinder {
     depth++;
     try {
       BoundExpression intercepted =
-          ambiguousColumns.containsKey(node) ? ambiguousColumns.get(node) : scope.intercept(node);
+          boundFields.containsKey(node) ? boundFields.get(node) : scope.intercept(node);
       if (intercepted != null) {
         return intercepted;
       }
       Expression rewritten = predicates.rewrite(node, this::expandStars);
-      return rewritten == null ? bindNode(node) : bind(rewritten);
+      if (rewritten == null) {
+        return bindNode(node);
+      }
+      bindRowParameters(node);
+      return bind(rewritten);
     } finally {
       depth--;
+    }
+  }
+
+  /**
+   * PostgreSQL binds all fields of a predicate's rows before a comparison gives a parameter its
+   * type.
+   */
+  private void bindRowParameters(Expression predicate) {
+    List<Expression> operands =
+        switch (predicate) {
+          case Expression.BinaryOperation(_, var left, var right) -> List.of(left, right);
+          case Expression.IsDistinct(var left, var right, _) -> List.of(left, right);
+          case Expression.InList(var operand, var values, _) ->
+              Stream.concat(Stream.of(operand), values.stream()).toList();
+          default -> List.of();
+        };
+    for (Expression operand : operands) {
+      if (operand instanceof Expression.RowConstructor(List<Expression> fields)) {
+        for (Expression field : fields) {
+          Expression value = field instanceof Expression.Cast cast ? cast.operand() : field;
+          if (value instanceof Expression.Parameter) {
+            boundFields.put(field, bind(field));
+          }
+        }
+      }
     }
   }
 
@@ -232,6 +264,9 @@ public final class ExpressionBinder {
                 && cast.operand() instanceof Expression.ArrayConstructor(List<Expression> elements)
             ? arrays.bindTypedConstructor(bindAll(elements), target.type())
             : bind(cast.operand());
+    if (operand.type().getLowerBound() == 0 && target.type().isArray()) {
+      target = new ModifiedType(target.type().withZeroLowerBound(), target.modifier());
+    }
     return coercer.coerce(operand, target, CastContext.EXPLICIT);
   }
 
@@ -246,7 +281,7 @@ public final class ExpressionBinder {
           String name = names.get(index);
           fields.add(new Expression.ColumnReference(star.table(), name));
           if (names.indexOf(name) != names.lastIndexOf(name)) {
-            ambiguousColumns.put(fields.getLast(), RowValues.selectField(wholeRow, index));
+            boundFields.put(fields.getLast(), RowValues.selectField(wholeRow, index));
           }
         }
       } else {
@@ -333,6 +368,7 @@ public final class ExpressionBinder {
       operands.add(result);
     }
     operands.add(converted.getFirst());
-    return subject != null ? new BoundSimpleCase(operands) : new BoundCase(operands);
+    return TypeCoercer.keepCommonModifier(
+        subject != null ? new BoundSimpleCase(operands) : new BoundCase(operands), converted);
   }
 }

@@ -22,11 +22,13 @@ record FunctionCallBinder(
     String name = call.name().toString();
     checkScalarCall(call, name);
     if (name.equals("coalesce") && !arguments.isEmpty()) {
-      return new BoundCoalesce(coercer.coerceToCommonType(arguments, "COALESCE"));
+      List<BoundExpression> operands = coercer.coerceToCommonType(arguments, "COALESCE");
+      return TypeCoercer.keepCommonModifier(new BoundCoalesce(operands), operands);
     }
     if (name.equals("greatest") || name.equals("least")) {
-      return calls.resolveCall(
-          name, coercer.coerceToCommonType(arguments, name.toUpperCase(Locale.ROOT)));
+      List<BoundExpression> operands =
+          coercer.coerceToCommonType(arguments, name.toUpperCase(Locale.ROOT));
+      return TypeCoercer.keepCommonModifier(calls.resolveCall(name, operands), operands);
     }
     if (name.equals("nullif") && arguments.size() == 2) {
       return comparisons.bindNullIf(arguments.get(0), arguments.get(1));

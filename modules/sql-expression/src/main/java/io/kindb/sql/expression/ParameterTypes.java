@@ -4,10 +4,13 @@ import io.kindb.catalog.EnumType;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCategory;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parameter types of one statement while it is bound. A parameter without a declared type takes
@@ -20,6 +23,8 @@ public final class ParameterTypes {
   private final boolean allowsUndeclared;
   private final BitSet literalIndexes = new BitSet();
   private final ConstantMemory constantMemory = new ConstantMemory();
+  private @Nullable ZoneId literalZone;
+  private boolean hasZonedLiteral;
 
   /** Starts from the OIDs of a Parse message, where 0 leaves the type to be inferred. */
   public ParameterTypes(int[] declaredOids) {
@@ -59,6 +64,38 @@ public final class ParameterTypes {
   /** Returns the size of the constants, which all binders of the statement share. */
   public ConstantMemory getConstantMemory() {
     return constantMemory;
+  }
+
+  /** Makes the statement's literals use {@code zone}, or that of each execution if it is null. */
+  public void setLiteralZone(@Nullable ZoneId zone) {
+    literalZone = zone;
+  }
+
+  /** Returns whether the value of a bound literal depends on the time zone. */
+  public boolean hasZonedLiteral() {
+    return hasZonedLiteral;
+  }
+
+  /** Records such a literal, and returns the zone of {@link #setLiteralZone}. */
+  @Nullable ZoneId recordZonedLiteral() {
+    hasZonedLiteral = true;
+    return literalZone;
+  }
+
+  /**
+   * Returns whether a parameter of {@code type} holds all of its input, so that it can serve as
+   * another type too.
+   */
+  public static boolean preservesInput(SqlType type) {
+    return type.isInteger() || type == SqlType.NUMERIC || type.getCategory() == TypeCategory.STRING;
+  }
+
+  public static SqlException createInconsistentTypesError(
+      int number, SqlType first, SqlType second) {
+    return new SqlException(
+            SqlState.AMBIGUOUS_PARAMETER, "inconsistent types deduced for parameter $" + number)
+        .withField(
+            SqlException.Field.DETAIL, first.getSqlName() + " versus " + second.getSqlName());
   }
 
   public boolean hasEnumType() {
@@ -105,6 +142,8 @@ public final class ParameterTypes {
           SqlState.INDETERMINATE_DATATYPE,
           "literal $%d is read both as %s and as %s"
               .formatted(index + 1, previousType.getSqlName(), type.getSqlName()));
+    } else if (previousType.getOid() != type.getOid() && !preservesInput(previousType)) {
+      throw createInconsistentTypesError(index + 1, previousType, type);
     }
     return new BoundParameter(index, types.get(index));
   }

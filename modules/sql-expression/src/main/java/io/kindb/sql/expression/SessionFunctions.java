@@ -8,12 +8,13 @@ import static io.kindb.sql.type.SqlType.NAME_ARRAY;
 import static io.kindb.sql.type.SqlType.REGTYPE;
 import static io.kindb.sql.type.SqlType.TEXT;
 
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.type.ObjectReference;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The functions that describe the session and its settings. */
 final class SessionFunctions {
@@ -39,11 +40,13 @@ final class SessionFunctions {
         arguments -> listSchemas(arguments).stream().findFirst().orElse(null));
     registry.addStable(
         Signature.of("current_schemas", NAME_ARRAY, BOOLEAN),
-        arguments ->
-            Stream.concat(
-                    arguments.getBoolean(0) ? Stream.of("pg_catalog") : Stream.empty(),
-                    listSchemas(arguments).stream())
-                .toList());
+        arguments -> {
+          var names = new ArrayList<>(listSchemas(arguments));
+          if (arguments.getBoolean(0) && !names.contains(NameScope.SYSTEM_SCHEMA_NAME)) {
+            names.addFirst(NameScope.SYSTEM_SCHEMA_NAME);
+          }
+          return names;
+        });
     registry.addStable(
         Signature.of("version", TEXT),
         arguments -> "PostgreSQL " + getSetting(arguments, "server_version"));

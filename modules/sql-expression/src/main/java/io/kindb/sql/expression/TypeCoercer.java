@@ -9,6 +9,7 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.StoredValues;
 import io.kindb.sql.type.TypeCategory;
 import io.kindb.sql.type.TypeCodec;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -162,6 +163,27 @@ public final class TypeCoercer {
         .toList();
   }
 
+  /**
+   * Returns the modifier of a value that is one of {@code expressions}: theirs if they agree, or
+   * -1.
+   */
+  public static int findCommonModifier(List<BoundExpression> expressions) {
+    int modifier = expressions.getFirst().typeModifier();
+    return expressions.stream()
+            .skip(1)
+            .allMatch(expression -> expression.typeModifier() == modifier)
+        ? modifier
+        : -1;
+  }
+
+  /** Returns {@code choice}, whose value is one of {@code results}, with their common modifier. */
+  static BoundExpression keepCommonModifier(BoundExpression choice, List<BoundExpression> results) {
+    int modifier = findCommonModifier(results);
+    return modifier < 0
+        ? choice
+        : new BoundCast(choice, choice.type(), modifier, (value, _) -> value);
+  }
+
   static List<SqlType> getTypes(List<BoundExpression> expressions) {
     return expressions.stream().map(BoundExpression::type).toList();
   }
@@ -197,6 +219,13 @@ public final class TypeCoercer {
     if (source == target) {
       return expression;
     }
+    if (context != CastContext.EXPLICIT
+        && target.isArray()
+        && source.getLowerBound() != target.getLowerBound()
+        && !source.isVector()
+        && !target.isVector()) {
+      throw SqlException.createUnsupported("combining arrays that start at subscripts 0 and 1");
+    }
     if (target.isObjectReference()) {
       return tryResolveObject(expression, target, context);
     }
@@ -220,13 +249,17 @@ public final class TypeCoercer {
     if (cast == null || !context.permits(cast.context())) {
       return null;
     }
+
     var converted = new BoundCast(expression, target, -1, cast.conversion());
     return Casts.readsSettings(source, target)
         ? converted
         : getConstantMemory().foldCast(converted);
   }
 
-  /** Parses a literal, which reports a malformed one now. Returns null if the time zone matters. */
+  /**
+   * Parses a literal, which reports a malformed one now. Returns null if it needs the execution's
+   * time zone.
+   */
   private @Nullable BoundConstant tryParseLiteral(BoundConstant literal, SqlType target) {
     if (!(literal.value() instanceof String text)) {
       return new BoundConstant(null, target);
@@ -237,7 +270,14 @@ public final class TypeCoercer {
     boolean dependsOnZone =
         Casts.readsSettings(SqlType.UNKNOWN, target)
             && !value.equals(codec.parseText(text, ZoneOffset.ofHours(1)));
-    return dependsOnZone ? null : countLiteral(text, new BoundConstant(value, target));
+    if (dependsOnZone) {
+      ZoneId zone = parameterTypes.recordZonedLiteral();
+      if (zone == null) {
+        return null;
+      }
+      value = codec.parseText(text, zone);
+    }
+    return countLiteral(text, new BoundConstant(value, target));
   }
 
   /** The definitions of cluster version 3 were stored without this limit. */

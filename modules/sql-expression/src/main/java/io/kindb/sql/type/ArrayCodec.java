@@ -78,7 +78,12 @@ record ArrayCodec(SqlType type, TypeCodec elementCodec, boolean isForDump, long 
 
   @Override
   public String formatText(Object value, ZoneId zone) {
-    var output = type.isVector() ? new StringJoiner(" ") : new StringJoiner(",", "{", "}");
+    int elementCount = ((List<?>) value).size();
+    String prefix =
+        type.getLowerBound() == 0 && elementCount > 0
+            ? "[0:%d]={".formatted(elementCount - 1)
+            : "{";
+    var output = type.isVector() ? new StringJoiner(" ") : new StringJoiner(",", prefix, "}");
     var digits = new DigitCounter(isForDump);
     for (Object element : (List<?>) value) {
       digits.countValue(element);

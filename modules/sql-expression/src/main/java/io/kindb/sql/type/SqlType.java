@@ -33,7 +33,10 @@ public final class SqlType {
   private static final Int2ObjectMap<SqlType> TYPES_BY_OID = new Int2ObjectOpenHashMap<>();
   private static final Map<DataType, SqlType> TYPES_BY_DATA_TYPE = new EnumMap<>(DataType.class);
 
-  /** The enum and row types that are in use, by their definitions. */
+  /**
+   * The enum and row types that are in use, by their definitions, and the arrays that start at
+   * subscript 0, by their ordinary types.
+   */
   private static final Cache<Object, SqlType> DEFINED_TYPES =
       Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
@@ -115,6 +118,7 @@ public final class SqlType {
   private @Nullable SqlType arrayType;
   private @Nullable EnumType enumType;
   private List<Field> fields = List.of();
+  private int lowerBound = 1;
 
   private volatile @Nullable TypeCodec codec;
 
@@ -307,7 +311,24 @@ public final class SqlType {
 
   /** Returns the subscript of an array's first element. */
   public int getLowerBound() {
-    return isVector() ? 0 : 1;
+    return lowerBound;
+  }
+
+  /**
+   * Returns the type of a cast of a vector to this array type, which keeps the vector's subscripts.
+   */
+  public SqlType withZeroLowerBound() {
+    if (lowerBound == 0) {
+      return this;
+    }
+    return DEFINED_TYPES.get(
+        this,
+        _ -> {
+          var type = new SqlType(kind, oid, internalName, sqlName);
+          type.elementType = getElementType();
+          type.lowerBound = 0;
+          return type;
+        });
   }
 
   public SqlType getElementType() {
@@ -375,6 +396,7 @@ public final class SqlType {
   private static SqlType defineVector(int oid, String name, SqlType elementType) {
     var type = new SqlType(TypeKind.ARRAY, oid, name, name);
     type.elementType = elementType;
+    type.lowerBound = 0;
     return register(type);
   }
 

@@ -31,21 +31,19 @@ public sealed interface DdlCommand {
   record CreateSequence(QualifiedName name, boolean ifNotExists, SequenceOptions options)
       implements DdlCommand {}
 
-  /** {@code ALTER SEQUENCE name CACHE cacheSize}. */
-  record SetSequenceCache(QualifiedName name, boolean ifExists, long cacheSize)
-      implements DdlCommand {}
-
-  /** {@code ALTER SEQUENCE name AS type}. */
-  record SetSequenceType(QualifiedName name, boolean ifExists, TypeName type)
-      implements DdlCommand {}
+  /** {@code ALTER SEQUENCE name [AS type] [CACHE cacheSize] [OWNED BY owner]}. */
+  record AlterSequence(
+      QualifiedName name,
+      boolean ifExists,
+      @Nullable TypeName type,
+      @Nullable Long cacheSize,
+      @Nullable Owner owner)
+      implements DdlCommand {
+    public record Owner(QualifiedName table, String columnName) {}
+  }
 
   /** {@code DROP FUNCTION}. There are no stored functions, so it finds none. */
   record DropFunctions(List<QualifiedName> names, boolean ifExists) implements DdlCommand {}
-
-  /** {@code ALTER SEQUENCE name OWNED BY table.columnName}. */
-  record SetSequenceOwner(
-      QualifiedName name, boolean ifExists, QualifiedName table, String columnName)
-      implements DdlCommand {}
 
   /** {@code CREATE SCHEMA [IF NOT EXISTS] name [AUTHORIZATION owner]}. */
   record CreateSchema(String name, boolean ifNotExists, @Nullable String owner)

@@ -2,9 +2,6 @@ package io.kindb.sql.parser;
 
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ADD;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ALTER;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.AS;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BY;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CACHE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COLUMN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONSTRAINT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CURRENT_ROLE;
@@ -16,7 +13,6 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.IDENTIT
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INDEX;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NOT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NULL;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.OWNED;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.OWNER;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RENAME;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_alter_index_statement;
@@ -67,8 +63,6 @@ import io.kindb.sql.ast.DdlCommand.AlterTable;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.DdlCommand.Rename;
 import io.kindb.sql.ast.DdlCommand.SetOwner;
-import io.kindb.sql.ast.DdlCommand.SetSequenceCache;
-import io.kindb.sql.ast.DdlCommand.SetSequenceOwner;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.TableConstraint;
 import io.kindb.sql.ast.TypeName;
@@ -138,25 +132,7 @@ final class AlterConverter {
     if (node.peekRule() != RULE_sequence_body) {
       return new Rename(RelationKind.SEQUENCE, name, ifExists, readNewName(node));
     }
-    return node.readNextRule(
-        option -> {
-          if (option.peekToken() == CACHE) {
-            return new SetSequenceCache(name, ifExists, SequenceConverter.readNumber(option));
-          }
-          if (option.peekToken() == AS) {
-            return new DdlCommand.SetSequenceType(
-                name, ifExists, SequenceConverter.readType(option));
-          }
-          option.requireTokens(OWNED, BY);
-          List<String> parts = option.readNextRule(NameConverter::convertNameParts);
-          if (parts.size() == 1) {
-            throw option.createUnsupportedError("OWNED BY without a table and column");
-          }
-          var table =
-              new QualifiedName(
-                  parts.size() == 3 ? parts.getFirst() : null, parts.get(parts.size() - 2));
-          return new SetSequenceOwner(name, ifExists, table, parts.getLast());
-        });
+    return SequenceConverter.readAlterOptions(node, name, ifExists);
   }
 
   private static DdlCommand convertSequenceOwner(SyntaxNode node) {

@@ -48,7 +48,8 @@ final class ProceduralConverter extends TokenReader {
     Matcher block = BLOCK.matcher(readName());
     if (!block.matches()
         || !(parseNested(block.group("statement"))
-            instanceof DdlStatement(DdlCommand command, String _))
+            instanceof DdlStatement(DdlCommand command, String _, boolean concurrent))
+        || concurrent
         || command instanceof DdlCommand.DatabaseCommand
         || command instanceof DdlCommand.RoleCommand) {
       throw SqlException.createUnsupported("this DO block")

@@ -14,6 +14,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MAXVALU
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MINVALUE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NAME;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NO;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.OWNED;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_identity_body;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_if_not_exists;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_numericonly;
@@ -24,12 +25,15 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.START;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WITH;
 
 import io.kindb.sql.ast.ColumnDefinition;
+import io.kindb.sql.ast.DdlCommand.AlterSequence;
 import io.kindb.sql.ast.DdlCommand.CreateSequence;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.SequenceOptions;
 import io.kindb.sql.ast.TypeName;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the options of sequences and identity columns. */
@@ -43,10 +47,22 @@ final class SequenceConverter {
   private @Nullable Long maximum;
   private @Nullable Long cacheSize;
 
+  private AlterSequence.@Nullable Owner owner;
+
   private SequenceConverter(SyntaxNode parent) {
+    this(parent, SequenceConverter::readOption);
+  }
+
+  private SequenceConverter(
+      SyntaxNode parent, BiConsumer<SequenceConverter, SyntaxNode> optionReader) {
     while (parent.peekRule() == RULE_sequence_body) {
-      parent.visitRule(RULE_sequence_body, this::readOption);
+      parent.visitRule(RULE_sequence_body, option -> optionReader.accept(this, option));
     }
+  }
+
+  static AlterSequence readAlterOptions(SyntaxNode node, QualifiedName name, boolean ifExists) {
+    var converter = new SequenceConverter(node, SequenceConverter::readAlterOption);
+    return new AlterSequence(name, ifExists, converter.type, converter.cacheSize, converter.owner);
   }
 
   static CreateSequence convertCreateSequence(SyntaxNode node) {
@@ -78,10 +94,30 @@ final class SequenceConverter {
     return new SequenceOptions(type, start, increment, minimum, maximum, cacheSize);
   }
 
-  private void readOption(SyntaxNode node) {
+  private void readAlterOption(SyntaxNode node) {
+    if (node.peekToken() == AS || node.peekToken() == CACHE) {
+      readOption(node);
+      return;
+    }
+    checkFirstUse(node);
+    node.requireTokens(OWNED, BY);
+    List<String> parts = node.readNextRule(NameConverter::convertNameParts);
+    if (parts.size() == 1) {
+      throw node.createUnsupportedError("OWNED BY without a table and column");
+    }
+    var table =
+        new QualifiedName(parts.size() == 3 ? parts.getFirst() : null, parts.get(parts.size() - 2));
+    owner = new AlterSequence.Owner(table, parts.getLast());
+  }
+
+  private void checkFirstUse(SyntaxNode node) {
     if (!optionTokenTypes.add(node.peekToken() == NO ? node.getTokenTypeAt(1) : node.peekToken())) {
       throw node.createSyntaxError("conflicting or redundant options");
     }
+  }
+
+  private void readOption(SyntaxNode node) {
+    checkFirstUse(node);
     switch (node.peekToken()) {
       case START -> start = readNumber(node);
       case INCREMENT -> increment = readNumber(node);

@@ -1,6 +1,7 @@
 package io.kindb.sql.parser;
 
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CLOSE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONCURRENTLY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CREATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEALLOCATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DISCARD;
@@ -86,6 +87,10 @@ final class StatementConverter {
   }
 
   private static DdlStatement createDdl(SyntaxNode node, DdlCommand command) {
-    return new DdlStatement(command, node.getSourceText());
+    return new DdlStatement(
+        command,
+        node.getSourceText(),
+        (command instanceof DdlCommand.CreateIndex || command instanceof DdlCommand.Drop)
+            && node.containsToken(CONCURRENTLY));
   }
 }

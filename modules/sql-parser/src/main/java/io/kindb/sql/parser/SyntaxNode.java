@@ -14,6 +14,7 @@ import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
+import org.antlr.v4.runtime.tree.Trees;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -256,5 +257,10 @@ final class SyntaxNode {
     return index < parent.getChildCount() && parent.getChild(index) instanceof TerminalNode leaf
         ? leaf.getSymbol().getType()
         : Token.INVALID_TYPE;
+  }
+
+  /** Returns whether this node has a token of {@code tokenType} at any depth. */
+  boolean containsToken(int tokenType) {
+    return !Trees.findAllTokenNodes(context, tokenType).isEmpty();
   }
 }

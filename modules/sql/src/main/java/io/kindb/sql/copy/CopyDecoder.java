@@ -70,6 +70,9 @@ public final class CopyDecoder implements RowDecoder {
         throw addLineContext(exception, getLine());
       }
     }
+    if (headerPending && scanner.isInputEnded() && format.header() == CopyFormat.Header.MATCH) {
+      throw addContext(LineScanner.createFormatError("the header line is missing"), 1, "");
+    }
     return false;
   }
 

@@ -225,11 +225,7 @@ final class CatalogDraft {
   /** Returns the schema in which an object that a statement names {@code name} is created. */
   NamespaceKey resolveNewNamespace(QualifiedName name) {
     checkDatabaseWritable();
-    SqlException schemaError = findSchemaError(name);
-    if (schemaError != null) {
-      throw schemaError;
-    }
-    return scope.getNamespace(
+    String schemaName =
         name.schema() != null
             ? name.schema()
             : scope.listExistingSchemas(getClusterCatalog()).stream()
@@ -238,7 +234,12 @@ final class CatalogDraft {
                     () ->
                         new SqlException(
                             SqlState.INVALID_SCHEMA_NAME,
-                            "no schema has been selected to create in")));
+                            "no schema has been selected to create in"));
+    SqlException schemaError = findSchemaError(new QualifiedName(schemaName, name.name()));
+    if (schemaError != null) {
+      throw schemaError;
+    }
+    return scope.getNamespace(schemaName);
   }
 
   void checkDatabaseWritable() {

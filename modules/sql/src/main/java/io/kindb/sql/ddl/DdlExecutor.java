@@ -23,8 +23,6 @@ import io.kindb.sql.ast.DdlCommand.Rename;
 import io.kindb.sql.ast.DdlCommand.RoleCommand;
 import io.kindb.sql.ast.DdlCommand.SetOwner;
 import io.kindb.sql.ast.DdlCommand.SetSchemaOwner;
-import io.kindb.sql.ast.DdlCommand.SetSequenceCache;
-import io.kindb.sql.ast.DdlCommand.SetSequenceOwner;
 import io.kindb.sql.ast.DdlCommand.Truncate;
 import io.kindb.sql.ast.DdlCommand.TypeCommand;
 import io.kindb.sql.ast.DdlStatement;
@@ -150,7 +148,7 @@ public final class DdlExecutor {
       case AlterTable _ -> "ALTER TABLE";
       case CreateIndex _ -> "CREATE INDEX";
       case CreateSequence _ -> "CREATE SEQUENCE";
-      case SetSequenceOwner _, SetSequenceCache _, DdlCommand.SetSequenceType _ -> "ALTER SEQUENCE";
+      case DdlCommand.AlterSequence _ -> "ALTER SEQUENCE";
       case CreateSchema _ -> "CREATE SCHEMA";
       case DdlCommand.DropSchemas _ -> "DROP SCHEMA";
       case DdlCommand.DatabaseCommand.Create _ -> "CREATE DATABASE";
@@ -190,9 +188,7 @@ public final class DdlExecutor {
       case AlterTable alter -> new TableCommands(draft, expressions).alterTable(alter);
       case CreateIndex create -> new IndexCommands(draft, expressions).createIndex(create);
       case CreateSequence create -> new SequenceCommands(draft).createSequence(create);
-      case SetSequenceCache setCache -> new SequenceCommands(draft).setCacheSize(setCache);
-      case DdlCommand.SetSequenceType setType -> new SequenceCommands(draft).setType(setType);
-      case SetSequenceOwner setOwner -> new SequenceCommands(draft).setOwningColumn(setOwner);
+      case DdlCommand.AlterSequence alter -> new SequenceCommands(draft).alterSequence(alter);
       case CreateSchema create -> namespaces.createSchema(create);
       case DdlCommand.DropSchemas drop -> namespaces.dropSchemas(drop);
       case DdlCommand.DatabaseCommand.Create create -> namespaces.createDatabase(create);

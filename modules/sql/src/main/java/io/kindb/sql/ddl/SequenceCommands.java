@@ -10,8 +10,6 @@ import io.kindb.catalog.Table;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlCommand.CreateSequence;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
-import io.kindb.sql.ast.DdlCommand.SetSequenceCache;
-import io.kindb.sql.ast.DdlCommand.SetSequenceOwner;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.SequenceOptions;
 import io.kindb.sql.ast.TypeName;
@@ -57,6 +55,9 @@ final class SequenceCommands {
   /** Creates a sequence that {@code column} owns and takes its default from. */
   void attachSequence(
       int tableId, Column column, @Nullable QualifiedName declaredName, SequenceOptions options) {
+    if (column.sequenceId() != 0) {
+      throw createSecondSequenceError();
+    }
     QualifiedName name =
         declaredName != null
             ? declaredName
@@ -80,16 +81,33 @@ final class SequenceCommands {
         });
   }
 
-  void setOwningColumn(SetSequenceOwner command) {
+  void alterSequence(DdlCommand.AlterSequence command) {
     Sequence sequence = resolveSequence(command.name(), command.ifExists());
     if (sequence == null) {
       return;
     }
-    Table table = draft.resolveTable(command.table());
+    if (command.cacheSize() != null) {
+      setCacheSize(sequence, command.cacheSize());
+    }
+    if (command.type() != null) {
+      changeSequenceType(sequence.id(), ColumnTypes.resolveType(draft, command.type()).dataType());
+    }
+    if (command.owner() != null) {
+      setOwningColumn(
+          sequence, draft.resolveTable(command.owner().table()), command.owner().columnName());
+    }
+  }
+
+  private static SqlException createSecondSequenceError() {
+    return SqlException.createUnsupported("a column that owns two sequences")
+        .withField(SqlException.Field.HINT, "Drop the column's sequence first.");
+  }
+
+  private void setOwningColumn(Sequence sequence, Table table, String columnName) {
     checkOwnerNamespace(sequence.namespace(), table);
-    Column column = ColumnCommands.resolveColumn(table, command.columnName());
+    Column column = ColumnCommands.resolveColumn(table, columnName);
     if (column.sequenceId() != 0 && column.sequenceId() != sequence.id()) {
-      throw SqlException.createUnsupported("a column that owns two sequences");
+      throw createSecondSequenceError();
     }
     TableColumn owner = TableColumn.findOwner(draft.getCatalog(), sequence.id());
     if (owner != null) {
@@ -101,29 +119,19 @@ final class SequenceCommands {
     draft.editColumn(table.id(), column.id(), builder -> builder.sequenceId = sequence.id());
   }
 
-  void setCacheSize(SetSequenceCache command) {
-    Sequence sequence = resolveSequence(command.name(), command.ifExists());
-    if (sequence != null) {
-      draft.putSequence(
-          new Sequence(
-              sequence.id(),
-              sequence.name(),
-              sequence.dataType(),
-              sequence.start(),
-              sequence.increment(),
-              sequence.minimum(),
-              sequence.maximum(),
-              checkCacheSize(command.cacheSize()),
-              sequence.originalId(),
-              sequence.namespace()));
-    }
-  }
-
-  void setType(DdlCommand.SetSequenceType command) {
-    Sequence sequence = resolveSequence(command.name(), command.ifExists());
-    if (sequence != null) {
-      changeSequenceType(sequence.id(), ColumnTypes.resolveType(draft, command.type()).dataType());
-    }
+  private void setCacheSize(Sequence sequence, long cacheSize) {
+    draft.putSequence(
+        new Sequence(
+            sequence.id(),
+            sequence.name(),
+            sequence.dataType(),
+            sequence.start(),
+            sequence.increment(),
+            sequence.minimum(),
+            sequence.maximum(),
+            checkCacheSize(cacheSize),
+            sequence.originalId(),
+            sequence.namespace()));
   }
 
   /** Changes the sequence's type, and each bound that was at the limit of the previous type. */

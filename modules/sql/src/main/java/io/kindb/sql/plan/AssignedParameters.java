@@ -1,12 +1,10 @@
 package io.kindb.sql.plan;
 
 import io.kindb.catalog.Column;
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.type.SqlType;
-import io.kindb.sql.type.TypeCategory;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -22,10 +20,7 @@ final class AssignedParameters {
     if (expression instanceof Expression.Parameter(int number)) {
       SqlType type = SqlType.of(column.type());
       checkType(number, type);
-      if (value.type() == SqlType.UNKNOWN
-          && !type.isInteger()
-          && type != SqlType.NUMERIC
-          && type.getCategory() != TypeCategory.STRING) {
+      if (value.type() == SqlType.UNKNOWN && !ParameterTypes.preservesInput(type)) {
         typesByNumber.put(number, type);
       }
     } else if (expression instanceof Expression.Cast(Expression.Parameter(int number), _)) {
@@ -37,10 +32,7 @@ final class AssignedParameters {
   private void checkType(int number, SqlType type) {
     SqlType firstType = typesByNumber.get(number);
     if (firstType != null && firstType.getOid() != type.getOid()) {
-      throw new SqlException(
-              SqlState.AMBIGUOUS_PARAMETER, "inconsistent types deduced for parameter $" + number)
-          .withField(
-              SqlException.Field.DETAIL, firstType.getSqlName() + " versus " + type.getSqlName());
+      throw ParameterTypes.createInconsistentTypesError(number, firstType, type);
     }
   }
 }

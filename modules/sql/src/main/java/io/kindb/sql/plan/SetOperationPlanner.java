@@ -10,6 +10,7 @@ import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.TypeCoercer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -47,7 +48,10 @@ record SetOperationPlanner(
       leftValues.add(pair.getFirst());
       rightValues.add(pair.getLast());
       columns.add(
-          OutputColumn.of(column.name(), new BoundColumn(index, pair.getFirst().type(), -1)));
+          OutputColumn.of(
+              column.name(),
+              new BoundColumn(
+                  index, pair.getFirst().type(), TypeCoercer.findCommonModifier(pair))));
     }
     return new SetOperationPlanner(
         context,

@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.plan.OutputColumn;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.type.SqlType;
@@ -10,14 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A plan with the description of its result, which is null if it returns no rows. */
 record CachedPlan(
-    Plan plan, @Nullable List<ResultColumn> columns, boolean hasEnumParameter, long constantBytes) {
-  static CachedPlan of(Plan plan, long constantBytes) {
+    Plan plan,
+    @Nullable List<ResultColumn> columns,
+    boolean hasEnumParameter,
+    boolean hasZonedLiteral,
+    long constantBytes) {
+  static CachedPlan of(Plan plan, ParameterTypes parameterTypes) {
     List<OutputColumn> columns = plan.columns();
     return new CachedPlan(
         plan,
         columns == null ? null : columns.stream().map(CachedPlan::describeColumn).toList(),
         plan.parameterTypes().stream().anyMatch(type -> type.findEnumType() != null),
-        constantBytes);
+        parameterTypes.hasZonedLiteral(),
+        parameterTypes.getConstantMemory().getExcessBytes());
   }
 
   /** Converts the labels that {@link TypeCodec#ofParameter} has left as strings. */

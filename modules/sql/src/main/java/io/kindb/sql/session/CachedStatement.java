@@ -6,6 +6,7 @@ import io.kindb.sql.ast.Statement;
 import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.plan.Planner;
+import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -21,8 +22,16 @@ final class CachedStatement {
   private static final int PLAN_OVERHEAD_BYTES = 1024;
   private static final int PLAN_BYTES_PER_COLUMN = 160;
 
-  /** {@code declaredTypeOids} replaces the types of the text's Parse message, unless it is null. */
-  private record PlanKey(NameScope scope, @Nullable List<Integer> declaredTypeOids) {}
+  /**
+   * What a plan depends on, beside its text and catalog.
+   *
+   * @param declaredTypeOids replaces the types of the text's Parse message, unless it is null
+   * @param literalZone as {@link ParameterTypes#setLiteralZone}
+   */
+  private record PlanKey(
+      NameScope scope, @Nullable List<Integer> declaredTypeOids, @Nullable ZoneId literalZone) {
+    static final PlanKey DEFAULT = new PlanKey(NameScope.DEFAULT, null, null);
+  }
 
   private final Planner planner;
   private final Statement statement;
@@ -50,25 +59,24 @@ final class CachedStatement {
 
   /** Returns the plan for the supplied schema, which is not requested if no name depends on it. */
   CachedPlan getPlan(NameScope scope, Supplier<Schema> schemaSupplier) {
-    return getPlan(scope, null, schemaSupplier);
+    return getPlan(scope, null, null, schemaSupplier);
   }
 
-  /** The same, with parameters of the types {@code declaredTypeOids} unless that is null. */
+  /** The same, with the other components of a {@link PlanKey}. */
   CachedPlan getPlan(
-      NameScope scope, @Nullable List<Integer> declaredTypeOids, Supplier<Schema> schemaSupplier) {
+      NameScope scope,
+      @Nullable List<Integer> declaredTypeOids,
+      @Nullable ZoneId literalZone,
+      Supplier<Schema> schemaSupplier) {
     PlanKey key =
-        declaredTypeOids == null && scope.equals(NameScope.DEFAULT)
+        declaredTypeOids == null && literalZone == null && scope.equals(NameScope.DEFAULT)
             ? null
-            : new PlanKey(scope, declaredTypeOids);
+            : new PlanKey(scope, declaredTypeOids, literalZone);
     CachedPlan cached = key == null ? defaultPlan : otherPlans.get(key);
     if (cached != null && cached.plan().isValid(schemaSupplier)) {
       return cached;
     }
-    cached =
-        createPlan(
-            scope,
-            declaredTypeOids != null ? declaredTypeOids : text.parameterTypeOids(),
-            schemaSupplier);
+    cached = createPlan(key == null ? PlanKey.DEFAULT : key, schemaSupplier);
     if (key == null) {
       defaultPlan = cached;
     } else {
@@ -107,8 +115,9 @@ final class CachedStatement {
         + (columns == null ? 0 : (long) PLAN_BYTES_PER_COLUMN * columns.size());
   }
 
-  private CachedPlan createPlan(
-      NameScope scope, @Nullable List<Integer> typeOids, Supplier<Schema> schemaSupplier) {
+  private CachedPlan createPlan(PlanKey key, Supplier<Schema> schemaSupplier) {
+    List<Integer> typeOids =
+        key.declaredTypeOids != null ? key.declaredTypeOids : text.parameterTypeOids();
     int[] parameterTypeOids =
         typeOids == null ? null : typeOids.stream().mapToInt(Integer::intValue).toArray();
     var parameterTypes =
@@ -118,8 +127,9 @@ final class CachedStatement {
                 ? ParameterTypes.createForLiterals(parameterTypeOids)
                 : new ParameterTypes(
                     parameterTypeOids,
-                    () -> schemaSupplier.get().getCatalog(scope.databaseId()).listEnumTypes());
-    Plan plan = planner.planStatement(statement, parameterTypes, scope, schemaSupplier);
-    return CachedPlan.of(plan, parameterTypes.getConstantMemory().getExcessBytes());
+                    () -> schemaSupplier.get().getCatalog(key.scope.databaseId()).listEnumTypes());
+    parameterTypes.setLiteralZone(key.literalZone);
+    Plan plan = planner.planStatement(statement, parameterTypes, key.scope, schemaSupplier);
+    return CachedPlan.of(plan, parameterTypes);
   }
 }

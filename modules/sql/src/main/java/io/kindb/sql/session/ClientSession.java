@@ -291,12 +291,19 @@ final class ClientSession implements Session {
       return Promise.of(false);
     }
     // COPY FROM consumes the Sync that follows it, and must commit only at the one after its data.
-    if ((!syncFollows && !statement.isRefusedInBlock()) || statement.isCopyFrom()) {
+    if ((!syncFollows && statement.nontransactionalCommand() == null) || statement.isCopyFrom()) {
       block.beginImplicit();
     }
     Promise<Boolean> sent = portal.sendRows(rowLimit, () -> startPortal(portal));
     lastParsed = null;
-    return sent;
+    // A FETCH moves its cursor by its whole count, also if the Execute takes fewer rows.
+    return statement.fetchedCursorName() == null
+        ? sent
+        : sent.then(
+            rowsRemain ->
+                portal
+                    .bufferUnsentRows(engine.getServices().loop().getMemoryBudget())
+                    .map(_ -> rowsRemain));
   }
 
   private Promise<ResultSender> startPortal(Portal portal) {

@@ -250,6 +250,11 @@ final class Portal implements PlanRun.PlanResolver {
             });
   }
 
+  /** Reads the unsent rows into memory, as part of the running Execute. */
+  Promise<Unit> bufferUnsentRows(MemoryBudget budget) {
+    return unsentRows == null ? Promise.done() : unsentRows.holdRows(budget);
+  }
+
   private void releaseRows() {
     parameters = NO_PARAMETERS;
     source = null;

@@ -5,6 +5,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import java.lang.ref.WeakReference;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -30,13 +31,18 @@ final class PreparedStatement {
     OTHER
   }
 
-  /** All that a Parse message determines. Statements with equal definitions are interchangeable. */
+  /**
+   * All that a Parse message determines. Statements with equal definitions are interchangeable.
+   *
+   * @param literalZone the time zone at the Parse, or null if no literal depends on it
+   */
   record Definition(
       boolean named,
       StatementCache.Key text,
       StatementProperties properties,
       StatementDescription description,
-      Kind kind) {}
+      Kind kind,
+      @Nullable ZoneId literalZone) {}
 
   private static final int OVERHEAD_BYTES = 400;
   private static final int BYTES_PER_COLUMN = 64;
@@ -84,9 +90,11 @@ final class PreparedStatement {
   /** {@code source} is the result of {@link StatementCache#loadPrepared} for this statement. */
   CachedPlan getPlan(CachedStatement source, NameScope scope, Supplier<Schema> schemaSupplier) {
     CachedPlan cached =
-        declaresParameterTypes
-            ? source.getPlan(scope, description.parameterTypeOids(), schemaSupplier)
-            : source.getPlan(scope, schemaSupplier);
+        source.getPlan(
+            scope,
+            declaresParameterTypes ? description.parameterTypeOids() : null,
+            definition.literalZone,
+            schemaSupplier);
     if (checkedPlan.refersTo(cached)) {
       return cached;
     }
@@ -102,7 +110,9 @@ final class PreparedStatement {
             "a concurrent schema change altered the statement's parameter types");
       }
       declaresParameterTypes = true;
-      cached = source.getPlan(scope, description.parameterTypeOids(), schemaSupplier);
+      cached =
+          source.getPlan(
+              scope, description.parameterTypeOids(), definition.literalZone, schemaSupplier);
     }
     if (description.columns() != null && !hasDescribedColumns(cached.columns())) {
       throw createChangedResultError();
@@ -128,7 +138,8 @@ final class PreparedStatement {
             definition.text,
             definition.properties,
             new StatementDescription(description.parameterTypes(), columns),
-            definition.kind));
+            definition.kind,
+            definition.literalZone));
   }
 
   private boolean hasDescribedColumns(@Nullable List<ResultColumn> columns) {

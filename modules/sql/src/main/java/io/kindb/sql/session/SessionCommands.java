@@ -239,10 +239,6 @@ final class SessionCommands {
   }
 
   private void discardAll() {
-    if (!block.isAutocommit()) {
-      throw new SqlException(
-          SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
-    }
     objects.closePortals();
     state.getCursors().closeAll();
     objects.removeNamedStatements();

@@ -74,11 +74,16 @@ final class SessionState implements SessionContext {
     memory = new SessionMemory(budget);
     resultMemory = new ResultMemory(budget);
     resultMemory.addHolder(cursors::measureRetainedBytes);
-    settings =
-        new SessionSettings(
-            SessionSettings.parseStartupParameters(engine.getClusterDefaults(), startupParameters),
-            this::reportParameter,
-            memory);
+    Settings initial =
+        SessionSettings.parseStartupParameters(
+            engine
+                .getClusterDefaults()
+                .withValue(Setting.SESSION_AUTHORIZATION.getSqlName(), userName),
+            startupParameters);
+    for (Setting setting : List.of(Setting.ROLE, Setting.SESSION_AUTHORIZATION)) {
+      checkOwnRole(setting.getSqlName(), initial.getValue(setting));
+    }
+    settings = new SessionSettings(initial, this::reportParameter, memory);
     advisoryLocks = new SessionLocks(database, processId);
     block = new SessionBlock(database, settings, memory, advisoryLocks);
   }
@@ -228,7 +233,7 @@ final class SessionState implements SessionContext {
       case CATALOG_VERSION -> Long.toString(schemas.getLatestVersion());
       case IS_SUPERUSER ->
           role.getPrivileges().hasPrivilege(Role.Privilege.SUPERUSER) ? "on" : "off";
-      case SESSION_AUTHORIZATION -> userName;
+
       case TRANSACTION_ISOLATION -> block.getIsolation();
       case TRANSACTION_READ_ONLY -> block.getReadOnly();
       case null, default -> current.findValue(name);
@@ -244,12 +249,24 @@ final class SessionState implements SessionContext {
       case TRANSACTION_READ_ONLY ->
           block.setReadOnly(Setting.TRANSACTION_READ_ONLY.normalizeValue(value), text == null);
       case ROLE, SESSION_AUTHORIZATION -> {
-        if (text != null && !value.equalsIgnoreCase("none")) {
-          role.getPrivileges().checkPrivilege(Role.Privilege.OWN_SCHEMA, "SET " + name);
-        }
+        checkOwnRole(name, value);
         settings.changeValue(name, value, local);
       }
       case null, default -> settings.changeValue(name, value, local);
+    }
+  }
+
+  /**
+   * A session keeps the role with which it logged in, so the setting {@code name} can name no
+   * other.
+   */
+  private void checkOwnRole(String name, String roleName) {
+    if (!roleName.equals(userName)
+        && !(Setting.findByName(name) == Setting.ROLE && roleName.equalsIgnoreCase("none"))) {
+      role.getPrivileges().checkPrivilege(Role.Privilege.OWN_SCHEMA, "SET " + name);
+      throw SqlException.createUnsupported(
+              "%s = '%s' in a session of \"%s\"".formatted(name, roleName, userName))
+          .withField(SqlException.Field.HINT, "Connect as that role.");
     }
   }
 

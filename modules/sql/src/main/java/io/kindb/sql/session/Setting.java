@@ -73,13 +73,13 @@ enum Setting {
   PASSWORD_ENCRYPTION(
       "password_encryption", "scram-sha-256", false, SettingParsers.acceptOnly("scram-sha-256")),
   RETAIN_CATALOG("retain_catalog", "off", false, SettingParsers::normalizeBoolean),
-  ROLE("role", "none", false, SettingParsers.acceptOnly("none", "kindb")),
+  ROLE("role", "none", false, UnaryOperator.identity()),
   ROW_SECURITY("row_security", "on", false, SettingParsers::normalizeBoolean),
   SEARCH_PATH("search_path", "\"$user\", public", false, SettingParsers::normalizeSearchPath),
   SERVER_ENCODING("server_encoding", "UTF8", true, null),
   SERVER_VERSION("server_version", "15.0 (KinDB)", true, null),
   SERVER_VERSION_NUM("server_version_num", "150000", false, null),
-  SESSION_AUTHORIZATION("session_authorization", "kindb", true, SettingParsers.acceptOnly("kindb")),
+  SESSION_AUTHORIZATION("session_authorization", "kindb", true, UnaryOperator.identity()),
   SESSION_REPLICATION_ROLE(
       "session_replication_role", "origin", false, SettingParsers.acceptOnly("origin")),
   STANDARD_CONFORMING_STRINGS(

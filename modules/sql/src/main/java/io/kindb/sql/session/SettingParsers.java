@@ -185,10 +185,7 @@ final class SettingParsers {
     return text;
   }
 
-  /**
-   * Returns the schemas of the path, without {@code $user} and {@code pg_catalog}, which is always
-   * searched first.
-   */
+  /** Returns the schemas of the path, without {@code $user}. */
   static List<String> parseSearchPath(String text) {
     var names = new LinkedHashSet<String>();
     Matcher matcher = PATH_ENTRY.matcher(text);
@@ -200,7 +197,7 @@ final class SettingParsers {
     if (!text.substring(end).isBlank()) {
       throw new IllegalArgumentException("Give a comma-separated list of schema names.");
     }
-    names.removeAll(List.of("", "$user", "pg_catalog"));
+    names.removeAll(List.of("", "$user"));
     return List.copyOf(names);
   }
 }

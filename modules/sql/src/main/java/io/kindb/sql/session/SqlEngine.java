@@ -237,7 +237,8 @@ public final class SqlEngine implements SessionFactory {
                   properties,
                   new StatementDescription(
                       new ParameterTypes(parameterTypeOids).getResolvedTypes(), columns),
-                  PreparedStatement.Kind.OTHER)));
+                  PreparedStatement.Kind.OTHER,
+                  /* literalZone= */ null)));
     }
     boolean declaresCursor = source.getStatement() instanceof Statement.DeclareCursor;
     Schema schema =
@@ -266,9 +267,8 @@ public final class SqlEngine implements SessionFactory {
                             cached.plan().copyFormat() == null && !declaresCursor
                                 ? cached.columns()
                                 : null),
-                        declaresCursor
-                            ? PreparedStatement.Kind.OTHER
-                            : selectKind(cached.plan()))));
+                        declaresCursor ? PreparedStatement.Kind.OTHER : selectKind(cached.plan()),
+                        cached.hasZonedLiteral() ? settings.timeZone() : null)));
   }
 
   private static PreparedStatement.Kind selectKind(Plan plan) {

@@ -37,7 +37,13 @@ final class StatementDispatcher {
   Promise<ResultSender> startStatement(
       Statement statement, PlanRun.PlanResolver resolver, Interruption interruption) {
     state.getActivity().setStatement(statement);
-    checkAllowed(StatementProperties.of(statement));
+    StatementProperties properties = StatementProperties.of(statement);
+    checkAllowed(properties);
+    if (properties.nontransactionalCommand() != null && !block.isAutocommit()) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          properties.nontransactionalCommand() + " cannot run inside a transaction block");
+    }
     SessionLocks locks = state.getAdvisoryLocks();
     Promise<Unit> confirmed =
         locks.isEmpty()
@@ -95,12 +101,7 @@ final class StatementDispatcher {
     if (statement.command() instanceof DdlCommand.LockTable && block.isAutocommit()) {
       throw SessionBlock.createOutsideBlockError("LOCK TABLE");
     }
-    if (statement.command() instanceof DdlCommand.DatabaseCommand && !block.isAutocommit()) {
-      throw new SqlException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          DdlExecutor.getCommandTag(statement.command())
-              + " cannot run inside a transaction block");
-    }
+
     boolean isLock = statement.command() instanceof DdlCommand.LockTable;
     if (!isLock) {
       block.recordQuery();

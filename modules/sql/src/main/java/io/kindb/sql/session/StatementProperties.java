@@ -5,13 +5,15 @@ import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
+import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.plan.Planner;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a session needs to know of a prepared statement while its syntax tree may be evicted.
  *
- * @param isRefusedInBlock whether the statement commits by itself, without waiting for Sync
+ * @param nontransactionalCommand the name of a statement that a block refuses, and that commits
+ *     without waiting for Sync, or null
  * @param fetchedCursorName the cursor whose rows the statement returns, or null
  */
 record StatementProperties(
@@ -20,7 +22,7 @@ record StatementProperties(
     boolean isAllowedInFailedBlock,
     boolean isGroupableInsert,
     boolean isCopyFrom,
-    boolean isRefusedInBlock,
+    @Nullable String nontransactionalCommand,
     @Nullable String fetchedCursorName) {
   /** {@code statement} is null for the empty statement. */
   static StatementProperties of(@Nullable Statement statement) {
@@ -33,12 +35,23 @@ record StatementProperties(
             || statement instanceof SessionStatement.RollbackToSavepoint,
         statement instanceof DmlStatement.Insert insert && insert.onConflict() == null,
         statement instanceof Statement.Copy copy && copy.from(),
-        (statement instanceof SessionStatement.Discard discard
-                && discard.target() == SessionStatement.Discard.Target.ALL)
-            || (statement instanceof DdlStatement ddl
-                && ddl.command() instanceof DdlCommand.DatabaseCommand),
+        findNontransactionalCommand(statement),
         statement instanceof SessionStatement.Fetch fetch && fetch.returnsRows()
             ? fetch.cursorName()
             : null);
+  }
+
+  private static @Nullable String findNontransactionalCommand(@Nullable Statement statement) {
+    return switch (statement) {
+      case SessionStatement.Discard(var target)
+          when target == SessionStatement.Discard.Target.ALL ->
+          "DISCARD ALL";
+      case Statement.Maintenance(String tag, _) when tag.equals("VACUUM") -> tag;
+      case DdlStatement(DdlCommand.DatabaseCommand command, _, _) ->
+          DdlExecutor.getCommandTag(command);
+      case DdlStatement ddl when ddl.concurrent() ->
+          DdlExecutor.getCommandTag(ddl.command()) + " CONCURRENTLY";
+      case null, default -> null;
+    };
   }
 }

@@ -63,6 +63,7 @@ class CopyDecoderTest {
   void matchesHeader() {
     CopyFormat format = createCsvBuilder().addOption("header", List.of("match")).build();
     assertThat(decode(format, "a,b\n1,2\n")).containsExactly(createRow("1", "2"));
+    assertFails(format, "", "the header line is missing", "line 1");
     assertFails(format, "a,c\n", "column name mismatch in header line field 2", "line 1: \"a,c\"");
   }
 
