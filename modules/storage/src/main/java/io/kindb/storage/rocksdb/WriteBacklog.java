@@ -4,6 +4,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 
 /**
  * Tells whether flushes or compactions are behind. Bulk writes wait while the backlog is excessive,
@@ -38,19 +40,44 @@ final class WriteBacklog {
 
   static boolean isCritical(RocksDB database) {
     try {
-      boolean isCritical = CRITICAL_LIMITS.areExceeded(database);
-      if (isCritical && database.getLongProperty("rocksdb.background-errors") > 0) {
-        throw new RocksDBException("a flush or compaction has failed; see storage/LOG");
-      }
-      return isCritical;
+      return CRITICAL_LIMITS.areExceeded(database);
     } catch (RocksDBException exception) {
       throw RocksStorage.createError(exception);
     }
   }
 
+  /**
+   * Throws if RocksDB has stopped, or if a flush or compaction fails during the wait. An earlier
+   * error from which RocksDB has recovered has no effect.
+   */
   static void blockWhileCritical(RocksDB database) {
-    while (isCritical(database)) {
-      LockSupport.parkNanos(POLL_NANOS);
+    if (!isCritical(database)) {
+      return;
+    }
+    try {
+      long initialErrorCount = countBackgroundErrors(database);
+      checkWritable(database);
+      while (isCritical(database)) {
+        if (countBackgroundErrors(database) > initialErrorCount) {
+          throw new RocksDBException("a flush or compaction has failed; see storage/LOG");
+        }
+        LockSupport.parkNanos(POLL_NANOS);
+      }
+    } catch (RocksDBException exception) {
+      throw RocksStorage.createError(exception);
+    }
+  }
+
+  /** Counts the failed flushes and compactions since {@code database} was opened. */
+  static long countBackgroundErrors(RocksDB database) throws RocksDBException {
+    return database.getLongProperty("rocksdb.background-errors");
+  }
+
+  /** Even an empty write fails with the background error that has stopped {@code database}. */
+  private static void checkWritable(RocksDB database) throws RocksDBException {
+    try (var options = new WriteOptions().setDisableWAL(true);
+        var emptyBatch = new WriteBatch()) {
+      database.write(options, emptyBatch);
     }
   }
 }
