@@ -1,8 +1,10 @@
 package io.kindb.pgwire;
 
 import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.netty.HandshakeExecutor;
+import io.kindb.runtime.netty.OffloadingSslHandler;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.ssl.SslHandler;
 import javax.net.ssl.SSLEngine;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,13 +13,14 @@ import org.slf4j.LoggerFactory;
  * Counts an incomplete TLS record as {@link PartialInput}. A record cannot be skipped, so one that
  * exceeds the node's limit ends its connection.
  */
-final class BoundedSslHandler extends SslHandler {
+final class BoundedSslHandler extends OffloadingSslHandler {
   private static final Logger LOG = LoggerFactory.getLogger(BoundedSslHandler.class);
 
   private final PartialInput partialInput;
 
-  BoundedSslHandler(SSLEngine engine, MemoryBudget budget) {
-    super(engine);
+  BoundedSslHandler(
+      SSLEngine engine, Channel channel, HandshakeExecutor executor, MemoryBudget budget) {
+    super(engine, channel, executor);
     partialInput = new PartialInput(budget);
   }
 

@@ -1,9 +1,12 @@
 package io.kindb.pgwire;
 
+import static java.util.Objects.requireNonNull;
+
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.netty.HandshakeExecutor;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.OptionalSslHandler;
@@ -11,7 +14,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
-import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,32 +23,35 @@ import org.slf4j.LoggerFactory;
  * first bytes are a TLS handshake ({@code sslnegotiation=direct}).
  */
 final class ClientTls {
+  /** What the connections of a server share. */
+  record Configuration(SslContext context, HandshakeExecutor executor) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(ClientTls.class);
   private static final String APPLICATION_PROTOCOL = "postgresql";
 
   private final Channel channel;
-  private final @Nullable SslContext sslContext;
+  private final @Nullable Configuration configuration;
   private final MemoryBudget budget;
-  private @Nullable SslHandler handler;
+  private @Nullable BoundedSslHandler handler;
   private boolean isDirect;
 
-  ClientTls(Channel channel, @Nullable SslContext sslContext, MemoryBudget budget) {
+  ClientTls(Channel channel, @Nullable Configuration configuration, MemoryBudget budget) {
     this.channel = channel;
-    this.sslContext = sslContext;
+    this.configuration = configuration;
     this.budget = budget;
   }
 
   /** Makes the pipeline recognize a direct handshake. Called before the first read. */
   void acceptDirectHandshake() {
-    if (sslContext != null) {
+    if (configuration != null) {
       channel
           .pipeline()
           .addFirst(
-              new OptionalSslHandler(sslContext) {
+              new OptionalSslHandler(configuration.context()) {
                 @Override
                 protected SslHandler newSslHandler(ChannelHandlerContext context, SslContext tls) {
                   isDirect = true;
-                  return createHandler(tls);
+                  return createHandler(requireNonNull(configuration));
                 }
               });
     }
@@ -54,13 +59,13 @@ final class ClientTls {
 
   /** Returns whether the server has a certificate that this connection does not use yet. */
   boolean canStart() {
-    return sslContext != null && handler == null;
+    return configuration != null && handler == null;
   }
 
   /** Starts the handshake that follows an SSLRequest, if {@link #canStart}. */
   void start() {
-    if (sslContext != null) {
-      channel.pipeline().addFirst(createHandler(sslContext));
+    if (configuration != null) {
+      channel.pipeline().addFirst(createHandler(configuration));
     }
   }
 
@@ -92,11 +97,11 @@ final class ClientTls {
     }
   }
 
-  private SslHandler createHandler(SslContext tls) {
-    handler = new BoundedSslHandler(tls.newEngine(channel.alloc()), budget);
-    SSLParameters parameters = handler.engine().getSSLParameters();
-    parameters.setApplicationProtocols(new String[] {APPLICATION_PROTOCOL});
-    handler.engine().setSSLParameters(parameters);
+  private SslHandler createHandler(Configuration tls) {
+    handler =
+        new BoundedSslHandler(
+            tls.context().newEngine(channel.alloc()), channel, tls.executor(), budget);
+    handler.setApplicationProtocol(APPLICATION_PROTOCOL);
     return handler;
   }
 }

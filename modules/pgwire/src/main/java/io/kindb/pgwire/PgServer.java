@@ -2,6 +2,7 @@ package io.kindb.pgwire;
 
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.netty.ConnectionLimits;
+import io.kindb.runtime.netty.HandshakeExecutor;
 import io.kindb.runtime.netty.LoopBufferAllocator;
 import io.kindb.runtime.netty.SocketLimiter;
 import io.kindb.sql.session.SessionFactory;
@@ -14,15 +15,20 @@ import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts PostgreSQL clients. The public methods block, so they are called outside the loops. */
 public final class PgServer implements AutoCloseable {
+
+  /** By default, the event loops leave one processor in four to other threads. */
+  private static final int PROCESSORS_PER_HANDSHAKE_THREAD = 4;
 
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
@@ -30,7 +36,8 @@ public final class PgServer implements AutoCloseable {
   private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
   private final ServerBootstrap bootstrap;
-  private final boolean requiresPassword;
+  private final @Nullable ClusterPasswords clusterPasswords;
+  private final HandshakeExecutor handshakeExecutor;
 
   /**
    * Creates a server that does not listen yet.
@@ -46,18 +53,23 @@ public final class PgServer implements AutoCloseable {
       Function<EventLoop, SessionFactory> getSessionFactory,
       PgServerOptions options) {
     Supplier<List<String>> passwords = options.passwords();
-    requiresPassword = passwords != null;
+    clusterPasswords = passwords == null ? null : new ClusterPasswords(passwords);
+    handshakeExecutor =
+        new HandshakeExecutor(
+            "client-tls",
+            Math.ceilDiv(
+                Runtime.getRuntime().availableProcessors(), PROCESSORS_PER_HANDSHAKE_THREAD));
+    SslContext tlsContext = options.tlsContext();
     var admission =
         new Admission(
-            passwords == null ? null : ScramVerifier.createForPasswords(passwords),
-            options.tlsContext(),
+            clusterPasswords == null ? null : clusterPasswords.createVerifier(),
+            tlsContext == null ? null : new ClientTls.Configuration(tlsContext, handshakeExecutor),
             new SessionSlots(options.maxConnections()),
             options.memoryBudget());
     var initializer =
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
-
             clients.add(channel);
             EventLoop loop = getEventLoop.apply(channel);
             StartupHandler.install(channel, loop, admission, () -> getSessionFactory.apply(loop));
@@ -80,7 +92,7 @@ public final class PgServer implements AutoCloseable {
 
   /** Starts to listen, and returns the bound address. Port 0 selects a free port. */
   public InetSocketAddress bind(InetAddress address, int port) {
-    if (!requiresPassword && !address.isLoopbackAddress()) {
+    if (clusterPasswords == null && !address.isLoopbackAddress()) {
       throw new IllegalArgumentException(
           "listening on " + address.getHostAddress() + " requires a client password");
     }
@@ -99,6 +111,13 @@ public final class PgServer implements AutoCloseable {
     clients.newCloseFuture().awaitUninterruptibly(timeoutMillis);
   }
 
+  /** Reads and hashes {@link PgServerOptions#passwords} again. */
+  public void reloadPasswords() {
+    if (clusterPasswords != null) {
+      clusterPasswords.deriveSecrets();
+    }
+  }
+
   public int getConnectionCount() {
     return clients.size();
   }
@@ -108,5 +127,6 @@ public final class PgServer implements AutoCloseable {
   public void close() {
     listeners.close().awaitUninterruptibly();
     clients.close().awaitUninterruptibly();
+    handshakeExecutor.close();
   }
 }

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The configuration of a {@link PgServer}.
  *
- * @param passwords consulted for each client, which must prove one of them with SCRAM-SHA-256. If
- *     absent, all clients are trusted, and the server listens only on loopback addresses
+ * @param passwords each client must prove one of them with SCRAM-SHA-256. If absent, all clients
+ *     are trusted, and the server listens only on loopback addresses
  * @param memoryBudget counts large messages and unsent results
  * @param tlsContext if present, clients that are not on a loopback address must use TLS
  */

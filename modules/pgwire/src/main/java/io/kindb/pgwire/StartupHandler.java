@@ -71,7 +71,7 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
     this.admission = admission;
     this.sessionFactory = sessionFactory;
     decoder = new FrontendDecoder(admission.memoryBudget());
-    tls = new ClientTls(channel, admission.sslContext(), admission.memoryBudget());
+    tls = new ClientTls(channel, admission.tls(), admission.memoryBudget());
     writer = new BackendWriter(new OutputBuffer(channel));
     timeout = loop.schedule(TIMEOUT_MILLIS, () -> Channels.close(channel));
   }

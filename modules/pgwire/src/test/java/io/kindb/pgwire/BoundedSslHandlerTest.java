@@ -3,6 +3,7 @@ package io.kindb.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.netty.HandshakeExecutor;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.security.NoSuchAlgorithmException;
@@ -22,13 +23,12 @@ class BoundedSslHandlerTest {
     var budget = new MemoryBudget(4L * LIMIT_BYTES);
     var allocator = new UnpooledByteBufAllocator(/* preferDirect= */ true);
     var channels = new ArrayList<EmbeddedChannel>();
-    try {
+    try (var executor = new HandshakeExecutor("handshake", 1)) {
       for (int index = 0; index < 200; index++) {
         SSLEngine engine = SSLContext.getDefault().createSSLEngine();
         engine.setUseClientMode(false);
-        var handler = new BoundedSslHandler(engine, budget);
-        handler.setHandshakeTimeoutMillis(0);
-        var channel = new EmbeddedChannel(handler);
+        var channel = new EmbeddedChannel();
+        channel.pipeline().addLast(new BoundedSslHandler(engine, channel, executor, budget));
         channels.add(channel);
         channel.config().setAllocator(allocator);
         channel.writeInbound(

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The negotiation of channel binding (RFC 5802, section 6). */
 class ScramExchangeTest {
   private static final ScramVerifier VERIFIER =
-      ScramVerifier.createForPasswords(() -> List.of("password"));
+      new ClusterPasswords(() -> List.of("password")).createVerifier();
 
   private final ScramExchange boundExchange = new ScramExchange(VERIFIER, encodeText("server"));
 

@@ -49,7 +49,7 @@ class StartupProtocolTest {
     var unauthenticated =
         new ProtocolClient(
             new Admission(
-                ScramVerifier.createForPasswords(() -> List.of("password")),
+                new ClusterPasswords(() -> List.of("password")).createVerifier(),
                 null,
                 new SessionSlots(1),
                 new MemoryBudget(3 << 20)));

@@ -29,7 +29,7 @@ final class IncomingLink extends TcpLink {
     SslContext tlsContext = transport.getSecurity().tlsContext();
     sendHandshakeFrame(handshake.createChallenge(tlsContext != null));
     if (tlsContext != null) {
-      context.pipeline().addFirst(tlsContext.newHandler(context.alloc()));
+      transport.getTls().startAsAcceptor(getChannel(), tlsContext);
     }
   }
 

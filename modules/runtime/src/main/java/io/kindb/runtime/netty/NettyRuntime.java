@@ -134,6 +134,7 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   @Override
   public void close() {
     group.stop();
+    transport.getTls().close();
     workers.close();
   }
 

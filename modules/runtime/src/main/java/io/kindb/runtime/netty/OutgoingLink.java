@@ -41,7 +41,7 @@ final class OutgoingLink extends TcpLink {
     if (!challengeAnswered) {
       challengeAnswered = true;
       if (handshake.readChallenge(frame)) {
-        PeerTls.startAsConnector(getChannel(), this::sendRequest);
+        transport.getTls().startAsConnector(getChannel(), this::sendRequest);
       } else {
         sendRequest();
       }

@@ -15,7 +15,7 @@ import javax.net.ssl.SSLException;
  * session instead, by proving the cluster secret over its channel binding (RFC 9266). A relay has a
  * different session with each end, so neither proof passes through it.
  */
-final class PeerTls {
+final class PeerTls implements AutoCloseable {
   private static final String BINDING_LABEL = "EXPORTER-Channel-Binding";
   private static final int BINDING_BYTES = 32;
 
@@ -37,12 +37,26 @@ final class PeerTls {
     }
   }
 
-  private PeerTls() {}
+  /** Separate from that of the clients, so that their handshakes delay no peer. */
+  private final HandshakeExecutor executor;
+
+  PeerTls(int loopCount) {
+    executor = new HandshakeExecutor("peer-tls", loopCount);
+  }
+
+  @Override
+  public void close() {
+    executor.close();
+  }
+
+  void startAsAcceptor(Channel channel, SslContext context) {
+    channel.pipeline().addFirst(createHandler(channel, context));
+  }
 
   /** Runs {@code onSuccess} when the session is ready. A failure closes the channel. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  static void startAsConnector(Channel channel, Runnable onSuccess) {
-    SslHandler handler = Connector.CONTEXT.newHandler(channel.alloc());
+  void startAsConnector(Channel channel, Runnable onSuccess) {
+    SslHandler handler = createHandler(channel, Connector.CONTEXT);
     handler
         .handshakeFuture()
         .addListener(
@@ -52,6 +66,10 @@ final class PeerTls {
               }
             });
     channel.pipeline().addFirst(handler);
+  }
+
+  private OffloadingSslHandler createHandler(Channel channel, SslContext context) {
+    return new OffloadingSslHandler(context.newEngine(channel.alloc()), channel, executor);
   }
 
   /** Returns bytes that only the two ends of the TLS session share, or none without TLS. */

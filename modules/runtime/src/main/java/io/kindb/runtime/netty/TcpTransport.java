@@ -38,6 +38,7 @@ final class TcpTransport implements Transport {
   private final NettyRuntime runtime;
   private final LoopGroup group;
   private final RuntimeOptions options;
+  private final PeerTls tls;
   private final SocketLimiter handshakeLimiter =
       new SocketLimiter(ConnectionLimits.readProcessLimits().getMaxHandshakeCount());
   private volatile long nextWarningNanos = System.nanoTime();
@@ -46,6 +47,7 @@ final class TcpTransport implements Transport {
     this.runtime = runtime;
     this.group = group;
     this.options = options;
+    tls = new PeerTls(options.loopCount());
   }
 
   void listen(InetAddress address, int port) {
@@ -105,6 +107,10 @@ final class TcpTransport implements Transport {
 
   MemoryBudget getMemoryBudget() {
     return runtime.getMemoryBudget();
+  }
+
+  PeerTls getTls() {
+    return tls;
   }
 
   PeerSecurity getSecurity() {

@@ -19,6 +19,7 @@ public final class Secret {
   private final @Nullable Path file;
   private volatile List<String> values;
   private boolean reloadFailed;
+  private Runnable changeListener = () -> {};
 
   private Secret(@Nullable Path file, List<String> values) {
     this.file = file;
@@ -47,6 +48,12 @@ public final class Secret {
     return values;
   }
 
+  /** Runs {@code listener} now, and on the reloading thread after each change. */
+  synchronized void setChangeListener(Runnable listener) {
+    changeListener = listener;
+    listener.run();
+  }
+
   /** Reads the file again, if there is one. If it is unreadable or empty, the values remain. */
   synchronized void reloadFile() {
     if (file == null) {
@@ -57,6 +64,7 @@ public final class Secret {
       reloadFailed = false;
       if (!newValues.equals(values)) {
         values = newValues;
+        changeListener.run();
         LOGGER.info("reloaded {}: valueCount={}", file, newValues.size());
       }
     } catch (UncheckedIOException | IllegalArgumentException exception) {

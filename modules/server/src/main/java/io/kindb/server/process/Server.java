@@ -152,6 +152,7 @@ final class Server implements AutoCloseable {
             runtime::getEventLoop,
             this::getSessionFactory,
             sqlOptions);
+    options.credentials().password().setChangeListener(sqlServer::reloadPasswords);
     int port = options.advertisedAddress().port();
     try {
       sqlServer.bind(options.listenAddress(), port);
