@@ -56,6 +56,7 @@ final class StatusCommand extends HostCommand {
         node.problems()
             .forEach(problem -> printLine("Node %d is degraded: %s", node.nodeId(), problem));
       }
+      status.placementWarnings().forEach(warning -> printLine("Warning: %s", warning));
       if (!status.hasMetadataLeader()) {
         throw new CommandException(
             "the node at %s reaches no metadata leader, so its settings and node list may be outdated",

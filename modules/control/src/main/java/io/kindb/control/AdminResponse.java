@@ -1,5 +1,6 @@
 package io.kindb.control;
 
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.List;
 
@@ -35,7 +36,8 @@ public sealed interface AdminResponse {
       ClusterSettings settings,
       int pendingMoveCount,
       List<NodeStatus> nodes,
-      int clusterVersion)
+      int clusterVersion,
+      @Since(5) List<String> placementWarnings)
       implements AdminResponse {
     public static final int UNKNOWN_MOVE_COUNT = -1;
 

@@ -6,6 +6,9 @@ package io.kindb.runtime;
  * order.
  */
 public enum ClusterFeature {
+  /** The status of a cluster includes the warnings about its placement. */
+  PLACEMENT_WARNINGS(5),
+
   /** Every store has had a boot that created the marker of its WAL's end. */
   WAL_END_MARKER(4);
 

@@ -14,7 +14,11 @@ import java.util.stream.Collectors;
  * @param catalog the newest version of the observing node
  */
 public record ClusterState(
-    int replicaCount, List<NodeStatus> nodes, List<PartitionStatus> partitions, Catalog catalog) {
+    int replicaCount,
+    List<NodeStatus> nodes,
+    List<PartitionStatus> partitions,
+    Catalog catalog,
+    List<String> placementWarnings) {
 
   /** Lists the partitions with fewer than {@code replicaCount} replicas on nodes that answered. */
   public List<Integer> listUnderReplicatedIds() {

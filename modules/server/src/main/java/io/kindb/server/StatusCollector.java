@@ -89,7 +89,13 @@ public final class StatusCollector {
         .then(
             nodes ->
                 partitionReport.map(
-                    partitions -> new ClusterState(replicaCount, nodes, partitions, catalog)));
+                    partitions ->
+                        new ClusterState(
+                            replicaCount,
+                            nodes,
+                            partitions,
+                            catalog,
+                            control.listPlacementWarnings())));
   }
 
   /** Asks every node. Called on {@code loop}, once the node serves SQL. */

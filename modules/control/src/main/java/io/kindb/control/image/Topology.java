@@ -5,6 +5,7 @@ import io.kindb.replication.Replica;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Since;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -62,6 +63,26 @@ public record Topology(
   /** Returns the number of groups that have, or may have, a replica on {@code nodeId}. */
   public int countAssignments(int nodeId) {
     return (int) assignments.stream().filter(assignment -> assignment.involvesNode(nodeId)).count();
+  }
+
+  /**
+   * Returns the members that hold replicas and are not leaving, for each zone that has several. The
+   * silence of a zone with one such member is the failure of a node.
+   */
+  public SortedMap<String, List<Member>> groupHoldersByZone() {
+    var assignedNodeIds = new BitSet();
+    assignments.forEach(assignment -> assignment.listNodeIds().forEach(assignedNodeIds::set));
+    var holders = new TreeMap<String, List<Member>>();
+    for (Member member : members.values()) {
+      String zone = member.descriptor().zone();
+      if (!zone.isEmpty()
+          && member.state() != Member.State.LEAVING
+          && assignedNodeIds.get(member.nodeId())) {
+        holders.computeIfAbsent(zone, _ -> new ArrayList<>()).add(member);
+      }
+    }
+    holders.values().removeIf(zoneMembers -> zoneMembers.size() < 2);
+    return holders;
   }
 
   /** Returns whether {@code nodeId} is a leaving member without assignments. */

@@ -85,10 +85,14 @@ final class NodeMonitor {
   }
 
   /** Silence is counted from the start of this leadership, so an election makes no node dead. */
+  long getSilenceMillis(int nodeId) {
+    Heartbeat heartbeat = heartbeats.get(nodeId);
+    return clock.getAsLong() - (heartbeat == null ? startMillis : heartbeat.timeMillis());
+  }
+
   private Member computeMember(Member member, List<Member> successors, Topology topology) {
     Heartbeat heartbeat = heartbeats.get(member.nodeId());
-    long silenceMillis =
-        clock.getAsLong() - (heartbeat == null ? startMillis : heartbeat.timeMillis());
+    long silenceMillis = getSilenceMillis(member.nodeId());
     // A late heartbeat must not keep a member active whose address a newer one has taken.
     boolean isAddressTaken = successors.stream().anyMatch(other -> isLive(other.nodeId()));
     long timeoutMillis =

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class Rebalancer {
 
   private final EventLoop loop;
   private final MoveScheduler scheduler;
+  private final ZoneMonitor zoneMonitor;
   private final Map<Integer, Long> reportedMoveCounts = new TreeMap<>();
   private @Nullable PlanInput input;
   private long inputChangeMillis;
@@ -38,6 +40,7 @@ final class Rebalancer {
   Rebalancer(EventLoop loop, NodeMonitor monitor) {
     this.loop = loop;
     scheduler = new MoveScheduler(monitor::isLive);
+    zoneMonitor = new ZoneMonitor(monitor);
     lastUpdateMillis = loop.getMonotonicMillis();
   }
 
@@ -67,6 +70,7 @@ final class Rebalancer {
     long nowMillis = loop.getMonotonicMillis();
     scheduler.addTokens(topology.settings(), nowMillis - lastUpdateMillis);
     lastUpdateMillis = nowMillis;
+    zoneMonitor.updateSuspensions(topology, nowMillis);
     updatePlan(topology, nowMillis);
     reportedMoveCounts.forEach(
         (groupId, moveCount) -> {
@@ -104,21 +108,27 @@ final class Rebalancer {
    * dead node whose address a newer one has taken keeps them only if the groups would otherwise
    * shrink, as they do when that one was a member already.
    */
-  private static PlanInput createInput(Topology topology) {
+  private PlanInput createInput(Topology topology) {
     int replicaCount = topology.settings().replicaCount();
+    Set<Integer> suspendedNodeIds = zoneMonitor.getSuspendedNodeIds(topology);
     Set<Integer> replacedNodeIds =
         topology.members().values().stream()
             .filter(member -> isReplaced(topology, member))
             .map(Member::nodeId)
             .collect(Collectors.toSet());
+    Predicate<Member> isPlanned =
+        member ->
+            member.state() == Member.State.ACTIVE
+                || (suspendedNodeIds.contains(member.nodeId())
+                    && !replacedNodeIds.contains(member.nodeId()));
     List<Member> members =
         topology.members().values().stream()
             .sorted(
                 Comparator.comparing((Member member) -> replacedNodeIds.contains(member.nodeId()))
+                    .thenComparing(member -> !isPlanned.test(member))
                     .thenComparing(Member::state))
             .toList();
-    long activeCount =
-        members.stream().filter(member -> member.state() == Member.State.ACTIVE).count();
+    long plannedCount = members.stream().filter(isPlanned).count();
     int maxVoterCount =
         topology.assignments().stream()
             .mapToInt(assignment -> assignment.voters().size())
@@ -128,7 +138,7 @@ final class Rebalancer {
         Math.min(replicaCount, Math.max(maxVoterCount, members.size() - replacedNodeIds.size()));
     return new PlanInput(
         members.stream()
-            .limit(Math.max(activeCount, minLocationCount))
+            .limit(Math.max(plannedCount, minLocationCount))
             .map(Member::toLocation)
             .sorted(Comparator.comparingInt(Location::nodeId))
             .toList(),

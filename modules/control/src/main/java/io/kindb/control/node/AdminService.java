@@ -10,6 +10,7 @@ import io.kindb.control.membership.ClusterInitializer;
 import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.UnreachableException;
 import java.util.List;
@@ -77,6 +78,9 @@ record AdminService(
                     topology.settings(),
                     pendingMoveCount,
                     nodes,
-                    topology.getActiveVersion()));
+                    topology.getActiveVersion(),
+                    ClusterFeature.PLACEMENT_WARNINGS.isActiveIn(topology.getActiveVersion())
+                        ? PlacementWarnings.listWarnings(topology)
+                        : List.of()));
   }
 }

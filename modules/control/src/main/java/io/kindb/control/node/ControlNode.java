@@ -131,6 +131,15 @@ public final class ControlNode {
         .anyMatch(assignment -> assignment.getVotersBeforeMove().contains(nodeId));
   }
 
+  /** Returns the conditions of the placement that need an operator. The node must have joined. */
+  public List<String> listPlacementWarnings() {
+    return PlacementWarnings.listWarnings(getTopology());
+  }
+
+  Topology getTopology() {
+    return store.getTopology();
+  }
+
   public ClusterInspector getInspector(EventLoop loop) {
     return new PollingInspector(loop, store, getClient(loop));
   }

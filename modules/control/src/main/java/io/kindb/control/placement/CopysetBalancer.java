@@ -9,13 +9,15 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Edits a list of copysets, one member at a time, until each has the right size and the best spread
- * over hosts and zones, and the nodes belong to equally many as far as that spread allows.
+ * Edits a list of copysets, one member at a time, until each has the right size, every node is
+ * within its {@link NodeLimits}, each copyset has the best spread over hosts and zones, and the
+ * nodes belong to equally many. The goals are in order of priority.
  */
 final class CopysetBalancer {
   private static final int NONE = -1;
 
   private final NodeSet nodes;
+  private final NodeLimits limits;
   private final List<List<Integer>> copysets = new ArrayList<>();
   private final int[] membershipCounts;
 
@@ -27,8 +29,9 @@ final class CopysetBalancer {
    */
   private final int[][] pairCounts;
 
-  private CopysetBalancer(NodeSet nodes, List<List<Integer>> initialCopysets) {
+  private CopysetBalancer(NodeSet nodes, NodeLimits limits, List<List<Integer>> initialCopysets) {
     this.nodes = nodes;
+    this.limits = limits;
     membershipCounts = new int[nodes.getSize()];
     pairCounts = new int[nodes.getSize()][nodes.getSize()];
     for (List<Integer> members : initialCopysets) {
@@ -40,9 +43,10 @@ final class CopysetBalancer {
 
   /** Returns the edited copysets, in their original order. */
   static List<List<Integer>> balanceCopysets(
-      NodeSet nodes, List<List<Integer>> copysets, int replicaCount) {
-    var balancer = new CopysetBalancer(nodes, copysets);
+      NodeSet nodes, NodeLimits limits, List<List<Integer>> copysets, int replicaCount) {
+    var balancer = new CopysetBalancer(nodes, limits, copysets);
     balancer.copysets.forEach(copyset -> balancer.resizeCopyset(copyset, replicaCount));
+    balancer.copysets.forEach(balancer::replaceOverloadedMembers);
     balancer.copysets.forEach(balancer::spreadCopyset);
     balancer.equalizeMemberships();
     return balancer.copysets;
@@ -60,6 +64,17 @@ final class CopysetBalancer {
     }
   }
 
+  private void replaceOverloadedMembers(List<Integer> copyset) {
+    for (int member : List.copyOf(copyset)) {
+      int excessCost = computeExcessCost(member, member);
+      int candidate = excessCost == 0 ? NONE : findBestNode(copyset, member);
+      if (candidate != NONE && computeExcessCost(candidate, member) < excessCost) {
+        removeMember(copyset, member);
+        addMember(copyset, candidate);
+      }
+    }
+  }
+
   private void spreadCopyset(List<Integer> copyset) {
     boolean changed = true;
     while (changed) {
@@ -68,6 +83,7 @@ final class CopysetBalancer {
         int conflictCost = nodes.computeConflictCost(member, copyset, member);
         int candidate = conflictCost == 0 ? NONE : findBestNode(copyset, member);
         if (candidate != NONE
+            && computeExcessCost(candidate, member) <= computeExcessCost(member, member)
             && nodes.computeConflictCost(candidate, copyset, member) < conflictCost) {
           removeMember(copyset, member);
           addMember(copyset, candidate);
@@ -137,6 +153,7 @@ final class CopysetBalancer {
 
   private boolean canReplace(List<Integer> copyset, int donor, int receiver) {
     return !copyset.contains(receiver)
+        && computeExcessCost(receiver, donor) <= computeExcessCost(donor, donor)
         && nodes.computeConflictCost(receiver, copyset, donor)
             <= nodes.computeConflictCost(donor, copyset, donor);
   }
@@ -169,9 +186,20 @@ final class CopysetBalancer {
             && tieBreaker.nextInt(tieCount) == 0);
   }
 
-  /** Orders nodes by failure-domain conflicts, then by load, then by repeated peers. */
+  /**
+   * Returns the cost of the membership that {@code node} has as {@code excluded}, or would gain.
+   */
+  private int computeExcessCost(int node, int excluded) {
+    return limits.computeExcessCost(node, membershipCounts[node] + (node == excluded ? 0 : 1));
+  }
+
+  /**
+   * Orders nodes by exceeded limits, then by failure-domain conflicts, then by load, then by
+   * repeated peers.
+   */
   private long computeCost(int node, List<Integer> copyset, int excluded) {
-    return ((long) nodes.computeConflictCost(node, copyset, excluded) << 40)
+    return ((long) computeExcessCost(node, excluded) << 56)
+        + ((long) nodes.computeConflictCost(node, copyset, excluded) << 40)
         + ((long) membershipCounts[node] << 20)
         + countPairs(node, copyset, excluded);
   }

@@ -28,6 +28,17 @@ final class NodeSet {
     return locations.size();
   }
 
+  int getMaxReplicaCount(int node) {
+    return locations.get(node).maxReplicaCount();
+  }
+
+  /** Returns how many lists of {@code placement} contain each node. */
+  int[] countReplicas(List<List<Integer>> placement) {
+    int[] counts = new int[getSize()];
+    placement.forEach(replicas -> replicas.forEach(node -> counts[node]++));
+    return counts;
+  }
+
   /** Converts node ids to indexes, leaving out the nodes that are not in this set. */
   List<Integer> findIndexes(List<Integer> nodeIds) {
     return nodeIds.stream().filter(indexesByNodeId::containsKey).map(indexesByNodeId::get).toList();

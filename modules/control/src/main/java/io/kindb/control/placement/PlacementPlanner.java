@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,8 @@ public final class PlacementPlanner {
 
   /** The cluster size from which the metadata group tolerates two failures. */
   private static final int LARGE_CLUSTER_NODE_COUNT = 25;
+
+  private static final int MAX_ROUND_COUNT = 16;
 
   private final NodeSet nodes;
   private final int replicaCount;
@@ -49,18 +52,40 @@ public final class PlacementPlanner {
   private List<Integer> planMetadataGroup(List<Integer> current) {
     boolean large = nodes.getSize() >= LARGE_CLUSTER_NODE_COUNT || replicaCount >= 5;
     int voterCount = Math.min(large ? 5 : 3, nodes.getSize());
-    return CopysetBalancer.balanceCopysets(nodes, List.of(current), voterCount).getFirst();
+    return CopysetBalancer.balanceCopysets(
+            nodes, NodeLimits.createUnlimited(nodes.getSize()), List.of(current), voterCount)
+        .getFirst();
   }
 
+  /**
+   * An edit can make room for another within a node's limits, so it is repeated until a placement
+   * recurs. Planning from that placement yields it again.
+   */
   private List<List<Integer>> planPartitions(List<List<Integer>> current) {
+    List<List<Integer>> planned = current;
+    var visitedPlacements = new HashSet<List<List<Integer>>>();
+    while (visitedPlacements.size() < MAX_ROUND_COUNT && visitedPlacements.add(planned)) {
+      planned = improvePlacement(planned);
+    }
+    return LeaderBalancer.chooseLeaders(nodes.getSize(), planned, current);
+  }
+
+  private List<List<Integer>> improvePlacement(List<List<Integer>> current) {
     int[] currentSizes = new int[computeCopysetCount(current.size())];
+    List<List<Integer>> currentCopysets = recoverCopysets(current, currentSizes);
+    NodeLimits limits = NodeLimits.compute(nodes, replicaCount, currentCopysets, current);
     List<List<Integer>> copysets =
-        CopysetBalancer.balanceCopysets(
-            nodes, recoverCopysets(current, currentSizes), replicaCount);
+        CopysetBalancer.balanceCopysets(nodes, limits, currentCopysets, replicaCount);
     List<List<Integer>> planned =
         PartitionDistributor.distributePartitions(nodes.getSize(), copysets, currentSizes, current);
-    return LeaderBalancer.chooseLeaders(
-        nodes.getSize(), isImprovement(planned, current) ? planned : current, current);
+    long excessChange =
+        limits.sumExcessCosts(nodes, planned, copysets.size())
+            - limits.sumExcessCosts(nodes, current, copysets.size());
+    boolean isAdopted =
+        current.stream().anyMatch(replicas -> replicas.size() != replicaCount)
+            || excessChange < 0
+            || (excessChange == 0 && isImprovement(planned, current));
+    return isAdopted ? planned : current;
   }
 
   private int computeCopysetCount(int partitionCount) {
@@ -94,8 +119,7 @@ public final class PlacementPlanner {
 
   /** Moves must repair something, so planning again on an unchanged cluster moves nothing. */
   private boolean isImprovement(List<List<Integer>> planned, List<List<Integer>> current) {
-    return current.stream().anyMatch(replicas -> replicas.size() != replicaCount)
-        || sumConflictCosts(planned) < sumConflictCosts(current)
+    return sumConflictCosts(planned) < sumConflictCosts(current)
         || computeImbalance(current) > computeImbalance(planned) + 1
         || countUsedNodes(current) < countUsedNodes(planned);
   }
@@ -110,9 +134,7 @@ public final class PlacementPlanner {
 
   /** Returns the difference between the greatest and the least replica count of a node. */
   private int computeImbalance(List<List<Integer>> placement) {
-    int[] loads = new int[nodes.getSize()];
-    placement.forEach(replicas -> replicas.forEach(node -> loads[node]++));
-    var statistics = Arrays.stream(loads).summaryStatistics();
+    var statistics = Arrays.stream(nodes.countReplicas(placement)).summaryStatistics();
     return statistics.getMax() - statistics.getMin();
   }
 }

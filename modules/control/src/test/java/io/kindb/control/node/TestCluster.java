@@ -24,6 +24,7 @@ import io.kindb.simulator.runtime.Simulation;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.audit.Auditor;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -49,7 +50,14 @@ final class TestCluster {
   }
 
   static TestCluster createInitialized(long seed, int nodeCount, int partitionCount) {
-    var cluster = new TestCluster(seed, nodeCount);
+    return createInZones(seed, Collections.nCopies(nodeCount, ""), partitionCount);
+  }
+
+  /** Forms a cluster with one node for each element of {@code zones}. */
+  static TestCluster createInZones(long seed, List<String> zones, int partitionCount) {
+    int nodeCount = zones.size();
+    var cluster = new TestCluster(seed, 0);
+    zones.forEach(cluster::addNode);
     assertThat(cluster.administer(new AdminRequest.Initialize(partitionCount, 3, nodeCount)))
         .isEqualTo(new AdminResponse.Initialized(nodeCount));
     cluster.waitUntilReady();
@@ -57,7 +65,11 @@ final class TestCluster {
   }
 
   TestNode addNode() {
-    nodes.add(startNode(simulation.addNode(2)));
+    return addNode("");
+  }
+
+  TestNode addNode(String zone) {
+    nodes.add(startNode(simulation.addNode(2), zone));
     return nodes.getLast();
   }
 
@@ -66,7 +78,7 @@ final class TestCluster {
   }
 
   TestNode restartNode(TestNode node, List<NodeAddress> joinAddresses) {
-    var restarted = new TestNode(node.machine, joinAddresses);
+    var restarted = new TestNode(node.machine, joinAddresses, node.zone);
     nodes.set(nodes.indexOf(node), restarted);
     return restarted;
   }
@@ -228,9 +240,11 @@ final class TestCluster {
     }
   }
 
-  private TestNode startNode(SimulatedNode machine) {
+  private TestNode startNode(SimulatedNode machine, String zone) {
     return new TestNode(
-        machine, nodes.isEmpty() ? List.of() : List.of(nodes.getFirst().machine.getAddress()));
+        machine,
+        nodes.isEmpty() ? List.of() : List.of(nodes.getFirst().machine.getAddress()),
+        zone);
   }
 
   private static boolean isBalanced(AdminResponse.Status status, int nodeCount) {

@@ -80,6 +80,7 @@ final class TestNode {
       };
 
   final SimulatedNode machine;
+  final String zone;
   final SimulatedProcess process;
   final SchemaRegistry schemas = new SchemaRegistry();
   final ControlNode control;
@@ -91,9 +92,14 @@ final class TestNode {
   private ReplicationNode replication;
 
   TestNode(SimulatedNode machine, List<NodeAddress> joinAddresses) {
+    this(machine, joinAddresses, "");
+  }
+
+  TestNode(SimulatedNode machine, List<NodeAddress> joinAddresses, String zone) {
+    this.zone = zone;
     this.machine = machine;
     process = machine.start();
-    control = new ControlNode(process, new ControlOptions(joinAddresses, ""), schemas);
+    control = new ControlNode(process, new ControlOptions(joinAddresses, zone), schemas);
     var followedTerms = new FollowedTerms();
     var deleteBudget = new DeleteBudget(process.getMemoryBudget());
     for (EventLoop loop : process.getEventLoops()) {

@@ -163,16 +163,15 @@ class PlacementPlannerTest {
                             id, "host" + id % hostCount, "zone" + id % hostCount % zoneCount))
                 .toList();
         int replicaCount = Math.min(nodes.size(), random.nextInt(1, 6));
-        long spread = Math.min(replicaCount, nodes.stream().map(Location::host).distinct().count());
+
         placement = PlacementPlanner.planPlacement(nodes, replicaCount, placement);
         for (List<Integer> replicas : getPartitions(placement)) {
           assertThat(replicas)
               .hasSize(replicaCount)
               .doesNotHaveDuplicates()
               .isSubsetOf(nodes.stream().map(Location::nodeId).toList());
-          assertThat(replicas.stream().map(id -> id % hostCount).distinct().count())
-              .isEqualTo(spread);
         }
+        assertSpreadOverHosts(nodes, getPartitions(placement));
         assertThat(
                 countMoves(
                     placement, PlacementPlanner.planPlacement(nodes, replicaCount, placement)))
@@ -216,6 +215,27 @@ class PlacementPlannerTest {
     assertThat(leaderCounts.values())
         .hasSize(3 * loopCount)
         .allMatch(count -> count <= 1.5 * 256 / (3 * loopCount));
+  }
+
+  /** Replicas may share a host only if every node of an unused host is above the mean. */
+  private static void assertSpreadOverHosts(List<Location> nodes, List<List<Integer>> partitions) {
+    int replicaCount = partitions.getFirst().size();
+    double mean = (double) replicaCount * partitions.size() / nodes.size();
+    for (List<Integer> replicas : partitions) {
+      Set<String> hosts =
+          nodes.stream()
+              .filter(node -> replicas.contains(node.nodeId()))
+              .map(Location::host)
+              .collect(Collectors.toSet());
+      List<Location> alternatives =
+          nodes.stream().filter(node -> !hosts.contains(node.host())).toList();
+      if (hosts.size() < replicaCount && !alternatives.isEmpty()) {
+        assertThat(nodes).hasSizeGreaterThan(2 * replicaCount);
+        assertThat(
+                summarizeCounts(alternatives, partitions.stream().flatMap(List::stream)).getMin())
+            .isGreaterThanOrEqualTo((int) Math.ceil(mean));
+      }
+    }
   }
 
   private static void assertBalanced(List<Location> nodes, List<List<Integer>> placement) {

@@ -179,6 +179,10 @@ final class Metrics {
         "kindb_cluster_under_replicated_partitions",
         "Partitions with fewer reachable replicas than configured.",
         state.listUnderReplicatedIds().size());
+    addGauge(
+        "kindb_cluster_placement_warnings",
+        "The warnings that kindb status prints.",
+        state.placementWarnings().size());
   }
 
   private void addStateCounts(
