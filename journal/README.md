@@ -1,0 +1,517 @@
+# Journal
+
+Each entry records one decision or bug as it stood when it was written: the problem, the options with their numbers, and what failed.
+A later entry can supersede an earlier one. The [manual](../README.md#documentation) describes the present, and lists the
+[open bugs](../docs/known-issues.md). `scripts/create-journal-index` writes this page.
+
+## Design
+
+- [Accepted SQL has PostgreSQL's meaning, or is refused](design/accepted-sql.md)
+- [Advisory locks](design/advisory-locks.md)
+- [Backfill: stale entries, and yielding to clients](design/backfill.md)
+- [One scheduler, one kind of window, and admission for large cascades](design/background-scheduler.md)
+- [One window for all peers](design/background-window.md)
+- [The baseline](design/baseline.md)
+- [The load generator and its model](design/benchmark-generator.md)
+- [Checking a transaction block at its commit](design/block-history.md)
+- [Updates of a hot row in transaction blocks](design/block-patches.md)
+- [COPY with foreign keys](design/bulk-load.md)
+- [A delete is acknowledged when its cascade is complete](design/cascade-completion.md)
+- [Congestion collapse in a giant cascade](design/cascade-congestion.md)
+- [Schema changes beside running cascades](design/cascade-drain.md)
+- [What a cascaded row costs, and who waits for it](design/cascade-throughput.md)
+- [Forming a cluster and delivering its image](design/cluster-formation.md)
+- [Cascades within one partition](design/colocated-cascades.md)
+- [Partial and expression indexes](design/computed-indexes.md)
+- [Rounds under a row lock](design/contended-transactions.md)
+- [Pending deferred checks run before DDL](design/deferred-checks-before-ddl.md)
+- [Fewer serial rounds in deletes](design/delete-rounds.md)
+- [Design review](design/design-review.md)
+- [Excusing differences from PostgreSQL](design/differential-testing.md)
+- [Reads from the disk](design/disk-reads.md)
+- [Dumping a cluster during a cascade](design/dump.md)
+- [Enums](design/enums.md)
+- [Expressions: binding, evaluation and agreement with PostgreSQL](design/expressions.md)
+- [Operations performance in release 0.1.0](design/first-release-operations.md)
+- [Performance in release 0.1.0](design/first-release-performance.md)
+- [Scale in release 0.1.0](design/first-release-scale.md)
+- [Statements beside PostgreSQL in release 0.1.0](design/first-release-statements.md)
+- [Format versions](design/format-versions.md)
+- [Running frameworks unmodified](design/frameworks.md)
+- [Constraint checks as commit conditions](design/gateway-checks.md)
+- [Gray failures](design/gray-failures.md)
+- [Collections that grow with client input or with time](design/growing-collections.md)
+- [A handler's exception is not a network fault](design/handler-failures.md)
+- [Comparing row locks with PostgreSQL](design/interleaving-test.md)
+- [Large and slow commits](design/large-commits.md)
+- [Confirming leadership for reads](design/leadership-confirmation.md)
+- [Long expression evaluations](design/long-evaluations.md)
+- [One memory budget for each node](design/memory-budget.md)
+- [The memory tier](design/memory-tier.md)
+- [What the migration interleaving test finds in release 0.2.0](design/migration-interleaving-test.md)
+- [Where the traffic mix spends its CPU](design/mix-cpu.md)
+- [What an operator can see](design/monitoring.md)
+- [Databases and schemas](design/namespaces.md)
+- [A node in 512 MB](design/node-memory.md)
+- [Measuring moves, schema changes and failover](design/operations-measurement.md)
+- [Witnesses and an overlay on 48 nodes](design/overlay.md)
+- [Refusing statements under overload](design/overload.md)
+- [Fewer packets on 48 nodes](design/packets.md)
+- [Replicate effects, and keep transaction state out of RocksDB](design/partition-effects.md)
+- [TLS between nodes](design/peer-tls.md)
+- [Placement: a limit for each node, and no repair of a silent zone](design/placement-limits.md)
+- [Placement: copysets that are recovered, not stored](design/placement.md)
+- [Runs beside PostgreSQL](design/postgres-comparison.md)
+- [Raft without heartbeats](design/raft-quiescence.md)
+- [The read path](design/read-path.md)
+- [Recorded histories](design/recorded-histories.md)
+- [Reference ids from column stamps; the reverse index as an ordinary index](design/reference-ids.md)
+- [Checkpoints, snapshots and restored disks](design/replica-recovery.md)
+- [Telling a restore from a restart](design/restore-detection.md)
+- [Roles](design/roles.md)
+- [Finding leaders, and queueing for contended rows](design/routing-and-contention.md)
+- [Row locks](design/row-locks.md)
+- [Inserts through a saturated node](design/saturated-nodes.md)
+- [What broke between 8 and 1,000 nodes](design/scale.md)
+- [Schema changes: one table of phases, one round per version](design/schema-rollout.md)
+- [Sequences](design/sequences.md)
+- [The simulated runtime](design/simulated-runtime.md)
+- [The whole-cluster simulation](design/simulation.md)
+- [The planner and executor](design/sql-executor.md)
+- [Arrays, JSON, enums, indexes, WITH, cursors and COPY beside PostgreSQL](design/sql-feature-timings.md)
+- [The SQL parser](design/sql-parser.md)
+- [Transactional DDL without table locks](design/staged-ddl.md)
+- [Wrong results that 100,000 seeds did not find](design/statement-audit.md)
+- [What the simulator's clients write](design/statement-generator.md)
+- [The path of a statement through its gateway](design/statement-path.md)
+- [RocksDB under several event loops](design/storage.md)
+- [Table rewrites](design/table-rewrites.md)
+- [Why the sustained rate is below the saturated one](design/tail-latency.md)
+- [Thread placement and the young generation](design/thread-placement.md)
+- [Transport and event loops](design/transport.md)
+- [Differences in what PostgreSQL leaves unspecified](design/unspecified-sequence-values.md)
+- [The cost of a replicated entry](design/wal-group-commit.md)
+- [The compiler's warm-up](design/warm-up.md)
+- [Transactions with thousands of participants](design/wide-transactions.md)
+- [The wire protocol](design/wire-protocol.md)
+- [The cost of a write](design/write-path.md)
+- [Bulk work that stalled every event loop](design/write-stalls.md)
+
+## Bugs
+
+- [A subquery that stopped early kept its reservations](bugs/abandoned-frames-kept-their-memory.md)
+- [An abandoned snapshot delayed a decommission for over 60 s](bugs/abandoned-pin-delayed-decommission.md)
+- [Accepted values broke a dump or its restore](bugs/accepted-values-break-dumps.md)
+- [An action overwrote a reference that had been given to another parent](bugs/action-overwrites-reassigned-reference.md)
+- [An added index or column failed a locking portal](bugs/added-index-failed-a-locking-portal.md)
+- [An additive block saw a write that its earlier statement had missed](bugs/additive-block-sees-part-of-a-write.md)
+- [An address swap removed an intact node](bugs/address-swap-removed-intact-node.md)
+- [Admission did not count narrow and deep cascades](bugs/admission-missed-narrow-deep-cascades.md)
+- [An adopted catalog lacked its backfill](bugs/adopted-catalog-lacked-its-backfill.md)
+- [A deadlock of advisory locks never ended](bugs/advisory-deadlock-never-ended.md)
+- [A deadlock of an advisory lock with DDL was not detected](bugs/advisory-deadlock-with-ddl.md)
+- [A query with an advisory lock call always gave 40001](bugs/advisory-lock-query-always-failed.md)
+- [One query took its advisory locks out of order](bugs/advisory-locks-taken-out-of-order.md)
+- [After the alias `case`, the rest of a query string was dropped](bugs/alias-case-dropped-statements.md)
+- [Samples of inserts read the same ancestors repeatedly](bugs/ancestor-samples-repeated-their-reads.md)
+- [Concurrent ancestor walks exhausted the heap](bugs/ancestor-walks-exhausted-the-heap.md)
+- [`ANY` and `ALL` failed on a date after the last timestamp](bugs/array-comparison-overflowed-on-late-dates.md)
+- [A copy in batches failed beside an update](bugs/batched-copy-fails-beside-update.md)
+- [Steps, rewrites, drops and locks did not count their keys](bugs/batches-did-not-count-long-keys.md)
+- [The parameters of one Bind ended a node](bugs/bind-parameters-exhausted-the-heap.md)
+- [A block with DDL acknowledged an unfinished cascade without a notice](bugs/block-acknowledges-unfinished-cascade.md)
+- [Validating a foreign key to wide rows gave 54000 in a block](bugs/block-validation-holds-wide-parents.md)
+- [Moves that could not run blocked all repairs](bugs/blocked-moves-held-slots.md)
+- [Each cached plan retained a whole catalog version](bugs/cached-plans-retain-catalogs.md)
+- [A node's cached sequence values outlived setval](bugs/cached-values-outlived-setval.md)
+- [A cascade through an incomplete foreign key left orphans](bugs/cascade-through-an-incomplete-key-leaves-orphans.md)
+- [`kindb.cascades` omitted an acknowledged delete](bugs/cascades-view-omitted-acknowledged-delete.md)
+- [CASE and NULLIF refused a volatile subject that is compared in several types](bugs/case-refused-a-volatile-subject.md)
+- [Catalog columns, role keywords and pipelined utility statements differed from PostgreSQL](bugs/catalog-and-utility-statements-differed.md)
+- [Chained BETWEEN, LIKE and IN predicates were accepted](bugs/chained-predicates-were-accepted.md)
+- [Two kinds of changed index were not rebuilt](bugs/changed-index-forms-missed.md)
+- [`char 'abc'` was truncated to one character](bugs/char-literal-truncated.md)
+- [An octal "char", a regclass of three parts and the name of a subscript were wrong](bugs/char-regclass-and-column-name.md)
+- [A CHECK was enforced in the type that its column had before](bugs/check-evaluated-in-narrower-type.md)
+- [`kindb check` failed on wide parent rows](bugs/check-fails-on-wide-parents.md)
+- [`kindb.check` ignored `statement_timeout`](bugs/check-ignores-cancellation.md)
+- [`kindb check` ended a node that had wide parents under a UNIQUE key](bugs/check-retained-wide-parents.md)
+- [A CHECK was validated in UTC](bugs/check-validated-in-utc.md)
+- [Rows that checks and actions read were not reserved](bugs/checked-rows-not-reserved.md)
+- [A checkpoint with a prepared wide row could not be decoded](bugs/checkpoint-of-a-prepared-wide-row.md)
+- [Childless rows counted towards the limit of a delete](bugs/childless-rows-counted-towards-the-delete-limit.md)
+- [Closing a connection discarded results, and a half-close discarded statements](bugs/close-discards-results-and-statements.md)
+- [`kindb cluster start` missed a node during its exec](bugs/cluster-start-missed-a-node-during-its-exec.md)
+- [`kindb dump` and `kindb check` hung after their node's machine failed](bugs/commands-hang-after-machine-failure.md)
+- [A statement committed after its advisory lock had passed on](bugs/commit-after-losing-an-advisory-lock.md)
+- [A timeout during a COMMIT failed the next statement](bugs/commit-timeout-failed-the-next-statement.md)
+- [A row lock holder without writes committed under LOCK TABLE](bugs/commit-without-writes-ignored-a-table-lock.md)
+- [IN, simple CASE and NULLIF converted all operands to one type](bugs/common-type-for-all-comparisons.md)
+- [Sorting by a jsonb column blocked the event loop](bugs/comparisons-blocked-the-event-loop.md)
+- [Concurrent deletes of large workspaces exhausted every heap](bugs/concurrent-deletes-exhausted-every-heap.md)
+- [Large deletes that arrived together were all admitted](bugs/concurrent-large-deletes-were-all-admitted.md)
+- [A small correlated subquery got 54000, depending on timing](bugs/concurrent-subqueries-exceeded-memory.md)
+- [Nested NULLIF, CASE or IN over mixed types blocked an event loop](bugs/copied-operand-blocked-loop.md)
+- [A copied store stopped partitions that were shrinking to two replicas](bugs/copied-store-stopped-a-shrinking-partition.md)
+- [A copy beside an open delete gave 23503](bugs/copy-beside-a-delete-reports-a-violation.md)
+- [A copy that found no row was not checked](bugs/copy-check-skipped-without-writes.md)
+- [The incomplete line of a COPY was not reserved](bugs/copy-line-not-reserved.md)
+- [One large CopyData message with arrays ended a node](bugs/copy-message-exhausted-the-heap.md)
+- [Correlated queries of a large system relation were 7 times slower](bugs/correlated-catalog-queries-recomputed-rows.md)
+- [Thousands of correlated subqueries blocked an event loop](bugs/correlated-subqueries-blocked-the-event-loop.md)
+- [Some corruption made a node exit at every start](bugs/corruption-taken-for-later-format.md)
+- [A cursor omitted rows after its session's DDL was refused](bugs/cursor-lost-a-refused-batch.md)
+- [A cursor saw its transaction's later writes](bugs/cursor-saw-later-writes.md)
+- [Custom settings exhausted the heap](bugs/custom-settings-exhaust-heap.md)
+- [One cut link kept a node from joining](bugs/cut-link-blocked-admission.md)
+- [Dangling keys exhausted the heap of a dump](bugs/dangling-keys-exhaust-dump-heap.md)
+- [DDL closed its transaction's portals](bugs/ddl-closed-open-portals.md)
+- [DDL outside a block ignored lock_timeout](bugs/ddl-ignores-lock-timeout.md)
+- [The DDL statements of a block did not yield](bugs/ddl-of-a-block-blocked-the-event-loop.md)
+- [A schema change took effect after its advisory lock had passed on](bugs/ddl-outlasts-its-advisory-lock.md)
+- [Continuous DDL starved slow reads by key](bugs/ddl-starved-reads-by-key.md)
+- [With one slow link, unrelated DDL starved certain snapshots](bugs/ddl-starves-slow-snapshots.md)
+- [A decommission failed a running dump](bugs/decommission-fails-dump.md)
+- [One delete of a deep and wide tree exhausted every heap](bugs/deep-cascade-exhausted-every-heap.md)
+- [A delayed commit took effect after its advisory lock had passed on](bugs/delayed-commit-followed-the-next-lock-holder.md)
+- [A delayed setval followed the next holder of its advisory lock](bugs/delayed-setval-follows-the-next-lock-holder.md)
+- [A delete during the commit of a migration failed with XX000](bugs/delete-during-commit-internal-error.md)
+- [A delete did not wait for a cascade of release 0.1.0](bugs/delete-ignored-cascade-of-release-0.1.0.md)
+- [The limit of a delete refuses sizes that 0.2.0 completed (open)](bugs/delete-limit-refuses-released-sizes.md)
+- [A delete was acknowledged before an overlapping cascade, while a key's action changed](bugs/delete-missed-an-overlap-during-an-action-change.md)
+- [A delete passed an uncommitted NOT VALID key](bugs/delete-passes-not-valid-key.md)
+- [A deleted key was judged by the ON UPDATE action](bugs/deleted-key-judged-by-update-action.md)
+- [A dump failed while dangling rows were being deleted](bugs/deleted-orphans-fail-dump.md)
+- [A deposed leader reported a lost schema change](bugs/deposed-leader-reported-a-lost-schema-change.md)
+- [Describe returned the columns of an older schema](bugs/describe-returned-outdated-columns.md)
+- [`array_agg(DISTINCT ...)` was not sorted](bugs/distinct-aggregate-unsorted.md)
+- [DISTINCT over bytea values exhausted the heap](bugs/distinct-bytea-exhausted-the-heap.md)
+- [DISTINCT omitted rows at the memory limit](bugs/distinct-dropped-refused-rows.md)
+- [Diverged histories shared a term](bugs/diverged-histories-shared-a-term.md)
+- [ON CONFLICT DO NOTHING was refused for the size of the rows that it skipped](bugs/do-nothing-held-skipped-rows.md)
+- [A restore after a return to 0.2.0 lost acknowledged writes](bugs/downgrade-kept-stamp-valid.md)
+- [DROP DATABASE dropped a database that was in use](bugs/drop-database-ignores-silent-node.md)
+- [The check of a dropped column excluded the replay of fills](bugs/dropped-column-excluded-the-replay.md)
+- [Dropped sequences stayed in a node's cache](bugs/dropped-sequences-stayed-cached.md)
+- [A dump succeeded, but did not restore](bugs/dump-does-not-restore.md)
+- [One failed call ended a dump](bugs/dump-fails-after-one-failed-call.md)
+- [During an upgrade, a dump failed while a cascade ran through a NOT VALID key](bugs/dump-fails-during-upgrade.md)
+- [Other statements' memory ended a dump](bugs/dump-fails-for-lack-of-memory.md)
+- [A database with many columns could not be dumped](bugs/dump-fails-on-many-columns.md)
+- [`kindb dump --file` left a partial file, and did not sync its rename](bugs/dump-file-after-interruption.md)
+- [A dump failed in a Persian locale](bugs/dump-formats-local-digits.md)
+- [A dump kept doomed rows under a NOT VALID key](bugs/dump-keeps-doomed-rows.md)
+- [A dump omitted the children of lost parents](bugs/dump-omits-children-of-lost-parents.md)
+- [A dump through a node of 0.2.0 did not restore](bugs/dump-through-release-3-did-not-restore.md)
+- [A dump wrote a CHECK before the relation that it names](bugs/dump-wrote-check-before-its-relation.md)
+- [A duplicate of a backfill task left a stale entry](bugs/duplicate-backfill-left-a-stale-entry.md)
+- [An empty query ended a pipeline without its commit](bugs/empty-query-did-not-commit.md)
+- [The end marker failed on overlayfs](bugs/end-marker-failed-on-overlayfs.md)
+- [A new enum label failed a locking portal](bugs/enum-label-failed-a-locking-portal.md)
+- [Keys with equal hash codes blocked the event loop](bugs/equal-hash-codes-blocked-the-event-loop.md)
+- [Expressions that no result needs raised errors](bugs/error-from-unneeded-expression.md)
+- [An error's schema field was always `public`](bugs/error-schema-always-public.md)
+- [A read-only role could explain a write](bugs/explain-needed-no-privilege.md)
+- [Equal volatile expressions were merged, and equal subqueries were not matched](bugs/expression-identity.md)
+- [Some extreme expressions differ from PostgreSQL 15](bugs/extreme-expressions-differ.md)
+- [A failed COMMIT left its block open](bugs/failed-commit-left-its-block-open.md)
+- [Opening a damaged store deleted its table files](bugs/failed-open-deleted-table-files.md)
+- [A failed start created an empty storage directory](bugs/failed-start-created-storage.md)
+- [A start without the WAL spoiled the store](bugs/failed-start-spoiled-store.md)
+- [A failed statement left a whole row in its idle transaction](bugs/failed-statement-retained-its-row.md)
+- [COMMIT gave a false 23503 after the row of a UNIQUE key was replaced](bugs/false-violation-after-unique-key-is-replaced.md)
+- [COMMIT gave a false 23503 for a row that the block's own cascade deletes](bugs/false-violation-for-cascaded-row.md)
+- [A fill beside a wide added default gets 54000 (open)](bugs/fill-beside-a-wide-added-default.md)
+- [A deadlock of a fill and queued DDL is not detected (open)](bugs/fill-deadlocks-with-queued-ddl.md)
+- [A fill livelocked with a transaction that waited for its block](bugs/fill-livelocked-with-a-schema-waiter.md)
+- [A fill gave a false 22003 after its column was widened](bugs/fill-overflows-the-published-check.md)
+- [The replay of fills delays or fails a commit](bugs/fill-replay-delays-or-fails-a-commit.md)
+- [The replay of fills ran inside a block](bugs/fill-replay-ran-inside-a-block.md)
+- [The replay of fills ran under a later catalog](bugs/fill-replay-ran-under-a-later-catalog.md)
+- [A write with the timestamp of a fill batch was lost](bugs/fill-timestamp-hides-concurrent-write.md)
+- [A fill waits for its own block's lock on a parent (open)](bugs/fill-waits-for-its-own-parent-lock.md)
+- [A fill with a join gave 54000](bugs/fill-with-a-join-exceeds-the-sort-limit.md)
+- [currval and row limits worked by batch in three forms](bugs/filters-and-upserts-evaluated-by-batch.md)
+- [Losing the first schema change after an upgrade marked every table as incomplete](bugs/first-lost-change-after-an-upgrade-marked-every-table.md)
+- [Some large floats were printed with other digits than in PostgreSQL](bugs/float-text-at-a-midpoint.md)
+- [A node deleted files in the `tmp/` of a directory that was not its own](bugs/foreign-temporary-files-deleted.md)
+- [A GRANT refused a concurrent login](bugs/grant-refused-a-concurrent-login.md)
+- [Pipelined inserts did not keep their timeouts](bugs/grouped-inserts-changed-timeouts.md)
+- [A pipelined batch held later keys while it waited](bugs/grouped-inserts-held-later-keys.md)
+- [Pipelined INSERT ... RETURNING with a row limit leaked its reservation](bugs/grouped-returning-leaks-budget.md)
+- [A hash collision kept doomed rows in a dump](bugs/hash-collision-hides-orphan.md)
+- [A cursor WITH HOLD read the time and settings of each FETCH](bugs/held-cursor-read-later-settings.md)
+- [A serial column that becomes an identity no longer owns its old sequence (open)](bugs/identity-disowns-the-serial-sequence.md)
+- [An idle connection was ended after a failed COPY](bugs/idle-connection-ended-after-a-failed-copy.md)
+- [Idle held cursors made the sorts of other sessions fail (partly open)](bugs/idle-held-cursors-refused-sorts.md)
+- [Idle sessions retained the memory of their unnamed statements](bugs/idle-sessions-retained-unnamed-statements.md)
+- [Idle transactions retained the rows of their last lock request](bugs/idle-transactions-retained-locked-rows.md)
+- [IN ran its subquery again after a lock wait](bugs/in-subquery-ran-again-after-a-wait.md)
+- [The size of a transaction omitted its index entries](bugs/index-entries-not-counted.md)
+- [The plan of a multi-row INSERT grew with the table's width](bugs/insert-plan-grows-with-table-width.md)
+- [A rule of the interleaving comparison assumed an ON UPDATE action](bugs/interleaving-rule-assumed-an-update-action.md)
+- [Four kinds of intermediate values could exhaust the heap](bugs/intermediate-values-were-not-reserved.md)
+- [Some invalid arguments gave exit status 1](bugs/invalid-arguments-exit-status.md)
+- [Invalid forms were accepted, and two edge values differed](bugs/invalid-forms-were-accepted.md)
+- [The limit on a job refused TRUNCATE of a catalog that was within its limit](bugs/job-limit-refuses-truncate.md)
+- [A join with IN (subquery) on its key exhausted the heap](bugs/join-key-lists-exhausted-the-heap.md)
+- [A join read and locked one row many times](bugs/join-locked-a-row-many-times.md)
+- [A DELETE that waited in a joined key lookup deleted inserted rows](bugs/joined-lock-deleted-inserted-rows.md)
+- [A node that joined during an adoption exited as removed](bugs/joined-node-exited-during-an-adoption.md)
+- [Joins over key lists of wide rows were refused](bugs/joins-over-wide-key-lists-were-refused.md)
+- [A waiting lookup by key did not skip a replacement after several schema changes](bugs/key-lookup-forgets-row-after-schema-changes.md)
+- [FOR KEY SHARE skipped updated rows after deleted ones](bugs/key-share-probe-skipped-rows.md)
+- [An open key swap committed without a new ON UPDATE action](bugs/key-swap-missed-a-new-update-action.md)
+- [A key update hid a running cascade from a later delete](bugs/key-update-hides-running-cascade.md)
+- [A large catalog or schema change ended every node, again at each start](bugs/large-catalog-crash-loop.md)
+- [A large commit over a slow link can fail](bugs/large-commit-over-a-slow-link.md)
+- [A transaction through a large node ended the smaller ones](bugs/large-node-exhausts-small-nodes.md)
+- [A large prepared transaction was recovered after 100 s](bugs/large-prepared-transaction-recovered-late.md)
+- [A large tree below few children got no permit](bugs/large-tree-below-few-children-got-no-permit.md)
+- [A write with thousands of ancestors locks them out of key order (open)](bugs/large-write-locked-out-of-key-order.md)
+- [A late copy of a refused lock request left a lock](bugs/late-lock-request-left-a-lock.md)
+- [Unrelated DDL failed a cursor whose block ran a cascading delete](bugs/later-cascade-failed-a-cursor.md)
+- [Later snapshots starved a decommission](bugs/later-snapshots-starved-a-decommission.md)
+- [A LATERAL join over key lists of wide rows is refused](bugs/lateral-join-over-wide-key-lists-is-refused.md)
+- [A lateral subquery had effects for unread rows](bugs/lateral-subquery-ran-ahead.md)
+- [A lineage collision updated inserted rows](bugs/lineage-collision-updated-inserted-rows.md)
+- [A literal that is compared twice was parsed only as the first type](bugs/literal-took-first-type.md)
+- [A lock holder delayed a cascade by 5 s at each level](bugs/lock-holders-delay-each-cascade-level.md)
+- [LOCK TABLE, copy and drop replaced an inserted value with the default](bugs/lock-table-copy-loses-open-insert.md)
+- [LOCK TABLE admitted new children, and ignored held row locks](bugs/lock-table-ignored-references-and-row-locks.md)
+- [LOCK TABLE gave 25006 in a READ ONLY block](bugs/lock-table-refused-in-a-read-only-block.md)
+- [Locked rows stalled a SET NULL cascade](bugs/locked-rows-stalled-set-null.md)
+- [ORDER BY with LIMIT and FOR UPDATE kept every row](bugs/locking-limit-sorted-all-rows.md)
+- [Suspended locking portals held their rows without a reservation](bugs/locking-portal-held-unreserved-rows.md)
+- [A locking portal lost its snapshot at unrelated DDL](bugs/locking-portal-lost-its-snapshot.md)
+- [A locking portal returned a replaced row version](bugs/locking-portal-returned-a-replaced-version.md)
+- [A locking portal returned a row that its transaction had deleted](bugs/locking-portal-returned-own-deleted-row.md)
+- [A locking query restarts after a wait (open)](bugs/locking-query-restarts-after-a-wait.md)
+- [A locking read returned an outdated row](bugs/locking-read-returns-outdated-row.md)
+- [A locking subquery locked rows that its query did not need](bugs/locking-subquery-locked-unneeded-rows.md)
+- [A locking subquery read its row outside the statement's snapshot](bugs/locking-subquery-read-outside-the-snapshot.md)
+- [A long chain misses 60 s from its commit (open)](bugs/long-chain-misses-its-deadline.md)
+- [A role with a long name could not log in](bugs/long-role-name-cannot-log-in.md)
+- [A long value in a key condition exhausted the heap](bugs/long-search-keys-exhausted-the-heap.md)
+- [Long stale entries put every replica into a crash loop](bugs/long-stale-entries-exhausted-every-replica.md)
+- [A lookup of an absent row deadlocked with LOCK TABLE](bugs/lookup-of-absent-row-deadlocks.md)
+- [Each range lookup copied the transaction's own rows](bugs/lookups-copied-the-transactions-rows.md)
+- [A node with lossy links kept its leaderships for over 5 s](bugs/lossy-node-detected-late.md)
+- [A lost release kept a cascade permit for 60 s](bugs/lost-release-keeps-a-cascade-permit.md)
+- [Losing a replacement node stopped partitions for good](bugs/lost-replacement-stopped-partitions.md)
+- [A waiter evaluated its subqueries at a new snapshot](bugs/lost-snapshot-changed-a-subquery.md)
+- [A lost snapshot failed ordinary waiters](bugs/lost-snapshot-failed-ordinary-waiters.md)
+- [A member that knew no current address never reconnected](bugs/members-ignored-join-addresses.md)
+- [Closer accounting refused work that 0.2.0 accepted](bugs/memory-accounting-refused-accepted-work.md)
+- [A delete of many rows exhausted the heap of its leader](bugs/multi-row-delete-exhausted-its-leader.md)
+- [The narrowing of a sequence failed a running COPY](bugs/narrowing-failed-a-copy.md)
+- [Calls in subqueries and joins ran for rows that were never read](bugs/nested-calls-ran-for-unread-rows.md)
+- [Nested rows and `ROW(t.*)` used the wrong NULL rule](bugs/nested-row-null-rule.md)
+- [A new foreign-key action gave a false violation](bugs/new-cascade-gives-a-false-violation.md)
+- [A new foreign key failed a slow DELETE at its commit](bugs/new-foreign-key-failed-a-slow-delete.md)
+- [A new leader ignored the narrowing of a sequence](bugs/new-leader-missed-a-narrowing.md)
+- [New limits refused definitions of 0.2.0](bugs/new-limits-refused-stored-definitions.md)
+- [`nextval` beside a set-returning call leaves no gaps](bugs/nextval-beside-set-returning-call.md)
+- [nextval passed the bound of a concurrent narrowing](bugs/nextval-passed-a-narrowed-bound.md)
+- [DDL that changed nothing left the following copy unchecked](bugs/no-op-alter-skips-copy-check.md)
+- [During an upgrade, an old node missed rows in an expression index](bugs/old-node-missed-new-index-entries.md)
+- [A node that was behind accepted an old password](bugs/old-password-accepted.md)
+- [An open insert got another parent when a migration renumbered its parents](bugs/open-insert-misses-a-renumbering.md)
+- [A write that was uncommitted at LOCK TABLE escaped the migration](bugs/open-write-passes-lock-table.md)
+- [Operators and plans retained large values without a reservation](bugs/operators-retained-unreserved-values.md)
+- [Cascade permits did not follow their cascades when a node stopped or failed](bugs/orderly-stop-leaked-cascade-permits.md)
+- [Other inserts hid a doomed chain that was growing](bugs/other-inserts-hid-a-doomed-chain.md)
+- [Other writes multiplied the size estimate of a delete](bugs/other-writes-multiplied-the-size-estimate.md)
+- [A large default of 0.2.0 failed the dump](bugs/oversized-default-failed-the-dump.md)
+- [A large default with a cast failed catalog queries](bugs/oversized-default-with-a-cast-failed-catalog-queries.md)
+- [Parameters were converted by an outdated column type](bugs/parameters-converted-by-an-outdated-type.md)
+- [A lone statement with large parameters always got 40001](bugs/parameters-were-counted-twice.md)
+- [Partial messages of thousands of sessions exhausted the direct memory](bugs/partial-messages-exhaust-direct-memory.md)
+- [`PARTITION BY` typed a repeated parameter before `ORDER BY`](bugs/partition-by-typed-a-parameter-first.md)
+- [A dump could not read its password from a pipe](bugs/password-pipe-read-twice.md)
+- [A live client that paused before reading was reset](bugs/paused-client-is-reset.md)
+- [A dump failed when the reader of its output paused](bugs/paused-output-fails-dump.md)
+- [A peer forgot the new address of a node](bugs/peer-forgot-new-address.md)
+- [One message of a permitted size ended a 512 MB node](bugs/permitted-message-exhausts-heap.md)
+- [pgjdbc 42.7.15 could not bind an enum or an interval object](bugs/pgjdbc-type-lookup.md)
+- [Open snapshots retained old row versions without a bound](bugs/pinned-before-images-exhaust-heap.md)
+- [A bound statement followed a later search_path](bugs/portal-followed-a-later-search-path.md)
+- [Portals and cursors have separate namespaces](bugs/portals-and-cursors-are-separate.md)
+- [Open blocks retained the parameters of their last statement](bugs/portals-retain-parameters.md)
+- [Two results of `gen_random_uuid()` predicted the next](bugs/predictable-uuids.md)
+- [Prefix `~` took a whole infix expression as its operand](bugs/prefix-operator-precedence.md)
+- [Drivers' statement caches and small cursors exhausted the heap](bugs/prepared-statements-exhaust-heap.md)
+- [A delete's probe had no answer once its rows exceeded the cache](bugs/probe-cache-overflows.md)
+- [A delete's probe visited a row once for each path to it](bugs/probe-followed-every-path.md)
+- [Queue consumers without SKIP LOCKED starved](bugs/queue-consumers-starved.md)
+- [Queued messages of hundreds of sessions exhaust the heap (open)](bugs/queued-messages-exhaust-the-heap.md)
+- [Rare but valid input was reported as invalid](bugs/rare-input-was-reported-as-invalid.md)
+- [Rare forms of SQL gave another result, or an error other than 0A000](bugs/rare-sql-forms.md)
+- [An upgrade rebuilt an index with an invalid pattern under ANY](bugs/rebuilt-index-had-an-invalid-array-pattern.md)
+- [An upgrade rebuilt an index with a pattern that it refuses](bugs/rebuilt-index-had-an-invalid-pattern.md)
+- [A recheck evaluates NOT EXISTS again](bugs/recheck-evaluates-not-exists-again.md)
+- [A recheck matched another row of a subquery](bugs/recheck-matched-another-subquery-row.md)
+- [A recheck skipped rows under an EXISTS that is no semi-join](bugs/recheck-skipped-rows-without-a-semi-join.md)
+- [The recheck of an UPDATE with a join tried only one join row](bugs/recheck-tried-one-join-row.md)
+- [A background error from which RocksDB had recovered halted the node later](bugs/recovered-background-error-halts-node.md)
+- [Updates of a foreign-key column starved the writes below that row](bugs/reference-updates-starve-ancestor-checks.md)
+- [A refused decommission removed a node](bugs/refused-decommission-removes-a-node.md)
+- [A refused Parse kept the previous unnamed statement](bugs/refused-parse-kept-the-unnamed-statement.md)
+- [A relation that a regclass constant named could be dropped](bugs/regclass-constant-outlives-its-relation.md)
+- [A regclass default did not follow a rename](bugs/regclass-default-missed-a-rename.md)
+- [Six short regular expressions exhausted a heap](bugs/regex-cache-exhausted-heap.md)
+- [A case-insensitive regular expression blocked an event loop for good](bugs/regex-case-folding-hang.md)
+- [Regular expressions matched other text than in PostgreSQL](bugs/regex-greediness.md)
+- [A group inside a repeated group halted the node](bugs/regex-scan-left-its-fragment.md)
+- [`regexp_replace` stored `?` in place of an emoji](bugs/regex-split-surrogate-pair.md)
+- [A row that was deleted and inserted again lost a copied column](bugs/reinserted-row-loses-copied-column.md)
+- [A released advisory lock was held again when its node stopped](bugs/released-advisory-lock-was-held-again.md)
+- [A block removed a parent that only its buffer had, and committed an orphan](bugs/removal-of-buffered-parent-leaves-orphan.md)
+- [A removed node opened its old replicas under a new id](bugs/removed-node-reused-its-replicas.md)
+- [A repair in two sets of partitions omitted rows](bugs/repair-ran-in-two-sets.md)
+- [A copy after LOCK TABLE read a snapshot from before the lock](bugs/repeatable-read-copy-after-lock-loses-rows.md)
+- [REPEATABLE READ forgot a conflict after 5 s](bugs/repeatable-read-forgets-conflict.md)
+- [A repeated init gave the cluster two ids](bugs/repeated-init-splits-the-cluster-id.md)
+- [A repeated parameter took another type than in PostgreSQL](bugs/repeated-parameter-took-another-type.md)
+- [A repeated ROLLBACK TO reversed nothing, and later writes vanished](bugs/repeated-rollback-to-loses-writes.md)
+- [Repeated updates of one row exceed the limit of a transaction (open)](bugs/repeated-updates-of-one-row-exceed-the-limit.md)
+- [A waiter that ran again acted on the rows that the holder had inserted](bugs/repeated-waiter-acts-on-inserted-rows.md)
+- [A repeated waiter lost its snapshot at a row's new key](bugs/repeated-waiter-lost-a-moved-row.md)
+- [Replacing a deferred foreign key as NOT VALID discarded its pending checks](bugs/replaced-key-discards-deferred-checks.md)
+- [Replacing a foreign key gave a false 23503 under deletes](bugs/replaced-key-reports-false-violation.md)
+- [Changing a serial column to an identity issued ids twice](bugs/replaced-sequence-repeats-ids.md)
+- [A replacement node got no replica while nodes were too few](bugs/replacement-node-got-no-replicas.md)
+- [A restart discarded a diverged history](bugs/restart-discarded-a-diverged-history.md)
+- [A restore changed an outdated default that calls nextval](bugs/restore-changed-a-default-with-nextval.md)
+- [A 40001 hid unsupported definitions from the restore's check](bugs/restore-check-ignored-serialization-failure.md)
+- [`kindb restore` loaded rows before it refused an unsupported statement](bugs/restore-check-skipped-statements.md)
+- [`kindb restore` reported 100 rows and left the table empty](bugs/restore-copied-outside-the-block.md)
+- [`kindb restore` dropped every table, and then refused a type](bugs/restore-dropped-tables-before-refusal.md)
+- [`kindb restore` loaded rows without a computed setting](bugs/restore-misclassified-statements.md)
+- [`kindb restore` exited with 0 after its COMMIT had failed](bugs/restore-repeated-failed-commit.md)
+- [`kindb restore` ran the statement after a SET five times](bugs/restore-repeated-statement-after-set.md)
+- [`kindb restore` turned some emoji into `??`](bugs/restore-split-surrogate-pairs.md)
+- [A restore stopped at an index that the upgrade could not rebuild](bugs/restore-stopped-at-outdated-index.md)
+- [A restored sole voter served alone](bugs/restored-sole-voter-served-alone.md)
+- [DDL just after a snapshot defeated `retain_catalog`](bugs/retained-catalog-pinned-late.md)
+- [A retry saw the lastval() of its abandoned attempt](bugs/retry-saw-its-abandoned-attempt.md)
+- [Returned stores never found each other](bugs/returned-stores-never-found-each-other.md)
+- [A RETURNING list failed after its commit](bugs/returning-failed-after-the-commit.md)
+- [Putting discarded stores back destroyed partitions](bugs/returning-stores-destroyed-partitions.md)
+- [A revoked role read system relations](bugs/revoked-role-read-system-relations.md)
+- [A rewrite in a block discarded deferred checks](bugs/rewrite-drops-deferred-checks.md)
+- [ROLLBACK TO closed a portal that was bound before its savepoint](bugs/rollback-closed-an-older-portal.md)
+- [Some rollbacks passed as a restart](bugs/rollback-passes-as-restart.md)
+- [ROLLBACK TO restored a delete under a foreign key that was added since](bugs/rollback-restores-writes-past-a-migration.md)
+- [ROLLBACK TO ignored cancel requests](bugs/rollback-to-ignores-cancel.md)
+- [After ROLLBACK TO, a cursor returned rows that its block had deleted](bugs/rollback-undid-a-cursors-cascade.md)
+- [An Execute with a row limit locked every row](bugs/row-limit-locked-every-row.md)
+- [An Execute with a row limit ran `nextval` and `set_config` for later rows](bugs/row-limit-made-calls-for-later-rows.md)
+- [A row limit skips the calls below DISTINCT (open)](bugs/row-limit-skipped-calls-below-distinct.md)
+- [An Execute with a row limit took the advisory locks of unsent rows](bugs/row-limit-took-all-advisory-locks.md)
+- [A row was still locked after an acknowledged ROLLBACK](bugs/row-locked-after-rollback.md)
+- [The row locks of several gateways exhausted one leader](bugs/row-locks-exhausted-a-leader.md)
+- [A running COPY passed LOCK TABLE](bugs/running-copy-passes-lock-table.md)
+- [A name in `search_path` missed its schema, and statements hit the next one](bugs/search-path-name-not-normalized.md)
+- [A second foreign key beside a deferred one was ignored](bugs/second-foreign-key-ignored.md)
+- [A node in the C locale accepted wrong secrets](bugs/secret-decoded-in-c-locale.md)
+- [A self-assignment excludes the replay of fills (open)](bugs/self-assignment-excludes-the-replay.md)
+- [Sequence functions read an oid as a name](bugs/sequence-call-read-an-oid-as-a-name.md)
+- [Sequence calls were not made in the order of the rows](bugs/sequence-calls-out-of-row-order.md)
+- [Inserts drew other sequence values than in PostgreSQL](bugs/sequence-values-differed-in-inserts.md)
+- [Session commands misjudged their transaction block](bugs/session-commands-misjudged-their-block.md)
+- [Prepared statements, settings and row limits differed from PostgreSQL](bugs/session-state-differed-from-postgresql.md)
+- [`set_config(name, NULL, false)` kept the previous value](bugs/set-config-null-kept-value.md)
+- [SET NULL did not count the defaults of added columns](bugs/set-null-did-not-count-added-defaults.md)
+- [SET NULL in a block was subject to the row limit](bugs/set-null-in-a-block-had-the-row-limit.md)
+- [SET NULL ran one transaction for each row](bugs/set-null-ran-a-transaction-per-row.md)
+- [SET NULL transactions of small rows exhausted the heap](bugs/set-null-transactions-exhausted-the-heap.md)
+- [A SET NULL that violates a constraint depended on the isolation level](bugs/set-null-violations-differ.md)
+- [SET NULL steps waited behind the reads of clients](bugs/set-null-waited-behind-reads.md)
+- [Setting names, schema elements and "char" escapes differed from PostgreSQL](bugs/setting-names-schema-elements-and-char-escapes.md)
+- [Two settings had wrong values after a reset or a rollback](bugs/settings-after-reset-and-rollback.md)
+- [setval ran twice during unrelated DDL](bugs/setval-ran-twice.md)
+- [setval took effect under an unconfirmed catalog](bugs/setval-under-an-unconfirmed-catalog.md)
+- [A few concurrent snapshots filled their memory class](bugs/shared-before-images-counted-for-each-pin.md)
+- [Rows that shared a large value blocked the event loop](bugs/shared-values-blocked-the-event-loop.md)
+- [The size of a transaction omitted its decoded values](bugs/short-fields-not-counted.md)
+- [A revoked role terminated a session](bugs/signal-checked-under-an-unconfirmed-catalog.md)
+- [SIGTERM left advisory locks held](bugs/sigterm-left-advisory-locks-held.md)
+- [A window, a wide result row and JSON exponents each stopped a node](bugs/single-query-stops-node.md)
+- [The size estimate of a small delete waited for unavailable partitions](bugs/size-estimate-waited-for-an-outage.md)
+- [The size estimates of one delete exhausted every heap](bugs/size-estimates-exhausted-every-heap.md)
+- [SKIP LOCKED returned rows twice under a random order](bugs/skip-locked-returned-rows-twice.md)
+- [A backfill at its minimum pace might never finish](bugs/slow-backfill-never-finishes.md)
+- [A slow commit never got its cascade permit](bugs/slow-commit-never-got-its-permit.md)
+- [With slow disks, a connected majority elected no leader](bugs/slow-disks-prevented-elections.md)
+- [A small node refused bulk inserts that it had run safely](bugs/small-node-refuses-indexed-inserts.md)
+- [The state of thousands of small sessions exhausts the heap (open)](bugs/small-sessions-exhaust-the-heap.md)
+- [Snapshots stalled all writes while one node was slow or one partition unavailable](bugs/snapshot-barriers-stall-writes.md)
+- [Under clock skew, a snapshot contained writes that began after it](bugs/snapshot-contains-later-writes.md)
+- [A sort key did not match an item that qualified its columns differently](bugs/sort-key-of-another-spelling.md)
+- [Upserts with sorted keys deadlocked](bugs/sorted-upserts-deadlocked.md)
+- [The source rows of a partly lost rewrite were unreadable](bugs/source-rows-of-a-lost-rewrite-are-unreadable.md)
+- [A stack overflow in an expression halted its node, and in a CHECK all nodes](bugs/stack-overflow-halted-nodes.md)
+- [A stalled cascade retained its polls](bugs/stalled-cascade-retained-its-polls.md)
+- [Stalled cascades made unrelated deletes fail](bugs/stalled-roots-refused-unrelated-deletes.md)
+- [Starting a copy of a node cut off the original](bugs/started-copy-cut-off-original.md)
+- [A statement can get 40001 for memory that it holds itself](bugs/statement-competes-with-itself-for-memory.md)
+- [The status command needed a metadata leader](bugs/status-needed-a-metadata-leader.md)
+- [A store of 0.2.0 started without its WAL](bugs/store-of-release-3-started-without-its-wal.md)
+- [An intact store of format 1 could be taken for a copy](bugs/store-of-version-1-was-taken-for-a-copy.md)
+- [A stored array beyond the digit limit cannot be printed (open)](bugs/stored-array-beyond-the-digit-limit.md)
+- [A stored chain of over 100 operators gets 54001 (open)](bugs/stored-operator-chain-exceeds-nesting.md)
+- [A streaming query did not see its own set_config](bugs/streaming-query-missed-its-own-setting.md)
+- [Each run of a subquery resolved ties differently](bugs/subquery-resolved-ties-differently.md)
+- [Concurrent queries of a system relation exhausted the heap](bugs/system-relations-exhausted-the-heap.md)
+- [A table swap failed a slow UPDATE that had not waited](bugs/table-swap-failed-a-slow-update.md)
+- [A CHECK that depends on the time zone stops a restore (open)](bugs/time-zone-check-stops-a-restore.md)
+- [DDL, system relations, setval and advisory locks ignored statement_timeout](bugs/timeout-ignored-by-ddl-setval-and-advisory-locks.md)
+- [statement_timeout was ignored while a partition had no leader](bugs/timeout-ignored-without-a-leader.md)
+- [A true duplicate in a migration gave 40001](bugs/true-duplicate-reported-as-40001.md)
+- [A truncated metadata log forked the catalog](bugs/truncated-wal-forked-the-catalog.md)
+- [A truncated WAL of 0.2.0 is not detected (open)](bugs/truncated-wal-of-release-3-is-not-detected.md)
+- [The procedure for a truncated WAL often did not start the store](bugs/truncated-wal-procedure-failed.md)
+- [A node with a truncated WAL voted](bugs/truncated-wal-votes.md)
+- [A cascade with two paths to its rows exhausted every heap](bugs/two-path-cascade-exhausted-every-heap.md)
+- [Two restored voters of five counted each other's reports](bugs/two-restored-voters-counted-each-other.md)
+- [A type change through a filled column overwrote acknowledged writes](bugs/type-change-overwrites-concurrent-writes.md)
+- [After a truncated WAL, one unavailable partition blocked the others](bugs/unavailable-partition-blocked-an-adoption.md)
+- [An index that no longer binds halted every upgraded node](bugs/unbindable-index-halted-upgraded-nodes.md)
+- [Concurrent executions of a large prepared statement were refused](bugs/uncached-prepared-statement-refused.md)
+- [Under clock skew, a read by keys saw a write without its predecessor](bugs/uncertain-snapshot-lacks-an-earlier-write.md)
+- [A small delete with an uneven tree waited for a permit (partly open)](bugs/uneven-small-delete-waits-for-a-permit.md)
+- [By default, a long cascade was acknowledged before its end](bugs/unfinished-cascade-acknowledged-by-default.md)
+- [A cascade read the children of UNIQUE keys one range at a time](bugs/unique-key-cascade-read-serially.md)
+- [DDL that ended with 40003 took effect under the next holder of its advisory lock](bugs/unknown-ddl-followed-the-next-lock-holder.md)
+- [Unrelated DDL failed a COPY in a block and an advisory lock wait](bugs/unrelated-ddl-failed-copy-and-lock-waits.md)
+- [Unrelated DDL reordered lock waiters and restarted their timeouts](bugs/unrelated-ddl-reorders-lock-waiters.md)
+- [Unrelated DDL starved a slow INSERT](bugs/unrelated-ddl-starved-a-slow-insert.md)
+- [Unrelated DDL starved a slow UPDATE](bugs/unrelated-ddl-starved-a-slow-update.md)
+- [Unrelated DDL starved an upsert](bugs/unrelated-ddl-starves-an-upsert.md)
+- [Unrelated DDL starved a large delete](bugs/unrelated-ddl-starves-probe.md)
+- [ON UPDATE CASCADE moved a row twice when keys were shifted](bugs/update-cascade-applied-twice.md)
+- [After the upgrade, stored expressions disagreed with their index entries](bugs/upgrade-changed-stored-expressions.md)
+- [After an upgrade from 0.1.0, the metadata leader failed for ever](bugs/upgrade-from-0.1.0-never-activated.md)
+- [An upsert starved behind updates of a foreign-key column](bugs/upsert-starves-behind-reference-updates.md)
+- [Valid COPY options and a qualified constraint name were refused as errors](bugs/valid-spellings-refused.md)
+- [VALIDATE CONSTRAINT accepted the orphan of a running delete](bugs/validation-accepts-orphan-of-running-delete.md)
+- [VALIDATE CONSTRAINT reported a doomed row as a violation](bugs/validation-reports-doomed-row.md)
+- [A client that vanished during a statement kept its locks](bugs/vanished-client-keeps-locks.md)
+- [A volatile aggregate did not match its sort key](bugs/volatile-aggregate-missed-its-sort-key.md)
+- [A volatile call ran again when its row waited](bugs/volatile-call-repeated-after-a-wait.md)
+- [A waiting statement acted on the row that took the awaited key](bugs/waiter-acts-on-replacement-row.md)
+- [After a rewrite, a waiting DELETE removed a row that had replaced its target](bugs/waiter-deleted-a-replacement-after-a-rewrite.md)
+- [A lock could not follow its row to a new primary key](bugs/waiter-lost-a-moved-row.md)
+- [A waiter used row versions that lacked a migration's fill](bugs/waiter-missed-a-migration-fill.md)
+- [A waiter skipped a target beside a moved and deleted row](bugs/waiter-skipped-a-target-beside-a-deleted-row.md)
+- [The waiters of a row with a new primary key lose their order](bugs/waiters-of-a-moved-row-lose-their-order.md)
+- [A waiting DELETE removed rows that were inserted after it began](bugs/waiting-delete-removes-newer-rows.md)
+- [Batch statements that waited for a lock ended a node](bugs/waiting-statements-exhausted-the-heap.md)
+- [A store whose WAL ended before its checkpoint could not be recovered](bugs/wal-ended-before-its-checkpoint.md)
+- [An index answered although the WAL had ended within its backfill](bugs/wal-ended-within-a-backfill.md)
+- [A wide cascade on a slow cluster misses 60 s from its commit (open)](bugs/wide-cascade-misses-its-deadline.md)
+- [A move of wide rows never finished over a slow link](bugs/wide-rows-restarted-snapshots.md)
+- [COPY committed under an unconfirmed catalog](bugs/write-committed-under-an-unconfirmed-catalog.md)
+- [A write with over 200 ancestors starved on a contended row](bugs/write-with-many-ancestors-starved.md)
+- [A write that waited for LOCK TABLE skipped a reinserted row](bugs/writer-behind-lock-table-skips-row.md)
