@@ -2,10 +2,10 @@ package io.kindb.pgwire;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.EventLoop;
-import io.kindb.runtime.MemoryBudget;
-import io.kindb.runtime.MemoryClass;
-import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.MemoryAccount;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.netty.AcknowledgementTimer;
 import io.kindb.runtime.netty.KeepAlive;
 import io.kindb.sql.session.CancelKey;
@@ -40,7 +40,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   private static final int BYTES_PER_UNSENT_BYTE = 3;
 
   private final Channel channel;
-  private final MemoryReservation outputMemory;
+  private final MemoryAccount outputMemory;
   private final EventLoop loop;
   private final BackendWriter writer;
   private final InputQueue input;
@@ -63,24 +63,26 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   /** Opens the session, which writes its initial ParameterStatus messages. */
   ClientConnection(
       Channel channel,
-      MemoryBudget budget,
       EventLoop loop,
       BackendWriter writer,
       InputQueue input,
       Function<SessionClient, Session> openSession) {
     this.channel = channel;
-    outputMemory = budget.createReservation(MemoryClass.CLIENT_OUTPUT);
     this.loop = loop;
     this.writer = writer;
     this.input = input;
     endpoint = new SessionEndpoint(this, channel, writer, input);
     session = openSession.apply(endpoint);
-    processor =
-        new QueryProcessor(session, endpoint, writer, input, budget.getDecodedInputLimitBytes());
+    outputMemory = session.getAccount().openAccount(MemoryUse.CLIENT_OUTPUT);
+    processor = new QueryProcessor(session, endpoint, writer, input);
     flushTask = writer.output()::flush;
     acknowledgementTimer = new AcknowledgementTimer(channel);
     timer = new ClientTimer(channel, loop, this::handleTimeout);
     settings = session.getConnectionSettings();
+  }
+
+  ConnectionAccount getAccount() {
+    return session.getAccount();
   }
 
   CancelKey createCancelKey(int secret) {

@@ -3,9 +3,10 @@ package io.kindb.pgwire;
 import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.ConnectionAccount;
+import io.kindb.runtime.MemoryAccount;
 import io.kindb.runtime.MemoryBudget;
-import io.kindb.runtime.MemoryClass;
-import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.MemoryUse;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -18,21 +19,32 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrontendDecoder extends ByteToMessageDecoder {
   static final int MAX_MESSAGE_BYTES = 32 << 20;
+
+  /** A message with its decoded copies then fits the admission limit of the budget. */
+  private static final int BUDGET_BYTES_PER_MESSAGE_BYTE = 7;
+
   private static final int MAX_HANDSHAKE_MESSAGE_BYTES = 10_000;
   private static final String MESSAGE_TYPES = "QPBDECSHdcfXpF";
 
-  /** A parsed and planned query is many times larger than its text. */
-  private static final int QUERY_EXPANSION = 16;
+  /** The copies of a message that exist while it is decoded. Text can have two bytes for each. */
+  private static final int QUERY_EXPANSION = 4;
 
   private static final int DATA_EXPANSION = 2;
+  private static final int MESSAGE_OVERHEAD_BYTES = 48;
 
-  /** A shorter message needs no reservation. */
-  private static final int MIN_LARGE_MESSAGE_BYTES = 32 << 10;
+  /** An Execute, Sync or other message without values is never refused up to this length. */
+  private static final int MAX_CONTROL_MESSAGE_BYTES = 128;
 
   private final PartialInput partialInput;
 
-  /** That of the largest message since the connection was last idle. */
-  private final MemoryReservation memory;
+  /** Counts the messages since the connection was last idle. It is null until the session opens. */
+  private @Nullable MemoryAccount memory;
+
+  /** The part of {@link #memory} for the messages that have been emitted. */
+  private long emittedBytes;
+
+  /** Shared by the refused messages since the connection was last idle, to bound their heap. */
+  private @Nullable SqlException memoryRefusal;
 
   private boolean hasStarted;
   private int maxMessageBytes = MAX_HANDSHAKE_MESSAGE_BYTES;
@@ -46,19 +58,22 @@ final class FrontendDecoder extends ByteToMessageDecoder {
 
   FrontendDecoder(MemoryBudget budget) {
     partialInput = new PartialInput(budget);
-    memory = budget.createReservation(MemoryClass.CLIENT_INPUT);
   }
 
-  /** Called when all emitted messages have been processed. */
+  /** Called when all emitted messages have been processed, except for a last Execute. */
   void releaseMemory() {
-    if (!receivingLargeMessage) {
-      memory.forceResize(0);
+    if (memory != null) {
+      memory.forceResize(memory.getSizeBytes() - emittedBytes);
     }
+    emittedBytes = 0;
+    memoryRefusal = null;
   }
 
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) {
-    memory.close();
+    if (memory != null) {
+      memory.close();
+    }
     partialInput.releaseMemory();
   }
 
@@ -77,29 +92,18 @@ final class FrontendDecoder extends ByteToMessageDecoder {
   }
 
   /** Raises the size limit, which is low until the client has authenticated. */
-  void allowLargeMessages() {
-    maxMessageBytes = MAX_MESSAGE_BYTES;
+  void attachSession(ConnectionAccount account) {
+    memory = account.openAccount(MemoryUse.CLIENT_INPUT);
+    maxMessageBytes =
+        (int)
+            Math.min(
+                MAX_MESSAGE_BYTES,
+                account.getBudget().getCapacityBytes() / BUDGET_BYTES_PER_MESSAGE_BYTE);
   }
 
-  /** Returns whether a message has arrived in part, or a large one has not been processed. */
+  /** Returns whether a message has arrived in part. */
   boolean isMessagePending() {
-    return bytesToSkip > 0 || memory.getSizeBytes() > 0 || actualReadableBytes() > 0;
-  }
-
-  /**
-   * Returns how much of the decoded parameters of {@code bind} the reservation covers. If that is
-   * below the message's expansion, as at the class's limit, the shortfall is deducted.
-   */
-  long computeCoveredBytes(FrontendMessage.Bind bind) {
-    if (memory.getSizeBytes() == 0) {
-      return 0;
-    }
-    long expandedBytes = 0;
-    for (byte[] parameter : bind.parameters()) {
-      expandedBytes += parameter == null ? 0 : (long) DATA_EXPANSION * parameter.length;
-    }
-    long shortfallBytes = expandedBytes - memory.getSizeBytes();
-    return Math.clamp(memory.getSizeBytes() - shortfallBytes, 0, expandedBytes);
+    return bytesToSkip > 0 || actualReadableBytes() > 0;
   }
 
   /** Returns the total size of the messages emitted so far. */
@@ -165,7 +169,7 @@ final class FrontendDecoder extends ByteToMessageDecoder {
           SqlState.PROTOCOL_VIOLATION,
           "invalid frontend message of type " + (int) type + " and length " + length);
     }
-    SqlException refusal = admitMessage(type, length);
+    SqlException refusal = admitMessage(type, length, input.readableBytes() > length);
     if (refusal != null) {
       input.skipBytes(1);
       bytesToSkip = length;
@@ -177,6 +181,10 @@ final class FrontendDecoder extends ByteToMessageDecoder {
     }
     receivingLargeMessage = false;
     decodedByteCount += length;
+    if (memory != null) {
+      emittedBytes += length + MESSAGE_OVERHEAD_BYTES;
+      memory.forceResize(emittedBytes);
+    }
     try {
       return new MessageParser(input.skipBytes(1 + Integer.BYTES), length - Integer.BYTES)
           .parseTypedMessage(type);
@@ -186,25 +194,33 @@ final class FrontendDecoder extends ByteToMessageDecoder {
   }
 
   /** Reserves the message's memory, or returns the reason for refusing it. */
-  private @Nullable SqlException admitMessage(char type, int length) {
+  private @Nullable SqlException admitMessage(char type, int length, boolean isComplete) {
     if (partialInputRefusal != null) {
       return partialInputRefusal;
     }
-    if (length > maxMessageBytes) {
+    // COPY converts its data line by line.
+    int maxLength = type == 'd' && memory != null ? MAX_MESSAGE_BYTES : maxMessageBytes;
+    if (length > maxLength) {
       return new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "message of " + length + " bytes exceeds the maximum of " + maxMessageBytes);
+          "message of " + length + " bytes exceeds the maximum of " + maxLength);
     }
-    // A message of any permitted size is admitted if few others hold memory.
-    int expansion = type == 'Q' || type == 'P' ? QUERY_EXPANSION : DATA_EXPANSION;
-    long byteCount =
-        length < MIN_LARGE_MESSAGE_BYTES
-            ? 0
-            : Math.min((long) length * expansion, memory.getLimitBytes());
-    if (byteCount > memory.getSizeBytes() && !memory.tryResize(byteCount)) {
-      return MemoryRefusals.createRefusal(MemoryClass.CLIENT_INPUT);
+    boolean isQuery = type == 'Q' || type == 'P';
+    boolean isControl =
+        !isQuery && type != 'B' && type != 'd' && length <= MAX_CONTROL_MESSAGE_BYTES;
+    if (memory == null || isControl || (!isComplete && length <= PartialInput.MAX_MESSAGE_BYTES)) {
+      return null;
     }
-    receivingLargeMessage = byteCount > MemoryReservation.UNRESERVED_BYTES;
+    try {
+      MemoryRefusals.resizeOrRefuse(
+          memory, emittedBytes + (long) length * (isQuery ? QUERY_EXPANSION : DATA_EXPANSION));
+    } catch (SqlException refusal) {
+      if (memoryRefusal == null || memoryRefusal.getSqlState() != refusal.getSqlState()) {
+        memoryRefusal = refusal;
+      }
+      return memoryRefusal;
+    }
+    receivingLargeMessage = !isComplete;
     return null;
   }
 }

@@ -1,5 +1,6 @@
 package io.kindb.pgwire;
 
+import io.kindb.runtime.MemoryBudget;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,25 +14,25 @@ import org.jspecify.annotations.Nullable;
 final class InputQueue {
   private static final int MAX_QUEUED_BYTES = 256 << 10;
 
+  /** Replaces {@link #MAX_QUEUED_BYTES} while the node's reserve for small work is low. */
+  private static final int MIN_QUEUED_BYTES = 2 << 10;
+
   private final ArrayDeque<FrontendMessage> messages = new ArrayDeque<>();
   private final Channel channel;
   private final FrontendDecoder decoder;
+  private final MemoryBudget budget;
   private long consumedByteCount;
 
-  /**
-   * Whether the session may retain the syntax tree of a Parse or the parameters of a Bind, for an
-   * Execute that has not come.
-   */
-  private boolean awaitsExecute;
-
-  InputQueue(Channel channel, FrontendDecoder decoder) {
+  InputQueue(Channel channel, FrontendDecoder decoder, MemoryBudget budget) {
+    this.budget = budget;
     this.channel = channel;
     this.decoder = decoder;
   }
 
   void add(FrontendMessage message) {
     messages.add(message);
-    if (decoder.getDecodedByteCount() - consumedByteCount > MAX_QUEUED_BYTES) {
+    int limitBytes = budget.isSmallReserveLow() ? MIN_QUEUED_BYTES : MAX_QUEUED_BYTES;
+    if (decoder.getDecodedByteCount() - consumedByteCount > limitBytes) {
       channel.config().setAutoRead(false);
     }
   }
@@ -47,23 +48,10 @@ final class InputQueue {
       return terminate;
     }
     if (messages.size() > (messages.peek() instanceof FrontendMessage.Execute ? 1 : 0)) {
-      FrontendMessage message = messages.remove();
-      awaitsExecute =
-          switch (message) {
-            case FrontendMessage.Parse _, FrontendMessage.Bind _ -> true;
-            case FrontendMessage.Execute _,
-                FrontendMessage.Sync _,
-                FrontendMessage.Flush _,
-                FrontendMessage.Query _ ->
-                false;
-            default -> awaitsExecute;
-          };
-      return message;
+      return messages.remove();
     }
     consumedByteCount = decoder.getDecodedByteCount();
-    if (messages.isEmpty() && !awaitsExecute) {
-      decoder.releaseMemory();
-    }
+    decoder.releaseMemory();
     if (!channel.config().isAutoRead()) {
       channel.config().setAutoRead(true);
     }
@@ -109,11 +97,6 @@ final class InputQueue {
   /** Called after {@link #poll} has returned null. Returns whether the client owes more bytes. */
   boolean isInputIncomplete() {
     return decoder.isMessagePending();
-  }
-
-  /** See {@link FrontendDecoder#computeCoveredBytes}. */
-  long computeCoveredBytes(FrontendMessage.Bind bind) {
-    return decoder.computeCoveredBytes(bind);
   }
 
   int getMessageCount() {

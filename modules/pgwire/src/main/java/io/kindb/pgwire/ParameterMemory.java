@@ -1,38 +1,53 @@
 package io.kindb.pgwire;
 
 import io.kindb.catalog.HeapSizes;
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
+import io.kindb.catalog.MemoryRefusals;
+import io.kindb.runtime.ConnectionAccount;
+import io.kindb.runtime.MemoryAccount;
+import io.kindb.runtime.MemoryUse;
+import io.kindb.sql.type.SqlType;
 
-/** Limits the heap of parameters that are decoded together, which can far exceed their text. */
+/**
+ * The memory of parameters that no portal holds yet. A value can far exceed its encoding, so an
+ * estimate is reserved before it is decoded.
+ */
 final class ParameterMemory {
-  /** The parameters of a query can also use the heap that a write needs for its rows. */
-  private static final double QUERY_LIMIT_FACTOR = 1.4;
+  /** The copies of a text that exist while it is decoded, with two bytes for each character. */
+  private static final long DECODING_EXPANSION = 4;
 
-  private final long limitBytes;
-  private long usedBytes;
+  private static final long BYTES_PER_ELEMENT = 24;
 
-  /** Starts with the size of the undecoded parameters of {@code bind}. */
-  ParameterMemory(long writeLimitBytes, boolean isReadOnlyQuery, FrontendMessage.Bind bind) {
-    limitBytes = isReadOnlyQuery ? (long) (writeLimitBytes * QUERY_LIMIT_FACTOR) : writeLimitBytes;
-    for (byte[] parameter : bind.parameters()) {
-      usedBytes += parameter == null ? 0 : parameter.length;
-    }
+  private final MemoryAccount account;
+  private long decodedBytes;
+
+  ParameterMemory(ConnectionAccount connection) {
+    account = connection.openAccount(MemoryUse.PORTALS);
   }
 
   long getRemainingBytes() {
-    return limitBytes - usedBytes;
+    return account.getLimitBytes() - decodedBytes;
   }
 
-  /** Returns {@code value} after adding its size. Throws 54000 above the limit. */
-  Object countValue(Object value) {
-    usedBytes += HeapSizes.estimateValueBytes(value);
-    if (usedBytes > limitBytes) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "statement exceeds the limit of %d kB for decoded parameters"
-              .formatted(limitBytes / 1024));
+  /** Reserves the memory for decoding {@code encoded}, or throws. */
+  void reserveForDecoding(SqlType type, byte[] encoded, boolean isBinary) {
+    long byteCount = DECODING_EXPANSION * encoded.length;
+    if (type.equals(SqlType.JSONB) || (type.isArray() && !isBinary)) {
+      for (byte character : encoded) {
+        byteCount += character == ',' ? BYTES_PER_ELEMENT : 0;
+      }
     }
+    MemoryRefusals.resizeOrRefuse(account, decodedBytes + byteCount);
+  }
+
+  /** Replaces the estimate with the size of {@code value}, or throws. Returns {@code value}. */
+  Object countValue(Object value) {
+    decodedBytes += HeapSizes.estimateValueBytes(value);
+    MemoryRefusals.resizeOrRefuse(account, decodedBytes);
     return value;
+  }
+
+  void releaseMemory() {
+    decodedBytes = 0;
+    account.forceResize(0);
   }
 }

@@ -6,6 +6,9 @@ import io.netty.channel.ChannelHandlerContext;
 
 /** Counts the bytes that one decoder retains between reads toward the limit of the node. */
 final class PartialInput {
+  /** A longer message counts in the account of its connection as soon as its header arrives. */
+  static final int MAX_MESSAGE_BYTES = 128 << 10;
+
   /** Up to this size, input is retained without being counted, so it is never refused. */
   private static final int UNCOUNTED_BYTES = 2 << 10;
 

@@ -36,7 +36,7 @@ final class QueryProcessor {
   private final SessionEndpoint endpoint;
   private final BackendWriter writer;
   private final InputQueue input;
-  private final long maxParameterBytes;
+  private final ParameterMemory parameterMemory;
   private boolean skipsUntilSync;
   private boolean isReady = true;
   private boolean needsFlush;
@@ -45,12 +45,8 @@ final class QueryProcessor {
   private int announcedBindCount;
 
   QueryProcessor(
-      Session session,
-      SessionEndpoint endpoint,
-      BackendWriter writer,
-      InputQueue input,
-      long maxParameterBytes) {
-    this.maxParameterBytes = maxParameterBytes;
+      Session session, SessionEndpoint endpoint, BackendWriter writer, InputQueue input) {
+    parameterMemory = new ParameterMemory(session.getAccount());
     this.input = input;
     this.session = session;
     this.endpoint = endpoint;
@@ -151,43 +147,37 @@ final class QueryProcessor {
   }
 
   private Promise<Unit> startBind(FrontendMessage.Bind bind) {
-    ParameterMemory memory;
     @Nullable Object[] parameters;
     try {
-      memory =
-          new ParameterMemory(
-              maxParameterBytes, session.isReadOnlyQuery(bind.statementName()), bind);
-      parameters = decodeParameters(bind, memory);
+      parameters = decodeParameters(bind);
     } catch (SqlException error) {
+      parameterMemory.releaseMemory();
       return session.confirmDescription(bind.statementName()).then(_ -> Promise.failed(error));
     }
     if (announcedBindCount > 0) {
       announcedBindCount--;
     } else if (input.getMessageCount() >= MIN_GROUP_MESSAGE_COUNT
         && session.isInsert(bind.statementName())) {
-      return announceBinds(bind, parameters, memory).then(_ -> bindPortal(bind, parameters));
+      return announceBinds(bind, parameters)
+          .andFinally(parameterMemory::releaseMemory)
+          .then(_ -> bindPortal(bind, parameters));
     }
     return bindPortal(bind, parameters);
   }
 
   private Promise<Unit> bindPortal(FrontendMessage.Bind bind, @Nullable Object[] parameters) {
-    session.bind(
-        bind.portalName(),
-        bind.statementName(),
-        parameters,
-        bind.resultFormats(),
-        input.computeCoveredBytes(bind));
+    parameterMemory.releaseMemory();
+    session.bind(bind.portalName(), bind.statementName(), parameters, bind.resultFormats());
     return acknowledge(EmptyMessage.BIND_COMPLETE);
   }
 
   /** Lets the session run a batch of executions together. */
   private Promise<Unit> announceBinds(
-      FrontendMessage.Bind first, @Nullable Object[] firstParameters, ParameterMemory memory) {
+      FrontendMessage.Bind first, @Nullable Object[] firstParameters) {
     var parameterRows = new ArrayList<@Nullable Object[]>();
     for (FrontendMessage.Bind bind : input.listExecutedBinds(first, MAX_GROUP_SIZE)) {
       try {
-        parameterRows.add(
-            parameterRows.isEmpty() ? firstParameters : decodeParameters(bind, memory));
+        parameterRows.add(parameterRows.isEmpty() ? firstParameters : decodeParameters(bind));
       } catch (SqlException _) {
         break; // That Bind is decoded alone when its turn comes, and reports any error then.
       }
@@ -200,7 +190,7 @@ final class QueryProcessor {
   }
 
   /** Validates the whole message, so that no error in it surfaces after its write commits. */
-  private @Nullable Object[] decodeParameters(FrontendMessage.Bind bind, ParameterMemory memory) {
+  private @Nullable Object[] decodeParameters(FrontendMessage.Bind bind) {
     StatementDescription statement = session.describeStatement(bind.statementName());
     List<SqlType> types = statement.parameterTypes();
     if (bind.parameters().size() != types.size()) {
@@ -217,11 +207,14 @@ final class QueryProcessor {
     for (int index = 0; index < values.length; index++) {
       byte[] bytes = bind.parameters().get(index);
       if (bytes != null) {
+        boolean isBinary = FormatCodes.isBinary(bind.parameterFormats(), index);
+        parameterMemory.reserveForDecoding(types.get(index), bytes, isBinary);
         TypeCodec codec =
-            TypeCodec.ofParameter(types.get(index)).withArrayInputLimit(memory.getRemainingBytes());
+            TypeCodec.ofParameter(types.get(index))
+                .withArrayInputLimit(parameterMemory.getRemainingBytes());
         values[index] =
-            memory.countValue(
-                FormatCodes.isBinary(bind.parameterFormats(), index)
+            parameterMemory.countValue(
+                isBinary
                     ? codec.parseBinary(bytes)
                     : codec.parseText(Utf8.decode(bytes), session.getOutputStyle().zone()));
       }

@@ -269,14 +269,13 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
     var connection =
         new ClientConnection(
             channel,
-            admission.memoryBudget(),
             loop,
             writer,
-            new InputQueue(channel, decoder),
+            new InputQueue(channel, decoder, admission.memoryBudget()),
             client -> factory.openSession(role, parameters, client));
     writer.writeBackendKeyData(connection.createCancelKey(RANDOM.nextInt()));
     writer.writeReadyForQuery(TransactionStatus.IDLE);
-    decoder.allowLargeMessages();
+    decoder.attachSession(connection.getAccount());
     channel.pipeline().replace(this, "connection", connection);
   }
 

@@ -5,8 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryBudget;
-import io.kindb.runtime.MemoryClass;
-import io.kindb.testing.ExpectedFailure;
+import io.kindb.runtime.MemoryUse;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -59,12 +58,11 @@ class FrontendDecoderTest {
   }
 
   @Test
-  @ExpectedFailure("decoded messages that wait for their turn reserve nothing")
   void limitsQueuedMessagesOfAllConnectionsToTheBudget() {
     long queuedBytes = 0;
     for (int index = 0; index < CONNECTION_COUNT; index++) {
       EmbeddedChannel channel = openSession();
-      var queue = new InputQueue(channel, channel.pipeline().get(FrontendDecoder.class));
+      var queue = new InputQueue(channel, channel.pipeline().get(FrontendDecoder.class), budget);
       for (int count = 0; count < 20 && channel.config().isAutoRead(); count++) {
         channel.writeInbound(encodeUnterminatedQuery(31_000), encodeTerminator());
         FrontendMessage message = channel.readInbound();
@@ -73,7 +71,7 @@ class FrontendDecoderTest {
       }
     }
 
-    long unreservedBytes = CONNECTION_COUNT * (128L << 10);
+    long unreservedBytes = CONNECTION_COUNT * (4L << 10);
     assertThat(queuedBytes).isLessThanOrEqualTo(BUDGET_BYTES + unreservedBytes);
   }
 
@@ -87,7 +85,7 @@ class FrontendDecoderTest {
   @ParameterizedTest
   @ValueSource(ints = {10, 31_000})
   void splitQueryIsDecodedWhileLargeMessagesFillTheBudget(int textLength) {
-    budget.createReservation(MemoryClass.CLIENT_INPUT).forceResize(BUDGET_BYTES);
+    budget.createConnectionAccount(0).openAccount(MemoryUse.CLIENT_INPUT).forceResize(BUDGET_BYTES);
 
     assertSplitQueryIsDecoded(openSession(), textLength);
   }
@@ -134,6 +132,7 @@ class FrontendDecoderTest {
     channel.writeInbound(encodeUnterminatedQuery(textLength));
     channel.writeInbound(encodeTerminator());
     assertThat(channel.inboundMessages()).containsExactly(createQuery(textLength));
+    channel.pipeline().get(FrontendDecoder.class).releaseMemory();
   }
 
   /** Each connection sends 4,096 bytes, which divide the limit without a remainder. */
@@ -163,7 +162,7 @@ class FrontendDecoderTest {
     EmbeddedChannel channel = openChannel();
     channel.writeInbound(allocator.buffer().writeInt(9).writeInt(PROTOCOL_VERSION).writeByte(0));
     channel.releaseInbound();
-    channel.pipeline().get(FrontendDecoder.class).allowLargeMessages();
+    channel.pipeline().get(FrontendDecoder.class).attachSession(budget.createConnectionAccount(0));
     return channel;
   }
 

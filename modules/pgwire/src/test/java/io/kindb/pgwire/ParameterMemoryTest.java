@@ -6,20 +6,20 @@ import static io.kindb.pgwire.ProtocolClient.encodeMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.runtime.MemoryAccount;
 import io.kindb.runtime.MemoryBudget;
-import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ParameterMemoryTest {
   private static final int TEXT_ARRAY_OID = 1009;
 
-  private final MemoryBudget budget = new MemoryBudget(8 << 20);
+  private final MemoryBudget budget = new MemoryBudget(64 << 20);
   private final ProtocolClient client =
       new ProtocolClient(new Admission(null, null, new SessionSlots(1), budget));
 
@@ -32,28 +32,36 @@ class ParameterMemoryTest {
   }
 
   @Test
-  void readOnlyQueryHasAHigherLimit() {
-    prepareStatement("select", TEXT_ARRAY_OID, 15_000);
+  void refusesParametersWhileOtherConnectionsHoldTheMemory() {
+    prepareStatement("insert", TEXT_ARRAY_OID, 1);
+    MemoryAccount competing = budget.createConnectionAccount(0).openAccount(MemoryUse.PORTALS);
+    competing.forceResize(40 << 20);
+    byte[] bind = encodeBind(formatArray(500_000), 1);
+    assertThat(client.exchange(bind, SYNC)).isEqualTo("E(40001)Z");
 
-    assertThat(client.exchange(encodeBind(formatArray(130), 15_000), SYNC)).isEqualTo("E(54000)Z");
-    assertThat(client.exchange(encodeBind(formatArray(100), 15_000), SYNC)).isEqualTo("2Z");
+    competing.close();
+    assertThat(client.exchange(bind, SYNC)).isEqualTo("2Z");
+    assertThat(client.session.getAccount().getSizeBytes()).isZero();
   }
 
-  @ParameterizedTest
-  @CsvSource({"10000, 0", "1000000, 2000000", "4000000, 0"})
-  void reservationOfABindCoversItsParametersUntilSync(int textLength, long expectedBytes) {
-    prepareStatement("insert", SqlType.TEXT.getOid(), 1);
+  @Test
+  void refusesAnOversizedMessageAtItsHeader() {
+    prepareStatement("select", SqlType.JSONB.getOid(), 1);
+    byte[] bind = encodeBind("x".repeat(10 << 20), 1);
 
-    client.send(encodeBind("x".repeat(textLength), 1));
-
-    assertThat(client.session.coveredBytes).isEqualTo(expectedBytes);
-    assertThat(getReservedBytes()).isGreaterThanOrEqualTo(expectedBytes);
-    assertThat(client.exchange(SYNC)).isEqualTo("2Z");
-    assertThat(getReservedBytes()).isZero();
+    assertThat(client.exchange(Arrays.copyOf(bind, 5))).isEqualTo("E(54000)");
+    assertThat(client.exchange(Arrays.copyOfRange(bind, 5, bind.length), SYNC)).isEqualTo("Z");
   }
 
-  private long getReservedBytes() {
-    return budget.getUsage(MemoryClass.CLIENT_INPUT).reservedBytes();
+  @Test
+  void longPipelineCountsOnlyItsUnprocessedMessages() {
+    prepareStatement("select", SqlType.TEXT.getOid(), 1);
+
+    for (int index = 0; index < 20; index++) {
+      client.exchange(encodeBind("x".repeat(10_000), 1), encodeMessage('E', "", 0));
+    }
+
+    assertThat(budget.getUsage(MemoryUse.CLIENT_INPUT).reservedBytes()).isZero();
   }
 
   private void prepareStatement(String sql, int typeOid, int parameterCount) {

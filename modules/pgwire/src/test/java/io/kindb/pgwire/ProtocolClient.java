@@ -34,15 +34,17 @@ final class ProtocolClient {
   }
 
   ProtocolClient(Admission admission) {
-    StartupHandler.install(channel, ChannelLoops.createLoop(channel), admission, this::getFactory);
+    StartupHandler.install(
+        channel, ChannelLoops.createLoop(channel), admission, () -> getFactory(admission));
   }
 
-  private SessionFactory getFactory() {
+  private SessionFactory getFactory(Admission admission) {
     if (!isNodeReady) {
       throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the node is starting");
     }
     var factory = new ScriptedSessions(opened -> session = opened);
     factory.loginPrepared = loginPrepared;
+    factory.budget = admission.memoryBudget();
     return factory;
   }
 

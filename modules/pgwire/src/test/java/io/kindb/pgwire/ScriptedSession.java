@@ -2,6 +2,7 @@ package io.kindb.pgwire;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.session.CancelKey;
@@ -31,18 +32,20 @@ final class ScriptedSession implements Session {
   final Map<String, String> startupParameters;
   long streamedRowCount;
   long reservedBytes;
-  long coveredBytes;
   CancelKey cancelKey;
   TransactionStatus status = TransactionStatus.IDLE;
   ConnectionSettings settings = new ConnectionSettings(0, 0, 60_000, 60, 10, 6);
   private final SessionClient client;
+  private final ConnectionAccount account;
   private Promise<Unit> waiting = Promise.done();
   private String sql = "";
   private List<Integer> typeOids = List.of();
   private Object[] parameters = {};
   private short[] resultFormats = {};
 
-  ScriptedSession(Map<String, String> startupParameters, SessionClient client) {
+  ScriptedSession(
+      Map<String, String> startupParameters, SessionClient client, ConnectionAccount account) {
+    this.account = account;
     this.startupParameters = startupParameters;
     this.client = client;
     client.reportParameter("server_version", "15.0");
@@ -83,14 +86,8 @@ final class ScriptedSession implements Session {
   }
 
   @Override
-  public void bind(
-      String portalName,
-      String statementName,
-      Object[] values,
-      short[] formats,
-      long coveredBytes) {
-    this.coveredBytes = coveredBytes;
-    bind(portalName, statementName, values, formats);
+  public ConnectionAccount getAccount() {
+    return account;
   }
 
   @Override
@@ -223,11 +220,6 @@ final class ScriptedSession implements Session {
                       operations.add("copy " + chunk.length);
                       return chunk.length > 0;
                     }));
-  }
-
-  @Override
-  public boolean isReadOnlyQuery(String statementName) {
-    return sql.equals("select");
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.kindb.pgwire;
 
 import io.kindb.catalog.Role;
+import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.session.CancelKey;
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
 /** Opens {@link ScriptedSession}s, of which the last can be canceled. Used on one thread. */
 final class ScriptedSessions implements SessionFactory {
   Promise<Unit> loginPrepared = Promise.done();
+  MemoryBudget budget = new MemoryBudget(256 << 20);
 
   private final Consumer<ScriptedSession> listener;
   private ScriptedSession lastSession;
@@ -34,7 +36,7 @@ final class ScriptedSessions implements SessionFactory {
   @Override
   public Session openSession(
       Role role, Map<String, String> startupParameters, SessionClient client) {
-    lastSession = new ScriptedSession(startupParameters, client);
+    lastSession = new ScriptedSession(startupParameters, client, budget.createConnectionAccount(0));
     listener.accept(lastSession);
     return lastSession;
   }

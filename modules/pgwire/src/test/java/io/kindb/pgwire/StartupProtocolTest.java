@@ -113,7 +113,7 @@ class StartupProtocolTest {
     List<ProtocolClient> clients =
         Stream.generate(() -> new ProtocolClient(admission)).limit(4).toList();
     clients.forEach(opened -> opened.exchange(STARTUP));
-    byte[] query = encodeMessage('Q', "select" + " ".repeat(100_000));
+    byte[] query = encodeMessage('Q', "select" + " ".repeat(300_000));
 
     clients.get(0).send(Arrays.copyOf(query, 100));
     assertThat(clients.get(1).exchange(query)).endsWith("CZ");

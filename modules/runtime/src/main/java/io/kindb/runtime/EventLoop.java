@@ -53,6 +53,11 @@ public interface EventLoop {
    */
   void reportDefect(String activity, RuntimeException defect);
 
+  /** Returns an empty account for a client connection of this loop, or for work that has none. */
+  default ConnectionAccount createConnectionAccount() {
+    return getMemoryBudget().createConnectionAccount(getIndex());
+  }
+
   default long getMonotonicMillis() {
     return getMonotonicNanos() / 1_000_000;
   }

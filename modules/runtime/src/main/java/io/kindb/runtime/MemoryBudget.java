@@ -4,27 +4,31 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory, in bytes, that all large work of one node reserves from. Thread-safe. See
- * journal/design/memory-budget.md.
+ * The root of a node's memory accounts. Thread-safe. See docs/internals/memory.md.
+ *
+ * <p>Its children are a {@link LoopAccount} for the clients of each event loop, and the pools.
+ * Nothing is granted beyond three quarters of the capacity, except to the overflow holder of a
+ * guaranteed pool, and to the small parts of connections, which have a reserve of another quarter.
  *
  * <p>The reservations of a {@link MemoryClass} have its share in common. One more, the <em>overflow
  * holder</em>, is counted apart and may grow to a share by itself. So some reservation can always
- * reach its full size, and those that grow in steps cannot deadlock. Nothing is granted while three
- * quarters of the capacity are in use, except to the overflow holder of a guaranteed class.
+ * reach its full size, and those that grow in steps cannot deadlock.
  */
 public final class MemoryBudget {
-  /** The state of one class. {@code refusalCount} includes the refusals that were retried. */
+  /** The state of one pool or use. {@code refusalCount} includes the refusals that were retried. */
   public record Usage(long reservedBytes, int waiterCount, long refusalCount) {}
 
-  private static final double ADMISSION_SHARE = 0.75;
+  static final double ADMISSION_SHARE = 0.75;
 
   private record Waiter(MemoryReservation reservation, long byteCount, Runnable grantListener) {}
 
-  private static final class Account {
+  private static final class PoolState {
     final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     @Nullable MemoryReservation overflowHolder;
     long reservedBytes;
@@ -32,20 +36,43 @@ public final class MemoryBudget {
   }
 
   private final long capacityBytes;
-  private final Map<MemoryClass, Account> accounts = new EnumMap<>(MemoryClass.class);
+  private final Map<MemoryClass, PoolState> poolStates = new EnumMap<>(MemoryClass.class);
+  private final List<LoopAccount> loopAccounts = new CopyOnWriteArrayList<>();
+  private final ConnectionRegistry connections;
+
+  /** The reservations of all pools, and the loops' credit for the large parts of connections. */
   private long reservedBytes;
+
+  private long smallCreditBytes;
   private long partialInputBytes;
+  private volatile boolean isSmallReserveLow;
 
   public MemoryBudget(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+    connections = new ConnectionRegistry(capacityBytes);
     for (MemoryClass memoryClass : MemoryClass.values()) {
-      accounts.put(memoryClass, new Account());
+      poolStates.put(memoryClass, new PoolState());
     }
   }
 
   /** Returns an empty reservation. */
   public MemoryReservation createReservation(MemoryClass memoryClass) {
-    return new MemoryReservation(this, memoryClass);
+    return new MemoryReservation(this, memoryClass, null);
+  }
+
+  /**
+   * Returns an empty account on the loop {@code loopIndex}. That of a client is also added to
+   * {@link #getConnections}.
+   */
+  public ConnectionAccount createConnectionAccount(int loopIndex) {
+    if (loopAccounts.size() <= loopIndex) {
+      addLoopAccounts(loopIndex + 1);
+    }
+    return new ConnectionAccount(loopAccounts.get(loopIndex));
+  }
+
+  public ConnectionRegistry getConnections() {
+    return connections;
   }
 
   public long getCapacityBytes() {
@@ -54,15 +81,27 @@ public final class MemoryBudget {
 
   /**
    * Returns the size of each structure that bounds itself by eviction or by pausing its producer:
-   * before-images, stale entries and a backfill's buffer. They use the quarter that is not granted.
+   * before-images, stale entries and a backfill's buffer.
    */
   public long getCacheBytes() {
     return capacityBytes / 16;
   }
 
-  /** Returns the limit on the decoded values of one client message, which is most of the heap. */
-  public long getDecodedInputLimitBytes() {
-    return getShareBytes(MemoryClass.SYNTAX_TREES);
+  /** Returns the limit on all large work together, and so on one connection. */
+  public long getAdmissionLimitBytes() {
+    return (long) (capacityBytes * ADMISSION_SHARE);
+  }
+
+  /** Returns the limit on one {@link MemoryAccount} of {@code use}. */
+  public long getLimitBytes(MemoryUse use) {
+    return use.computeLimitBytes(capacityBytes);
+  }
+
+  /**
+   * Returns whether half of the reserve for small work is in use, so that read-ahead should stop.
+   */
+  public boolean isSmallReserveLow() {
+    return isSmallReserveLow;
   }
 
   /**
@@ -85,21 +124,76 @@ public final class MemoryBudget {
 
   /** Returns what the class can still grant without an overflow holder. It may be negative. */
   public synchronized long getFreeBytes(MemoryClass memoryClass) {
-    Account account = getAccount(memoryClass);
-    long overflowBytes = account.overflowHolder == null ? 0 : account.overflowHolder.grantedBytes;
+    PoolState state = getState(memoryClass);
+    long overflowBytes = state.overflowHolder == null ? 0 : state.overflowHolder.grantedBytes;
     return Math.min(
-        getShareBytes(memoryClass) - (account.reservedBytes - overflowBytes),
-        getAdmissibleBytes(memoryClass));
+        getShareBytes(memoryClass) - (state.reservedBytes - overflowBytes), getFreeBytes());
+  }
+
+  /** Returns what the node can still grant to large work. It may be negative. */
+  public synchronized long getFreeBytes() {
+    return getAdmissionLimitBytes() - reservedBytes + Math.min(0, getFreeSmallBytes());
+  }
+
+  /**
+   * Returns how far all accounts of {@code use} are below the limit of one, if the node has that
+   * much free.
+   */
+  public long getFreeBytes(MemoryUse use) {
+    return Math.min(getLimitBytes(use) - sumUsedBytes(use), getFreeBytes());
+  }
+
+  /** The result may lack the latest changes of other loops. */
+  public Usage getUsage(MemoryUse use) {
+    return new Usage(
+        sumUsedBytes(use),
+        0,
+        loopAccounts.stream().mapToLong(loop -> loop.getRefusalCount(use)).sum());
   }
 
   public synchronized Usage getUsage(MemoryClass memoryClass) {
-    Account account = getAccount(memoryClass);
-    return new Usage(account.reservedBytes, account.waiters.size(), account.refusalCount);
+    PoolState state = getState(memoryClass);
+    return new Usage(state.reservedBytes, state.waiters.size(), state.refusalCount);
+  }
+
+  /**
+   * Limits what idle sessions can hold to half of the capacity, so that statements still run. The
+   * last eighth is left to small connections.
+   */
+  boolean admitsLongLivedBytes(long smallBytes, long largeBytes) {
+    long usedBytes = sumUsedBytes(MemoryUse.SESSIONS) + sumUsedBytes(MemoryUse.HELD_RESULTS);
+    return usedBytes + smallBytes + largeBytes <= capacityBytes / 8 * (largeBytes > 0 ? 3 : 4);
+  }
+
+  /**
+   * Returns a loop's new credit, from {@code minBytes} to {@code maxBytes}, or 0 if it is refused.
+   */
+  synchronized long tryGrantCredit(boolean isSmall, MemoryUse use, long minBytes, long maxBytes) {
+    long overdraftBytes = use == MemoryUse.DUMPS ? getLimitBytes(use) : 0;
+    long freeBytes =
+        Math.max(0, getFreeBytes() + overdraftBytes)
+            + (isSmall ? Math.max(0, getFreeSmallBytes()) : 0);
+    long grantedBytes = freeBytes < minBytes ? 0 : Math.min(freeBytes, maxBytes);
+    adjustCredit(isSmall, grantedBytes);
+    return grantedBytes;
+  }
+
+  /** Changes a loop's credit unconditionally. */
+  synchronized void adjustCredit(boolean isSmall, long extraBytes) {
+    if (isSmall) {
+      smallCreditBytes += extraBytes;
+      isSmallReserveLow = smallCreditBytes > getFreeSmallBytes();
+    } else {
+      reservedBytes += extraBytes;
+    }
+    if (extraBytes < 0) {
+      poolStates.values().forEach(this::grantWaiters);
+    }
   }
 
   synchronized boolean tryGrow(MemoryReservation reservation, long byteCount) {
     boolean granted = grantIfPossible(reservation, byteCount);
-    getAccount(reservation.memoryClass).refusalCount += granted ? 0 : 1;
+    getState(reservation.memoryClass).refusalCount += granted ? 0 : 1;
     return granted;
   }
 
@@ -109,7 +203,7 @@ public final class MemoryBudget {
     if (grantIfPossible(reservation, byteCount)) {
       return true;
     }
-    getAccount(reservation.memoryClass)
+    getState(reservation.memoryClass)
         .waiters
         .add(new Waiter(reservation, byteCount, grantListener));
     return false;
@@ -117,29 +211,29 @@ public final class MemoryBudget {
 
   /** Ends the wait of {@code reservation}, if it has one, and sets its size unconditionally. */
   synchronized void setSize(MemoryReservation reservation, long byteCount, boolean mayBeWaiting) {
-    Account account = getAccount(reservation.memoryClass);
+    PoolState state = getState(reservation.memoryClass);
     if (mayBeWaiting) {
-      account.waiters.removeIf(waiter -> waiter.reservation.equals(reservation));
+      state.waiters.removeIf(waiter -> waiter.reservation.equals(reservation));
     }
     recordSize(reservation, byteCount);
-    MemoryReservation overflowHolder = account.overflowHolder;
+    MemoryReservation overflowHolder = state.overflowHolder;
     if (overflowHolder != null
         && (overflowHolder.grantedBytes == 0
-            || (account.reservedBytes <= getShareBytes(reservation.memoryClass)
-                && getAdmissibleBytes(reservation.memoryClass) >= 0))) {
-      account.overflowHolder = null;
+            || (state.reservedBytes <= getShareBytes(reservation.memoryClass)
+                && getFreeBytes() >= 0))) {
+      state.overflowHolder = null;
     }
-    accounts.values().forEach(this::grantWaiters);
+    poolStates.values().forEach(this::grantWaiters);
   }
 
   /** The overflow holder passes the queue, since those before it may wait for its end. */
-  private void grantWaiters(Account account) {
-    while (!account.waiters.isEmpty() && grantWaiter(account.waiters.getFirst())) {
-      account.waiters.removeFirst();
+  private void grantWaiters(PoolState state) {
+    while (!state.waiters.isEmpty() && grantWaiter(state.waiters.getFirst())) {
+      state.waiters.removeFirst();
     }
-    if (!account.waiters.isEmpty()) {
-      account.waiters.removeIf(
-          waiter -> waiter.reservation.equals(account.overflowHolder) && grantWaiter(waiter));
+    if (!state.waiters.isEmpty()) {
+      state.waiters.removeIf(
+          waiter -> waiter.reservation.equals(state.overflowHolder) && grantWaiter(waiter));
     }
   }
 
@@ -153,18 +247,16 @@ public final class MemoryBudget {
 
   private boolean grantIfPossible(MemoryReservation reservation, long byteCount) {
     MemoryClass memoryClass = reservation.memoryClass;
-    Account account = getAccount(memoryClass);
+    PoolState state = getState(memoryClass);
     long extraBytes = byteCount - reservation.grantedBytes;
-    if (reservation.equals(account.overflowHolder) || extraBytes > getFreeBytes(memoryClass)) {
+    if (reservation.equals(state.overflowHolder) || extraBytes > getFreeBytes(memoryClass)) {
       boolean fits =
           memoryClass.isGuaranteed()
-              || (byteCount <= getShareBytes(memoryClass)
-                  && extraBytes <= getAdmissibleBytes(memoryClass));
-      if (!fits
-          || (account.overflowHolder != null && !reservation.equals(account.overflowHolder))) {
+              || (byteCount <= getShareBytes(memoryClass) && extraBytes <= getFreeBytes());
+      if (!fits || (state.overflowHolder != null && !reservation.equals(state.overflowHolder))) {
         return false;
       }
-      account.overflowHolder = reservation;
+      state.overflowHolder = reservation;
     }
     recordSize(reservation, byteCount);
     return true;
@@ -173,17 +265,29 @@ public final class MemoryBudget {
   private void recordSize(MemoryReservation reservation, long byteCount) {
     long extraBytes = byteCount - reservation.grantedBytes;
     reservation.grantedBytes = byteCount;
-    getAccount(reservation.memoryClass).reservedBytes += extraBytes;
-    reservedBytes += reservation.memoryClass.isSeparate() ? 0 : extraBytes;
+    getState(reservation.memoryClass).reservedBytes += extraBytes;
+    reservedBytes += extraBytes;
   }
 
-  private long getAdmissibleBytes(MemoryClass memoryClass) {
-    return memoryClass.isSeparate()
-        ? Long.MAX_VALUE
-        : (long) (capacityBytes * ADMISSION_SHARE) - reservedBytes;
+  private long getFreeSmallBytes() {
+    return capacityBytes - getAdmissionLimitBytes() - smallCreditBytes;
   }
 
-  private Account getAccount(MemoryClass memoryClass) {
-    return requireNonNull(accounts.get(memoryClass));
+  private long sumUsedBytes(MemoryUse use) {
+    long byteCount = 0;
+    for (LoopAccount loop : loopAccounts) {
+      byteCount += loop.getUsedBytes(use);
+    }
+    return byteCount;
+  }
+
+  private synchronized void addLoopAccounts(int loopCount) {
+    while (loopAccounts.size() < loopCount) {
+      loopAccounts.add(new LoopAccount(this));
+    }
+  }
+
+  private PoolState getState(MemoryClass memoryClass) {
+    return requireNonNull(poolStates.get(memoryClass));
   }
 }

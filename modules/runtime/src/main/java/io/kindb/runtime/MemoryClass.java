@@ -1,35 +1,14 @@
 package io.kindb.runtime;
 
 /**
- * A use of a node's {@link MemoryBudget}, with its share of the capacity. The shares add up to more
- * than the capacity, since few are in use at a time.
+ * A pool of a node's {@link MemoryBudget}, with its share of the capacity. A pool exists for work
+ * that waits for memory, so that no wait is part of a cycle, and for work that other nodes cause.
+ * All other memory of clients is in {@link MemoryAccount}s.
  */
 public enum MemoryClass {
-  /** The messages of clients, while they are received, parsed and executed. */
-  CLIENT_INPUT(0.375, false),
-  /**
-   * The uncached syntax trees and plans of running statements that are too short for {@link
-   * #CLIENT_INPUT}. See {@link #isSeparate}.
-   */
-  SYNTAX_TREES(0.8, false),
-  /** Results that a client's socket has not accepted yet. */
-  CLIENT_OUTPUT(0.25, false),
-  /** The rows that scans, expressions and open portals hold, read-ahead included. */
-  SCANS(1.0 / 3, false),
-  /**
-   * The rows of a dump's scan for which {@link #SCANS} has no room. That share limits their size.
-   */
-  DUMPS(0.0625, true),
-  /** The copies of system relations that statements scan repeatedly. A refusal only slows them. */
-  CATALOG_ROWS(0.125, false),
-  /** The rows that statements sort, hash and buffer. */
-  SORTS(0.125, false),
-  /** The rows of cursors and portals that outlast their statement, and may be idle for ever. */
-  HELD_RESULTS(0.125, false),
-  /** The uncommitted writes of this node's clients. */
+
+  /** The uncommitted writes of this node's clients. A COPY waits for them. */
   WRITE_BUFFERS(0.375, false),
-  /** The prepared statements, settings and savepoints of this node's sessions. */
-  SESSIONS(0.25, false),
   /** The before-images that the pinned snapshots of this node's partitions retain. */
   SNAPSHOTS(0.125, false),
   /** The responses to the reads that this node has sent. */
@@ -54,9 +33,6 @@ public enum MemoryClass {
   /** Log entries, requests and responses that a peer's socket has not accepted yet. */
   PEER_OUTPUT(0.25, true);
 
-  /** The part of the heap beyond the capacity that is added to the share of a separate class. */
-  private static final long UNBUDGETED_HEAP_BYTES = 56 << 20;
-
   private final double share;
   private final boolean guaranteed;
 
@@ -67,15 +43,7 @@ public enum MemoryClass {
 
   /** Returns the class's share of a budget of {@code capacityBytes}. */
   public long computeShareBytes(long capacityBytes) {
-    return (long) (capacityBytes * share) + (isSeparate() ? UNBUDGETED_HEAP_BYTES : 0);
-  }
-
-  /**
-   * Returns whether the class competes with no other. Its share is most of the heap, so it delays
-   * only work that would exhaust the heap by itself.
-   */
-  boolean isSeparate() {
-    return this == SYNTAX_TREES;
+    return (long) (capacityBytes * share);
   }
 
   /**

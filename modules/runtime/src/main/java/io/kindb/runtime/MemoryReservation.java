@@ -23,17 +23,24 @@ public final class MemoryReservation {
   long grantedBytes;
 
   private final MemoryBudget budget;
+  private final @Nullable ConnectionAccount owner;
   private long sizeBytes;
   private @Nullable Promise<Unit> pendingGrant;
   private boolean closed;
 
-  MemoryReservation(MemoryBudget budget, MemoryClass memoryClass) {
+  MemoryReservation(
+      MemoryBudget budget, MemoryClass memoryClass, @Nullable ConnectionAccount owner) {
     this.budget = budget;
+    this.owner = owner;
     this.memoryClass = memoryClass;
   }
 
   public MemoryClass getMemoryClass() {
     return memoryClass;
+  }
+
+  public @Nullable ConnectionAccount findOwner() {
+    return owner;
   }
 
   /** Returns the size above which the reservation is never granted. */
@@ -59,7 +66,7 @@ public final class MemoryReservation {
     if (!budget.tryGrow(this, newSizeBytes)) {
       return false;
     }
-    sizeBytes = newSizeBytes;
+    setSizeBytes(newSizeBytes);
     return true;
   }
 
@@ -68,7 +75,7 @@ public final class MemoryReservation {
     long newSizeBytes = roundSize(byteCount);
     if (newSizeBytes != sizeBytes) {
       checkNotWaiting();
-      sizeBytes = newSizeBytes;
+      setSizeBytes(newSizeBytes);
       budget.setSize(this, newSizeBytes, false);
     }
   }
@@ -90,7 +97,7 @@ public final class MemoryReservation {
         () -> {
           if (!grant.isDone()) {
             pendingGrant = null;
-            sizeBytes = newSizeBytes;
+            setSizeBytes(newSizeBytes);
             grant.complete(Unit.VALUE);
           }
         };
@@ -118,7 +125,7 @@ public final class MemoryReservation {
     if (grant == null) {
       forceResize(0);
     } else {
-      sizeBytes = 0;
+      setSizeBytes(0);
       cancelWait();
       grant.complete(Unit.VALUE);
     }
@@ -145,6 +152,13 @@ public final class MemoryReservation {
   private void cancelWait() {
     pendingGrant = null;
     budget.setSize(this, sizeBytes, true);
+  }
+
+  private void setSizeBytes(long newSizeBytes) {
+    if (owner != null) {
+      owner.addPooledBytes(newSizeBytes - sizeBytes);
+    }
+    sizeBytes = newSizeBytes;
   }
 
   private void checkNotWaiting() {

@@ -2,9 +2,11 @@ package io.kindb.transaction;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.kvclient.lock.LockSettings;
+import io.kindb.runtime.ConnectionAccount;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The session's settings for one statement or commit.
@@ -12,6 +14,7 @@ import java.util.function.Consumer;
  * @param cascadeWaitMillis how long a commit waits for its cascades before it sends a notice; -1
  *     for no limit
  * @param minCatalogVersion the least catalog version that may plan the statement, or 0
+ * @param account that of the session, or null for internal work
  */
 public record StatementSettings(
     long cascadeWaitMillis,
@@ -20,7 +23,8 @@ public record StatementSettings(
     CommitGuard commitGuard,
     ZoneId timeZone,
     Cancellation cancellation,
-    Consumer<SqlException> noticeListener) {
+    Consumer<SqlException> noticeListener,
+    @Nullable ConnectionAccount account) {
   /** Creates settings with {@link LockSettings#DEFAULT}. */
   public StatementSettings(
       long cascadeWaitMillis,
@@ -34,6 +38,7 @@ public record StatementSettings(
         CommitGuard.NONE,
         ZoneOffset.UTC,
         cancellation,
-        noticeListener);
+        noticeListener,
+        null);
   }
 }

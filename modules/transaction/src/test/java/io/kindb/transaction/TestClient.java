@@ -79,7 +79,8 @@ final class TestClient {
         CommitGuard.NONE,
         ZoneOffset.UTC,
         cancellation,
-        notices::add);
+        notices::add,
+        null);
   }
 
   <T> Promise<T> start(StatementBody<T> body) {

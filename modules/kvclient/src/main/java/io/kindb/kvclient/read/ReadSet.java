@@ -7,8 +7,9 @@ import io.kindb.catalog.RowCodec;
 import io.kindb.kvclient.ClosedTimestamps;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.runtime.MemoryClass;
-import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.MemoryAccount;
+import io.kindb.runtime.MemoryUse;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ final class ReadSet {
 
   private final ClosedTimestamps closedTimestamps;
   private final long startSequenceNumber;
-  private final MemoryReservation reservation;
+  private final EventLoop loop;
 
   /** By partition id, the {@link #contactCount} at its first request. */
   private final Int2IntMap observations = new Int2IntOpenHashMap(1);
@@ -61,17 +62,19 @@ final class ReadSet {
   /** By partition id, the {@link #contactCount} after its contact, or 0 if it had a barrier. */
   private final Int2IntMap contactNumbers = new Int2IntOpenHashMap(1);
 
+  private @Nullable MemoryAccount memory;
   private List<Read> reads = new ArrayList<>();
   private int contactCount;
   private int validatedReadCount;
   private int validatedContactCount;
   private long sizeBytes;
   private boolean overflowed;
+  private boolean closed;
 
   ReadSet(Gateway gateway) {
     closedTimestamps = gateway.closedTimestamps();
     startSequenceNumber = closedTimestamps.getSequenceNumber();
-    reservation = gateway.loop().getMemoryBudget().createReservation(MemoryClass.SCANS);
+    loop = gateway.loop();
   }
 
   /** Must precede each request to {@code partitionId}, which may be {@code ANY_PARTITION}. */
@@ -150,12 +153,14 @@ final class ReadSet {
     validatedReadCount = 0;
     sizeBytes = 0;
     overflowed = false;
-    reservation.forceResize(0);
+    if (memory != null) {
+      memory.forceResize(0);
+    }
   }
 
   void close() {
     clearReads();
-    reservation.close();
+    closed = true;
   }
 
   /** A partition's own contact precedes its observed clock, unless that is outdated. */
@@ -172,9 +177,19 @@ final class ReadSet {
     }
   }
 
+  private boolean tryReserveMemory() {
+    if (sizeBytes <= MemoryAccount.GUARANTEED_BYTES || closed) {
+      return true;
+    }
+    if (memory == null) {
+      memory = loop.createConnectionAccount().openAccount(MemoryUse.SCANS);
+    }
+    return memory.tryResize(sizeBytes);
+  }
+
   private void addRead(Read read, long byteCount) {
     sizeBytes += byteCount;
-    if (!overflowed && reservation.tryResize(sizeBytes)) {
+    if (!overflowed && tryReserveMemory()) {
       reads.add(read);
     } else {
       clearReads();

@@ -5,8 +5,9 @@ import static io.kindb.runtime.MemoryReservation.UNRESERVED_BYTES;
 import io.kindb.catalog.MemoryRefusals;
 import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.MemoryAccount;
 import io.kindb.runtime.MemoryClass;
-import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +43,7 @@ final class ReadWindow {
     if (desiredBytes <= UNRESERVED_BYTES) {
       return UNRESERVED_BYTES;
     }
-    long freeBytes = loop.getMemoryBudget().getFreeBytes(MemoryClass.SCANS);
+    long freeBytes = loop.getMemoryBudget().getFreeBytes(MemoryUse.SCANS);
     return Math.clamp(
         Math.min(desiredBytes, freeBytes / ROUNDS_PER_FREE_SHARE),
         UNRESERVED_BYTES,
@@ -67,7 +68,7 @@ final class ReadWindow {
   /** Yields the rows of all {@code keys}, or fails if they cannot be held together. */
   Promise<List<StoredRow>> readAllRows(List<byte[]> keys) {
     var rows = new ArrayList<StoredRow>(keys.size());
-    MemoryReservation reservation = loop.getMemoryBudget().createReservation(MemoryClass.SCANS);
+    MemoryAccount memory = loop.createConnectionAccount().openAccount(MemoryUse.SCANS);
     long[] byteCount = {0};
     return Promise.repeatWhile(
             () ->
@@ -80,10 +81,10 @@ final class ReadWindow {
                           if (rows.size() == keys.size()) {
                             return false;
                           }
-                          MemoryRefusals.resizeOrRefuse(reservation, byteCount[0]);
+                          MemoryRefusals.resizeOrRefuse(memory, byteCount[0]);
                           return true;
                         }))
-        .andFinally(reservation::close)
+        .andFinally(memory::close)
         .map(_ -> rows);
   }
 

@@ -4,6 +4,7 @@ import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.server.ClusterState;
 import io.kindb.server.StatusCollector.LoopStatistics;
 import io.kindb.storage.ReadStatistics;
@@ -18,8 +19,10 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /** One scrape. A metric whose source does not answer is left out, and never reported as 0. */
@@ -72,9 +75,16 @@ final class Metrics {
         CounterSnapshot.builder()
             .name("kindb_memory_refusals")
             .help("Reservations that were not granted at once.");
+    var usagesByName = new LinkedHashMap<String, MemoryBudget.Usage>();
+    for (MemoryUse use : MemoryUse.values()) {
+      usagesByName.put(use.name(), budget.getUsage(use));
+    }
     for (MemoryClass memoryClass : MemoryClass.values()) {
-      MemoryBudget.Usage usage = budget.getUsage(memoryClass);
-      Labels labels = Labels.of("class", memoryClass.name().toLowerCase(Locale.ROOT));
+      usagesByName.put(memoryClass.name(), budget.getUsage(memoryClass));
+    }
+    for (Map.Entry<String, MemoryBudget.Usage> entry : usagesByName.entrySet()) {
+      MemoryBudget.Usage usage = entry.getValue();
+      Labels labels = Labels.of("class", entry.getKey().toLowerCase(Locale.ROOT));
       reserved.dataPoint(createPoint(labels, (double) usage.reservedBytes()));
       waiters.dataPoint(createPoint(labels, usage.waiterCount()));
       refusals.dataPoint(

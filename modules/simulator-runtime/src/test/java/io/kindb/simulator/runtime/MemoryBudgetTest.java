@@ -1,11 +1,11 @@
 package io.kindb.simulator.runtime;
 
 import static io.kindb.runtime.MemoryClass.CASCADES;
-import static io.kindb.runtime.MemoryClass.CLIENT_INPUT;
-import static io.kindb.runtime.MemoryClass.CLIENT_OUTPUT;
+import static io.kindb.runtime.MemoryClass.PEER_OUTPUT;
 import static io.kindb.runtime.MemoryClass.PREPARED;
 import static io.kindb.runtime.MemoryClass.READS;
-import static io.kindb.runtime.MemoryClass.SORTS;
+import static io.kindb.runtime.MemoryClass.SNAPSHOTS;
+import static io.kindb.runtime.MemoryClass.WRITE_BUFFERS;
 import static io.kindb.runtime.MemoryReservation.UNRESERVED_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,7 +19,7 @@ import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
-/** The share of SORTS, and of READS, is 1 MiB, and that of CLIENT_INPUT is 3 MiB. */
+/** The share of SNAPSHOTS, and of READS, is 1 MiB, and that of WRITE_BUFFERS is 3 MiB. */
 class MemoryBudgetTest {
   private static final int MEBIBYTE = 1 << 20;
 
@@ -31,25 +31,25 @@ class MemoryBudgetTest {
   void smallReservationIsNeverCountedOrRefused() {
     budget.createReservation(PREPARED).forceResize(100 * MEBIBYTE);
 
-    assertThat(budget.createReservation(SORTS).tryResize(UNRESERVED_BYTES)).isTrue();
-    assertThat(budget.getUsage(SORTS)).isEqualTo(new MemoryBudget.Usage(0, 0, 0));
+    assertThat(budget.createReservation(SNAPSHOTS).tryResize(UNRESERVED_BYTES)).isTrue();
+    assertThat(budget.getUsage(SNAPSHOTS)).isEqualTo(new MemoryBudget.Usage(0, 0, 0));
   }
 
   @Test
   void idleHolderOfAWholeShareLeavesAnotherToTheOthers() {
-    reserve(SORTS, MEBIBYTE / 4);
-    reserve(SORTS, MEBIBYTE);
-    reserve(SORTS, MEBIBYTE * 3 / 4);
+    reserve(SNAPSHOTS, MEBIBYTE / 4);
+    reserve(SNAPSHOTS, MEBIBYTE);
+    reserve(SNAPSHOTS, MEBIBYTE * 3 / 4);
 
-    assertThat(budget.createReservation(SORTS).tryResize(MEBIBYTE / 4)).isFalse();
-    assertThat(budget.getUsage(SORTS)).isEqualTo(new MemoryBudget.Usage(2 * MEBIBYTE, 0, 1));
+    assertThat(budget.createReservation(SNAPSHOTS).tryResize(MEBIBYTE / 4)).isFalse();
+    assertThat(budget.getUsage(SNAPSHOTS)).isEqualTo(new MemoryBudget.Usage(2 * MEBIBYTE, 0, 1));
   }
 
   @Test
   void classesShareTheCapacity() {
-    MemoryReservation input = reserve(CLIENT_INPUT, 3 * MEBIBYTE);
-    reserve(CLIENT_INPUT, 3 * MEBIBYTE);
-    MemoryReservation sort = budget.createReservation(SORTS);
+    MemoryReservation input = reserve(WRITE_BUFFERS, 3 * MEBIBYTE);
+    reserve(WRITE_BUFFERS, 3 * MEBIBYTE);
+    MemoryReservation sort = budget.createReservation(SNAPSHOTS);
     assertThat(sort.tryResize(MEBIBYTE / 2)).isFalse();
 
     input.close();
@@ -58,7 +58,7 @@ class MemoryBudgetTest {
 
   @Test
   void guaranteedClassProceedsOneAtATimeWhenTheBudgetIsFull() {
-    budget.createReservation(CLIENT_OUTPUT).forceResize(8 * MEBIBYTE);
+    budget.createReservation(PEER_OUTPUT).forceResize(8 * MEBIBYTE);
     MemoryReservation first = reserve(CASCADES, 5 * MEBIBYTE);
     Promise<Unit> second = budget.createReservation(CASCADES).awaitSize(loop, MEBIBYTE, null);
     simulation.runFor(1_000);
@@ -74,7 +74,7 @@ class MemoryBudgetTest {
   void holdersThatGrowInStepsAllReachTheirLimit() {
     var growths = new ArrayList<Promise<Unit>>();
     for (int index = 0; index < 20; index++) {
-      MemoryReservation reservation = budget.createReservation(SORTS);
+      MemoryReservation reservation = budget.createReservation(SNAPSHOTS);
       Promise<Unit> growth = Promise.done();
       for (int step = 1; step <= 4; step++) {
         long byteCount = (long) step * MEBIBYTE / 4;
@@ -86,7 +86,7 @@ class MemoryBudgetTest {
     simulation.runFor(1_000);
 
     assertThat(growths).allMatch(Promise::isDone);
-    assertThat(budget.getUsage(SORTS)).isEqualTo(new MemoryBudget.Usage(0, 0, 0));
+    assertThat(budget.getUsage(SNAPSHOTS)).isEqualTo(new MemoryBudget.Usage(0, 0, 0));
   }
 
   @Test

@@ -8,7 +8,8 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.sun.management.ThreadMXBean;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryAccount;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.testing.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -101,20 +102,15 @@ class OperatorMemoryTest extends MemoryTestBase {
   }
 
   @Test
-  @ExpectedFailure("the budget does not know that the competing reservations have one owner")
   void blockThatCompetesOnlyWithItsOwnCursorsIsNotToldToRetry() {
     String sql =
-        IntStream.range(0, 3)
+        IntStream.range(0, 12)
             .mapToObj(
                 "DECLARE c%d CURSOR FOR SELECT repeat('x', 10000) || g FROM generate_series(1, 600) g ORDER BY 1; FETCH c%<d"
                     ::formatted)
             .collect(Collectors.joining(";", "BEGIN;", ""));
 
-    assertThat(
-            Optional.ofNullable(
-                    catchThrowableOfType(SqlException.class, () -> client.executeQuery(sql)))
-                .map(SqlException::getSqlState))
-        .isNotEqualTo(Optional.of(SqlState.SERIALIZATION_FAILURE));
+    assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery(sql));
   }
 
   @Test
@@ -362,22 +358,10 @@ class OperatorMemoryTest extends MemoryTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void repeatedScansOfASystemRelationAgree(boolean exceedsShare) {
-    var overflowHolder =
-        cluster
-            .getMachine(0)
-            .getProcess()
-            .getMemoryBudget()
-            .createReservation(MemoryClass.CATALOG_ROWS);
-    var competing =
-        cluster
-            .getMachine(0)
-            .getProcess()
-            .getMemoryBudget()
-            .createReservation(MemoryClass.CATALOG_ROWS);
+    MemoryAccount competing = openOtherAccount();
     if (exceedsShare) {
       createWideTables();
-      competing.forceResize(competing.getLimitBytes() - (1 << 20));
-      assertThat(overflowHolder.tryResize(2 << 20)).isTrue();
+      competing.forceResize(competing.getLimitBytes());
     }
 
     assertThat(
@@ -385,7 +369,8 @@ class OperatorMemoryTest extends MemoryTestBase {
                 "SELECT sum((SELECT count(*) FROM pg_attribute WHERE attnum + g > 0))::int / 3 FROM generate_series(10, 12) g"))
         .isEqualTo(client.queryValue("SELECT count(*) FROM pg_attribute"));
     competing.close();
-    overflowHolder.close();
+    assertThat(getBudget().getUsage(MemoryUse.CATALOG_ROWS).refusalCount() > 0)
+        .isEqualTo(exceedsShare);
   }
 
   @Test
@@ -396,14 +381,7 @@ class OperatorMemoryTest extends MemoryTestBase {
 
     client.executeQuery("FETCH c");
 
-    assertThat(
-            cluster
-                .getMachine(0)
-                .getProcess()
-                .getMemoryBudget()
-                .getUsage(MemoryClass.CATALOG_ROWS)
-                .reservedBytes())
-        .isGreaterThan(1 << 20);
+    assertThat(getBudget().getUsage(MemoryUse.CATALOG_ROWS).reservedBytes()).isGreaterThan(1 << 20);
   }
 
   private void createWideTables() {

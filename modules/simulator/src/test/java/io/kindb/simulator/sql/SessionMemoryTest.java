@@ -175,27 +175,32 @@ class SessionMemoryTest extends MemoryTestBase {
   }
 
   @Test
-  void countsCoveredParametersOnlyOnceThePortalOutlastsItsMessage() {
+  void countsParametersFromBindUntilThePortalCloses() {
     client.executeQuery("CREATE TABLE t (body text)");
     client.executeQuery("BEGIN");
     client.prepare("", "INSERT INTO t VALUES ($1)");
     Object[] parameters = {LARGE_TEXT.repeat(10)};
 
-    client.session.bind("", "", parameters, new short[0], /* coveredBytes= */ 2_000_000);
-    assertThat(getReservedBytes()).isZero();
+    client.session.bind("", "", parameters, new short[0]);
+    assertThat(getReservedBytes()).isBetween(1_000_000L, 1_100_000L);
 
     simulation.await(client.session.sync());
     assertThat(getReservedBytes()).isGreaterThan(1_000_000);
   }
 
   @Test
-  @ExpectedFailure("the unnamed portal reserves at most the share of scans")
   void countsParametersBeyondTheShareInFull() {
+    Object[] parameters = {Collections.nCopies(800_000, "a")};
     client.prepare("", "SELECT cardinality($1::text[])");
-
-    client.session.bind("", "", new Object[] {Collections.nCopies(1_000_000, "a")}, new short[0]);
-
+    client.session.bind("", "", parameters, new short[0]);
     assertThat(getReservedBytes()).isGreaterThan(40_000_000);
+
+    var neighbor = new RecordingClient(simulation, cluster.getSessionFactory(0));
+    neighbor.prepare("", "SELECT cardinality($1::text[])");
+    assertFails(
+        SqlState.SERIALIZATION_FAILURE,
+        () -> neighbor.session.bind("", "", parameters, new short[0]));
+    neighbor.session.close();
   }
 
   @Test
@@ -246,7 +251,6 @@ class SessionMemoryTest extends MemoryTestBase {
   }
 
   @Test
-  @ExpectedFailure("held rows stay in memory, without a timeout or a spill to disk")
   void idleHeldCursorsLeaveMemoryForOtherHeldCursors() {
     verifySuccessBesideIdleCursors(
         "BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT repeat('x', 10000) || g FROM generate_series(1, 300) g; COMMIT; CLOSE c");
@@ -265,7 +269,6 @@ class SessionMemoryTest extends MemoryTestBase {
   }
 
   @Test
-  @ExpectedFailure("the first 128 kB of each session reserve no memory")
   void settingsOfAllSessionsAreLimitedToTheBudget() {
     String value = "x".repeat(30_000);
     long capacityBytes = cluster.getMachine(0).getProcess().getMemoryBudget().getCapacityBytes();
@@ -282,6 +285,21 @@ class SessionMemoryTest extends MemoryTestBase {
     } finally {
       clients.forEach(opened -> opened.session.close());
     }
+  }
+
+  @Test
+  void refusesAConnectionWithoutABaseReservation() {
+    var clients = new ArrayList<RecordingClient>();
+    Runnable connect =
+        () -> clients.add(new RecordingClient(simulation, cluster.getSessionFactory(0)));
+
+    assertFails(
+        SqlState.TOO_MANY_CONNECTIONS, () -> IntStream.range(0, 5_000).forEach(_ -> connect.run()));
+    assertThat(clients).hasSizeGreaterThan(4_000);
+
+    clients.removeLast().session.close();
+    connect.run();
+    assertThat(clients.getLast().queryValue("SELECT 1")).isEqualTo("1");
   }
 
   private void verifySuccessBesideIdleCursors(String query) {

@@ -2,9 +2,9 @@ package io.kindb.simulator.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.runtime.MemoryAccount;
 import io.kindb.runtime.MemoryBudget;
-import io.kindb.runtime.MemoryClass;
-import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -37,13 +37,13 @@ class SubqueryOrderTest {
     client.executeQuery(
         "INSERT INTO notes SELECT n, true, rpad((n % 60)::text, 4000, 'x') FROM generate_series(1, 120) n");
     MemoryBudget budget = cluster.getMachine(0).getProcess().getEventLoop(0).getMemoryBudget();
-    MemoryReservation otherScans = budget.createReservation(MemoryClass.SCANS);
+    MemoryAccount otherScans = budget.createConnectionAccount(0).openAccount(MemoryUse.SCANS);
 
     Promise<Unit> statement = client.session.executeQuery(delete);
     simulation.runUntil(
         () -> {
           otherScans.forceResize(
-              simulation.getRandom().nextBoolean() ? 0 : budget.getShareBytes(MemoryClass.SCANS));
+              simulation.getRandom().nextBoolean() ? 0 : otherScans.getLimitBytes());
           return statement.isDone();
         });
     simulation.await(statement);

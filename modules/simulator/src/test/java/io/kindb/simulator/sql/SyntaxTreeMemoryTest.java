@@ -4,14 +4,11 @@ import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
-import io.kindb.runtime.MemoryBudget;
-import io.kindb.runtime.MemoryClass;
-import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.MemoryAccount;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.testing.ExpectedFailure;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.ArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,24 +33,48 @@ class SyntaxTreeMemoryTest extends MemoryTestBase {
 
     Promise<Unit> update = startUpdate(isExtended);
 
-    assertThat(getBudget().getUsage(MemoryClass.SYNTAX_TREES).reservedBytes())
-        .isGreaterThan(700_000);
+    assertThat(getBudget().getUsage(MemoryUse.SYNTAX_TREES).reservedBytes()).isGreaterThan(700_000);
     other.executeQuery("COMMIT");
     simulation.await(update);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void statementWaitsForMemoryWithoutATimeout(boolean isExtended) {
-    List<MemoryReservation> holders = fillShare();
+  void statementIsRefusedWithoutEffectWhileOthersHoldTheMemory(boolean isExtended) {
+    MemoryAccount competing = fillBudget();
+    assertFails(SqlState.SERIALIZATION_FAILURE, () -> simulation.await(startUpdate(isExtended)));
 
-    Promise<Unit> update = startUpdate(isExtended);
-    simulation.runFor(30_000);
-
-    assertThat(update.isDone()).isFalse();
-    holders.forEach(MemoryReservation::close);
-    simulation.await(update);
+    competing.close();
+    simulation.await(startUpdate(isExtended));
     assertThat(client.queryValue("SELECT position FROM tasks")).isEqualTo("1");
+  }
+
+  @Test
+  void sessionsThatShareACachedTreeCountItOnce() {
+    other.executeQuery("BEGIN; SELECT * FROM tasks FOR UPDATE");
+    var pool = new ArrayList<RecordingClient>();
+    var updates = new ArrayList<Promise<Boolean>>();
+    while (pool.size() < 100) {
+      var connection = new RecordingClient(simulation, cluster.getSessionFactory(0));
+      pool.add(connection);
+      connection.prepare("update", UPDATE_SQL);
+      connection.session.bind("", "update", new Object[0], new short[0]);
+      updates.add(connection.session.execute("", 0, /* syncFollows= */ true));
+    }
+
+    assertThat(getBudget().getUsage(MemoryUse.SYNTAX_TREES).reservedBytes())
+        .isBetween(700_000L, 3_000_000L);
+    assertThat(updates).noneMatch(Promise::isDone);
+    pool.forEach(connection -> connection.session.close());
+  }
+
+  @Test
+  void countsTheElementsOfAnArrayLiteral() {
+    String sql =
+        "UPDATE tasks SET position = 1 WHERE position <> ALL ('{%s}')"
+            .formatted(formatList("%d", 50_000));
+
+    assertThat(measureBlockedStatement(sql)).isGreaterThan(50_000 * 28);
   }
 
   @Test
@@ -69,12 +90,10 @@ class SyntaxTreeMemoryTest extends MemoryTestBase {
   void blockedStatementWithALongLiteralLeavesMostOfTheShare() {
     String sql = "UPDATE tasks SET position = length('%s')".formatted("a,".repeat(500_000));
 
-    assertThat(measureBlockedStatement(sql))
-        .isBetween(1L, getBudget().getShareBytes(MemoryClass.SYNTAX_TREES) / 40);
+    assertThat(measureBlockedStatement(sql)).isBetween(1L, 2L * sql.length());
   }
 
   @Test
-  @ExpectedFailure("one statement reserves at most 1/48 of the share")
   void reservesALargeTreeInFull() {
     String sql =
         "UPDATE tasks SET position = 1 WHERE id IN (%s)".formatted(formatList("%d", 40_000));
@@ -83,7 +102,6 @@ class SyntaxTreeMemoryTest extends MemoryTestBase {
   }
 
   @Test
-  @ExpectedFailure("each word of a literal counts as a node of the tree")
   void wordsOfALiteralReserveNoTree() {
     String sql = "UPDATE tasks SET position = length('%s')".formatted("word ".repeat(6_000));
 
@@ -94,19 +112,10 @@ class SyntaxTreeMemoryTest extends MemoryTestBase {
     other.executeQuery("BEGIN; SELECT * FROM tasks FOR UPDATE");
     Promise<Unit> update = client.session.executeQuery(sql);
     simulation.runFor(1_000);
-    long reservedBytes = getBudget().getUsage(MemoryClass.SYNTAX_TREES).reservedBytes();
+    long reservedBytes = getBudget().getUsage(MemoryUse.SYNTAX_TREES).reservedBytes();
     other.executeQuery("COMMIT");
     simulation.await(update);
     return reservedBytes;
-  }
-
-  @Test
-  void statementTimeoutEndsTheWait() {
-    client.executeQuery("SET statement_timeout = '1s'");
-    List<MemoryReservation> holders = fillShare();
-
-    assertFails(SqlState.QUERY_CANCELED, () -> client.executeQuery(UPDATE_SQL));
-    holders.forEach(MemoryReservation::close);
   }
 
   @ParameterizedTest
@@ -117,38 +126,23 @@ class SyntaxTreeMemoryTest extends MemoryTestBase {
         "SELECT pg_advisory_lock(1)",
         "SET lock_timeout = '1s'"
       })
-  void sessionWithALockOrLockTimeoutDoesNotWait(String setupSql) {
+  void sessionWithALockOrLockTimeoutStaysWithinTheBudget(String setupSql) {
     client.executeQuery(setupSql);
-    List<MemoryReservation> holders = fillShare();
+    MemoryAccount competing = fillBudget();
 
-    Promise<Unit> update = startUpdate(/* isExtended= */ false);
-
-    assertThat(update.isDone()).isTrue();
-    assertThat(client.commandTags).endsWith("UPDATE 1");
-    holders.forEach(MemoryReservation::close);
+    assertFails(SqlState.SERIALIZATION_FAILURE, () -> client.executeQuery(UPDATE_SQL));
+    competing.close();
   }
 
   @Test
-  void fullShareTakesNoMemoryFromOtherClasses() {
-    long freeBytes = getBudget().getFreeBytes(MemoryClass.WRITE_BUFFERS);
-    List<MemoryReservation> holders = fillShare();
+  void smallTransactionRunsWhileOthersHoldTheMemory() {
+    MemoryAccount competing = fillBudget();
 
-    assertThat(getBudget().getFreeBytes(MemoryClass.WRITE_BUFFERS)).isEqualTo(freeBytes);
-    holders.forEach(MemoryReservation::close);
-  }
+    client.executeQuery(
+        "BEGIN; INSERT INTO tasks VALUES %s; COMMIT".formatted(formatList("(%d + 1, 0)", 100)));
 
-  @Test
-  @ExpectedFailure("a session that may hold locks neither waits for this memory nor is refused")
-  void laterStatementOfABlockStaysWithinTheShare() {
-    other.executeQuery("BEGIN; SELECT * FROM tasks FOR UPDATE");
-    client.executeQuery("BEGIN; SELECT * FROM tasks");
-    List<MemoryReservation> holders = fillShare();
-
-    startUpdate(/* isExtended= */ false);
-    long freeBytes = getBudget().getFreeBytes(MemoryClass.SYNTAX_TREES);
-    holders.forEach(MemoryReservation::close);
-
-    assertThat(freeBytes).isNotNegative();
+    assertThat(client.queryValue("SELECT count(*) FROM tasks")).isEqualTo("101");
+    competing.close();
   }
 
   private Promise<Unit> startUpdate(boolean isExtended) {
@@ -167,17 +161,9 @@ class SyntaxTreeMemoryTest extends MemoryTestBase {
     return update;
   }
 
-  /** Returns a holder of the whole share and an overflow holder. */
-  private List<MemoryReservation> fillShare() {
-    List<MemoryReservation> holders =
-        Stream.generate(() -> getBudget().createReservation(MemoryClass.SYNTAX_TREES))
-            .limit(2)
-            .toList();
-    holders.forEach(holder -> assertThat(holder.tryResize(holder.getLimitBytes())).isTrue());
-    return holders;
-  }
-
-  private MemoryBudget getBudget() {
-    return cluster.getMachine(0).getProcess().getMemoryBudget();
+  private MemoryAccount fillBudget() {
+    MemoryAccount competing = openOtherAccount();
+    competing.forceResize(getBudget().getCapacityBytes());
+    return competing;
   }
 }

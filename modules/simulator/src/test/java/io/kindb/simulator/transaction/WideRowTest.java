@@ -7,6 +7,7 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
@@ -33,6 +34,7 @@ class WideRowTest extends TwoClientTestBase {
   private static final int ROW_BYTES = 250_000;
 
   private final Map<MemoryClass, Long> peakBytes = new EnumMap<>(MemoryClass.class);
+  private long peakScanBytes;
 
   @BeforeEach
   void createTables() {
@@ -50,6 +52,11 @@ class WideRowTest extends TwoClientTestBase {
       assertThat(listBudgets())
           .as("the reservations of %s", memoryClass)
           .allMatch(budget -> budget.getUsage(memoryClass).reservedBytes() == 0);
+    }
+    for (MemoryUse use : MemoryUse.values()) {
+      assertThat(listBudgets())
+          .as("the accounts of %s in idle sessions", use)
+          .allMatch(budget -> budget.getUsage(use).reservedBytes() <= 16 << 10);
     }
   }
 
@@ -164,7 +171,7 @@ class WideRowTest extends TwoClientTestBase {
       assertThat(query.endsWith("DESC") ? ids.reversed() : ids).isSorted();
     }
     assertThat(peakBytes.get(MemoryClass.READS)).isBetween(1L, 5L << 20);
-    assertThat(peakBytes.get(MemoryClass.SCANS)).isLessThan(8L << 20);
+    assertThat(peakScanBytes).isLessThan(8L << 20);
   }
 
   @Test
@@ -256,6 +263,10 @@ class WideRowTest extends TwoClientTestBase {
                 budget ->
                     peakBytes.merge(
                         memoryClass, budget.getUsage(memoryClass).reservedBytes(), Math::max));
+          }
+          for (MemoryBudget budget : budgets) {
+            peakScanBytes =
+                Math.max(peakScanBytes, budget.getUsage(MemoryUse.SCANS).reservedBytes());
           }
           return all.isDone();
         });

@@ -27,15 +27,18 @@ public final class SqlParser {
       ALTER TABLE t ADD COLUMN c integer DEFAULT 0;
       """;
 
+  /** {@code nodeCount} is the number of names, keywords, operators and values in the text. */
+  public record ParsedQuery(List<Statement> statements, int nodeCount) {}
+
   private SqlParser() {}
 
   /** Parses statements separated by semicolons, and omits the empty ones. */
   public static List<Statement> parseStatements(String sql) {
-    return parseStatements(sql, MAX_QUERY_TOKEN_COUNT);
+    return parseQuery(sql, MAX_QUERY_TOKEN_COUNT).statements();
   }
 
   /** {@code maxTokenCount} limits all statements together, and counts a value in VALUES as one. */
-  public static List<Statement> parseStatements(String sql, int maxTokenCount) {
+  public static ParsedQuery parseQuery(String sql, int maxTokenCount) {
     var scanner = new StatementScanner(sql, maxTokenCount);
     List<Statement> statements = new ArrayList<>(1);
     while (scanner.skipToStatement()) {
@@ -56,7 +59,7 @@ public final class SqlParser {
               ? statement
               : SyntaxNode.readTree(tree, StatementConverter::readStatement));
     }
-    return statements;
+    return new ParsedQuery(statements, scanner.getNodeCount());
   }
 
   /** Parses one expression, such as a stored default or CHECK condition. */

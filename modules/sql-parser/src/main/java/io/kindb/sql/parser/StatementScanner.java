@@ -37,6 +37,8 @@ final class StatementScanner {
   /** Over all statements so far. A folded value counts as one token. */
   private int queryTokenCount;
 
+  private int punctuationCount;
+
   StatementScanner(String sql, int maxQueryTokenCount) {
     this.maxQueryTokenCount = maxQueryTokenCount;
     cursor = new SourceCursor(sql);
@@ -71,6 +73,10 @@ final class StatementScanner {
       }
       tokens.add(token);
       queryTokenCount++;
+      punctuationCount +=
+          type == SQLParser.COMMA || type == DOT || type == LEFT_PAREN || type == RIGHT_PAREN
+              ? 1
+              : 0;
       depth += getDepthChange(token.getType());
       parenthesisDepth += (type == LEFT_PAREN || type == RIGHT_PAREN) ? getDepthChange(type) : 0;
       if (token.getType() == VALUES) {
@@ -81,6 +87,11 @@ final class StatementScanner {
       checkLimits(
           token, isDefinition(tokens.getFirst()) ? depth - DEFINITION_DEPTH : depth, tokens.size());
     }
+  }
+
+  /** Returns the number of names, keywords, operators and values in all statements so far. */
+  int getNodeCount() {
+    return queryTokenCount - punctuationCount;
   }
 
   static boolean isDefinition(SqlToken firstToken) {

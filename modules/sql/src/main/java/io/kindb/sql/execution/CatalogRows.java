@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.runtime.MemoryAccount;
 import io.kindb.sql.system.VirtualTable;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +30,13 @@ final class CatalogRows {
   }
 
   private @Nullable DeltaEncodedRows tryCopyRows() {
-    StatementMemory memory = rootFrame.getExecution().getCatalogRowMemory();
+    MemoryAccount memory = rootFrame.getExecution().getCatalogRowMemory();
     var rows = new DeltaEncodedRows(table.getColumns().size(), WHOLE_ROW_COUNT);
     long reservedBytes = 0;
     for (Iterator<@Nullable Object[]> scan = table.iterateRows(rootFrame); scan.hasNext(); ) {
       long rowBytes = rows.addRow(scan.next());
-      if (!memory.tryAddBytes(rowBytes)) {
-        memory.addBytes(-reservedBytes);
+      if (!memory.tryResize(memory.getSizeBytes() + rowBytes)) {
+        memory.forceResize(memory.getSizeBytes() - reservedBytes);
         return null;
       }
       reservedBytes += rowBytes;

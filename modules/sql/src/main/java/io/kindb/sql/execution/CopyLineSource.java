@@ -3,7 +3,7 @@ package io.kindb.sql.execution;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.SqlException;
-import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.copy.RowDecoder;
 import io.kindb.sql.expression.BoundExpression;
@@ -47,7 +47,7 @@ final class CopyLineSource implements RowSource {
     this.fieldValues = fieldValues;
     line = new Object[fieldValues.size() + 1];
     maxBatchBytes =
-        frame.getExecution().getServices().loop().getMemoryBudget().getDecodedInputLimitBytes() / 2;
+        frame.getExecution().getServices().loop().getMemoryBudget().getAdmissionLimitBytes();
   }
 
   @Override
@@ -113,7 +113,7 @@ final class CopyLineSource implements RowSource {
         line[index] = fieldValues.get(index).evaluate(line, frame);
         batchBytes += HeapSizes.estimateValueBytes(line[index]);
         if (batchBytes > maxBatchBytes) {
-          throw MemoryRefusals.createLimitError(MemoryClass.SCANS, maxBatchBytes);
+          throw MemoryRefusals.createLimitError(MemoryUse.SCANS, maxBatchBytes);
         }
       } catch (SqlException exception) {
         throw decoder.addColumnContext(exception, index);

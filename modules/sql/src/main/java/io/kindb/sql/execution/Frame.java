@@ -7,7 +7,7 @@ import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.expression.BoundExpression;
@@ -435,7 +435,7 @@ public final class Frame extends SessionEvaluation {
   }
 
   private long getScanShareBytes() {
-    return execution.getServices().loop().getMemoryBudget().getShareBytes(MemoryClass.SCANS);
+    return execution.getServices().loop().getMemoryBudget().getLimitBytes(MemoryUse.SCANS);
   }
 
   /** Returns {@code source}, and reserves the {@code sizeBytes} that it retains until its end. */
@@ -548,7 +548,7 @@ public final class Frame extends SessionEvaluation {
         && !isFirst) {
       long limitBytes = Math.max(MIN_OPERAND_LIMIT_BYTES, getScanShareBytes());
       if (operandBytes > limitBytes) {
-        throw MemoryRefusals.createLimitError(MemoryClass.SCANS, limitBytes);
+        throw MemoryRefusals.createLimitError(MemoryUse.SCANS, limitBytes);
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.MemoryRefusals;
+import io.kindb.runtime.MemoryAccount;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +13,12 @@ final class HeldBatches {
 
   private record Batch(@Nullable Operator scan, long sizeBytes) {}
 
-  private final StatementMemory memory;
+  private final MemoryAccount memory;
 
   /** The order of iteration has no effect. */
   private final IdentityHashMap<Object, Batch> batchesByHolder = new IdentityHashMap<>();
 
-  HeldBatches(StatementMemory memory) {
+  HeldBatches(MemoryAccount memory) {
     this.memory = memory;
   }
 
@@ -24,7 +26,7 @@ final class HeldBatches {
   void replaceBatch(Object holder, @Nullable Operator scan, long sizeBytes) {
     Batch previous = batchesByHolder.get(holder);
     long countedBytes = sizeBytes < MIN_COUNTED_BYTES ? 0 : sizeBytes;
-    memory.addBytes(countedBytes - (previous == null ? 0 : previous.sizeBytes));
+    MemoryRefusals.addOrRefuse(memory, countedBytes - (previous == null ? 0 : previous.sizeBytes));
     if (countedBytes == 0) {
       batchesByHolder.remove(holder);
     } else {
@@ -38,7 +40,7 @@ final class HeldBatches {
     for (Iterator<Batch> batches = batchesByHolder.values().iterator(); batches.hasNext(); ) {
       Batch batch = batches.next();
       if (scan == null || batch.scan == scan) {
-        memory.addBytes(-batch.sizeBytes);
+        MemoryRefusals.addOrRefuse(memory, -batch.sizeBytes);
         batches.remove();
       }
     }

@@ -2,6 +2,7 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.kvclient.lock.LockSettings;
+import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.ast.Statement;
 import java.util.List;
@@ -45,6 +46,9 @@ public interface SessionContext extends SessionInputs {
   SessionSequences getSequenceValues();
 
   SessionLocks getAdvisoryLocks();
+
+  /** Returns the parent of the memory accounts of all the session's statements. */
+  ConnectionAccount getAccount();
 
   LockSettings getLockSettings();
 

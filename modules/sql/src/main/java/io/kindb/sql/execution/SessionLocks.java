@@ -1,11 +1,15 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.advisory.AdvisoryKey;
 import io.kindb.kvclient.advisory.AdvisoryLocks;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.ConnectionAccount;
+import io.kindb.runtime.MemoryAccount;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.CommitGuard;
@@ -24,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionLocks implements CommitGuard {
   private static final int MAX_KEY_COUNT = 1_000;
+  private static final long HEAP_BYTES_PER_KEY = 256;
 
   private static final class HeldLock {
     final AdvisoryLocks.Lock lock;
@@ -39,12 +44,14 @@ public final class SessionLocks implements CommitGuard {
 
   private final Database database;
   private final int processId;
+  private final MemoryAccount memory;
   private final Map<AdvisoryKey, HeldLock> locksByKey = new LinkedHashMap<>();
 
   private Promise<Boolean> lastCall = Promise.of(false);
   private AdvisoryLocks.@Nullable Conflict awaitedConflict;
 
-  public SessionLocks(Database database, int processId) {
+  public SessionLocks(Database database, int processId, ConnectionAccount account) {
+    memory = account.openAccount(MemoryUse.SESSIONS);
     this.database = database;
     this.processId = processId;
   }
@@ -153,7 +160,8 @@ public final class SessionLocks implements CommitGuard {
                     forTransaction);
               }
               return acquisition;
-            });
+            })
+        .andFinally(this::updateMemory);
   }
 
   /** Ends one session-level acquisition, and returns false if there is none. */
@@ -178,6 +186,7 @@ public final class SessionLocks implements CommitGuard {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session can hold at most %d advisory locks".formatted(MAX_KEY_COUNT));
     }
+    MemoryRefusals.resizeOrRefuse(memory, (locksByKey.size() + 1) * HEAP_BYTES_PER_KEY);
     return database.tryAdvisoryLock(key, processId);
   }
 
@@ -207,5 +216,10 @@ public final class SessionLocks implements CommitGuard {
         held.lock.release();
       }
     }
+    updateMemory();
+  }
+
+  private void updateMemory() {
+    memory.forceResize(locksByKey.size() * HEAP_BYTES_PER_KEY);
   }
 }

@@ -1,9 +1,11 @@
 package io.kindb.sql.execution;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryAccount;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.expression.CandidateCache;
@@ -29,9 +31,9 @@ public final class StatementExecution {
   private @Nullable Catalog fixedCatalog;
   private @Nullable Boolean readsOwnSequenceValues;
   private @Nullable IdentityHashMap<Object, Promise<?>> sharedResults;
-  private @Nullable StatementMemory sortMemory;
-  private @Nullable StatementMemory scanMemory;
-  private @Nullable StatementMemory catalogRowMemory;
+  private @Nullable MemoryAccount sortMemory;
+  private @Nullable MemoryAccount scanMemory;
+  private @Nullable MemoryAccount catalogRowMemory;
   private @Nullable CandidateCache candidateCache;
   private Promise<Unit> lastLongCall = Promise.done();
   private @Nullable OperatorProfile profile;
@@ -114,8 +116,8 @@ public final class StatementExecution {
   }
 
   public long getReservedBytes() {
-    return (sortMemory == null ? 0 : sortMemory.getReservedBytes())
-        + (scanMemory == null ? 0 : scanMemory.getReservedBytes());
+    return (sortMemory == null ? 0 : sortMemory.getSizeBytes())
+        + (scanMemory == null ? 0 : scanMemory.getSizeBytes());
   }
 
   /** Releases all memory. Work that is still in progress fails at its next step. */
@@ -255,39 +257,38 @@ public final class StatementExecution {
   void reserveMemory(long byteCount) {
     checkRunning();
     if (sortMemory == null) {
-      sortMemory = new StatementMemory(services.loop().getMemoryBudget(), MemoryClass.SORTS);
+      sortMemory = openAccount(MemoryUse.SORTS);
     }
-    sortMemory.addBytes(byteCount);
+    MemoryRefusals.addOrRefuse(sortMemory, byteCount);
   }
 
   void releaseMemory(long byteCount) {
     if (sortMemory != null) {
-      sortMemory.addBytes(-byteCount);
+      sortMemory.forceResize(sortMemory.getSizeBytes() - byteCount);
     }
   }
 
   /** Is separate from {@link #getScanMemory}, so optional rows do not count against its limit. */
-  StatementMemory getCatalogRowMemory() {
+  MemoryAccount getCatalogRowMemory() {
     if (catalogRowMemory == null) {
       checkRunning();
-      catalogRowMemory =
-          new StatementMemory(services.loop().getMemoryBudget(), MemoryClass.CATALOG_ROWS);
+      catalogRowMemory = openAccount(MemoryUse.CATALOG_ROWS);
     }
     return catalogRowMemory;
   }
 
-  StatementMemory getScanMemory() {
+  MemoryAccount getScanMemory() {
     if (scanMemory == null) {
       checkRunning();
       // A dump cannot repeat a statement, since a failure ends its snapshot.
       boolean isDump = "on".equals(inputs.findSetting("retain_catalog"));
-      scanMemory =
-          new StatementMemory(
-              services.loop().getMemoryBudget(),
-              MemoryClass.SCANS,
-              isDump ? MemoryClass.DUMPS : null);
+      scanMemory = openAccount(isDump ? MemoryUse.DUMPS : MemoryUse.SCANS);
     }
     return scanMemory;
+  }
+
+  private MemoryAccount openAccount(MemoryUse use) {
+    return invocation.session().getAccount().openAccount(use);
   }
 
   void checkRunning() {

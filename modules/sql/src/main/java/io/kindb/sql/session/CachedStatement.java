@@ -36,6 +36,7 @@ final class CachedStatement {
   private final Planner planner;
   private final Statement statement;
   private final StatementCache.Key text;
+  private final OperationMemory.TreeSize treeSize;
   private final Consumer<Plan> planListener;
   private @Nullable CachedPlan defaultPlan;
 
@@ -46,11 +47,20 @@ final class CachedStatement {
 
   /** {@code planListener} receives each new plan once it is stored. */
   CachedStatement(
-      Planner planner, Statement statement, StatementCache.Key text, Consumer<Plan> planListener) {
+      Planner planner,
+      Statement statement,
+      StatementCache.Key text,
+      OperationMemory.TreeSize treeSize,
+      Consumer<Plan> planListener) {
+    this.treeSize = treeSize;
     this.planner = planner;
     this.statement = statement;
     this.text = text;
     this.planListener = planListener;
+  }
+
+  OperationMemory.TreeSize getTreeSize() {
+    return treeSize;
   }
 
   Statement getStatement() {

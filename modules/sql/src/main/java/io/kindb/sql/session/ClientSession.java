@@ -1,8 +1,12 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.ConnectionAccount;
+import io.kindb.runtime.ConnectionRegistry;
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.activity.SessionStatus;
@@ -32,8 +36,8 @@ final class ClientSession implements Session {
   private @Nullable CancelKey cancelKey;
 
   /**
-   * The tree of the last Parse, which may be too large to cache. That message's reservation covers
-   * it until the next Execute, Sync, Flush or Query, or an error.
+   * The tree of the last Parse, which may be too large to cache. It is retained and counted until
+   * the next Execute, Sync, Flush or Query, or an error.
    */
   private @Nullable ParsedStatement lastParsed;
 
@@ -58,7 +62,7 @@ final class ClientSession implements Session {
         new SimpleQueryRun(engine, state, dispatcher, timer, interruption, this::renewInterruption);
     objects.removeStatement("");
     objects.closePortal("");
-    lastParsed = null;
+    releaseLastParsed();
     return runAfterBoundQueries(
         null,
         interruption,
@@ -75,6 +79,7 @@ final class ClientSession implements Session {
 
   @Override
   public Promise<Unit> prepare(String statementName, String sql, int[] parameterTypeOids) {
+    releaseLastParsed();
     var interruption = new Interruption();
     return runOperation(
         interruption,
@@ -101,7 +106,9 @@ final class ClientSession implements Session {
                     }
                     CachedStatement source = statements.isEmpty() ? null : statements.getFirst();
                     lastParsed =
-                        source == null ? null : new ParsedStatement(statementName, text, source);
+                        source == null
+                            ? null
+                            : new ParsedStatement(statementName, text, reserveTree(source));
                     return engine.prepareStatement(
                         named,
                         text,
@@ -121,15 +128,31 @@ final class ClientSession implements Session {
 
   /** Runs {@code action} on the syntax tree of {@code statement}, which must not be empty. */
   private <T> Promise<T> loadSource(
-      PreparedStatement statement,
-      Interruption interruption,
-      Function<CachedStatement, Promise<T>> action) {
-    return lastParsed != null && lastParsed.text.equals(statement.getDefinition().text())
-        ? engine
+      PreparedStatement statement, Function<CachedStatement, Promise<T>> action) {
+    StatementCache.Key text = statement.getDefinition().text();
+    CachedStatement source =
+        lastParsed != null && lastParsed.text.equals(text)
+            ? lastParsed.source
+            : engine.getCache().findPrepared(text);
+    return source != null
+        ? action.apply(reserveTree(source))
+        : engine
             .getCache()
-            .runParsed(
-                lastParsed.text, lastParsed.source, state.mayWaitForMemory(), interruption, action)
-        : engine.getCache().loadPrepared(statement, interruption, action);
+            .loadStatements(text, /* reused= */ true)
+            .then(statements -> action.apply(reserveTree(statements.getFirst())));
+  }
+
+  private CachedStatement reserveTree(CachedStatement source) {
+    state.getOperationMemory().reserveTree(source);
+    return source;
+  }
+
+  /** A running operation may still use the tree, and releases its memory when it ends. */
+  private void releaseLastParsed() {
+    lastParsed = null;
+    if (runningInterruption == null) {
+      state.getOperationMemory().releaseTrees();
+    }
   }
 
   @Override
@@ -177,7 +200,7 @@ final class ClientSession implements Session {
                         rows ->
                             Promise.of(
                                 statement.getPlan(source, state.getNameScope(), rows::getSchema)));
-    return runOperation(interruption, () -> loadSource(statement, interruption, confirmation))
+    return runOperation(interruption, () -> loadSource(statement, confirmation))
         .map(_ -> Unit.VALUE);
   }
 
@@ -187,16 +210,6 @@ final class ClientSession implements Session {
       String statementName,
       @Nullable Object[] parameters,
       short[] resultFormats) {
-    bind(portalName, statementName, parameters, resultFormats, /* coveredBytes= */ 0);
-  }
-
-  @Override
-  public void bind(
-      String portalName,
-      String statementName,
-      @Nullable Object[] parameters,
-      short[] resultFormats,
-      long coveredBytes) {
     abortOnFailure(
         () -> {
           PreparedStatement statement = getStatement(statementName);
@@ -208,18 +221,12 @@ final class ClientSession implements Session {
           portal.setSavepointNumber(block.getLastSavepointNumber());
           objects.addPortal(portalName, portal);
           if (portalName.isEmpty()) {
-            state.getResultMemory().reserveForUnnamedPortal(coveredBytes);
+            state.getResultMemory().reserveForUnnamedPortal();
           } else {
             state.getResultMemory().reserveForNextResult();
           }
           return Unit.VALUE;
         });
-  }
-
-  @Override
-  public boolean isReadOnlyQuery(String statementName) {
-    return abortOnFailure(
-        () -> objects.getStatement(statementName).getKind() == PreparedStatement.Kind.PURE_QUERY);
   }
 
   @Override
@@ -240,7 +247,6 @@ final class ClientSession implements Session {
               PreparedStatement statement = objects.getStatement(statementName);
               return loadSource(
                   statement,
-                  interruption,
                   source -> insertGroup.executeAll(statement, source, parameterRows, interruption));
             });
   }
@@ -295,22 +301,17 @@ final class ClientSession implements Session {
       block.beginImplicit();
     }
     Promise<Boolean> sent = portal.sendRows(rowLimit, () -> startPortal(portal));
-    lastParsed = null;
+    releaseLastParsed();
     // A FETCH moves its cursor by its whole count, also if the Execute takes fewer rows.
     return statement.fetchedCursorName() == null
         ? sent
-        : sent.then(
-            rowsRemain ->
-                portal
-                    .bufferUnsentRows(engine.getServices().loop().getMemoryBudget())
-                    .map(_ -> rowsRemain));
+        : sent.then(rowsRemain -> portal.bufferUnsentRows(state.getAccount()).map(_ -> rowsRemain));
   }
 
   private Promise<ResultSender> startPortal(Portal portal) {
     portal.setSavepointNumber(block.getLastSavepointNumber());
     return loadSource(
         portal.getStatement(),
-        portal.getInterruption(),
         source -> {
           portal.setSource(source);
           return dispatcher.startStatement(source.getStatement(), portal, portal.getInterruption());
@@ -322,7 +323,7 @@ final class ClientSession implements Session {
     if (block.getStatus() != TransactionStatus.IDLE) {
       return flush();
     }
-    lastParsed = null;
+    releaseLastParsed();
     objects.allowUnnamedStatementEviction();
     var interruption = new Interruption();
     return block.isAutocommit()
@@ -332,12 +333,7 @@ final class ClientSession implements Session {
 
   @Override
   public Promise<Unit> flush() {
-    return startBoundQueries(null)
-        .andFinally(
-            () -> {
-              lastParsed = null;
-              state.getResultMemory().countCoveredBytes();
-            });
+    return startBoundQueries(null).andFinally(this::releaseLastParsed);
   }
 
   private <T> Promise<T> runAfterBoundQueries(
@@ -378,6 +374,7 @@ final class ClientSession implements Session {
   /** Runs {@code operation} under the statement timeout, and aborts the transaction if it fails. */
   private <T> Promise<T> runOperation(Interruption interruption, Supplier<Promise<T>> operation) {
     runningInterruption = interruption;
+    state.getOperationMemory().setRunning(true);
     state.startStatement(engine.getServices().wallClockMicros().getAsLong());
     timer.restartTimeout(interruption);
     Promise<T> result = Promise.start(operation);
@@ -414,6 +411,10 @@ final class ClientSession implements Session {
   private void finishOperation(Interruption interruption, @Nullable RuntimeException failure) {
     timer.cancelTimeout();
     runningInterruption = null;
+    state.getOperationMemory().setRunning(false);
+    if (lastParsed == null) {
+      state.getOperationMemory().releaseTrees();
+    }
     state
         .getActivity()
         .finishOperation(failure, state.getSettings().getCurrent().getSlowStatementMillis());
@@ -461,7 +462,7 @@ final class ClientSession implements Session {
     objects.recordUnnamedStatementUse();
     objects.closePortalsStartedAfter(block.getInnermostSavepointNumber());
     state.getCursors().closeDeclaredAfter(block.getInnermostSavepointNumber());
-    lastParsed = null;
+    releaseLastParsed();
     state.getResultMemory().updateSize(0);
     block.abort();
   }
@@ -479,6 +480,11 @@ final class ClientSession implements Session {
   @Override
   public ConnectionSettings getConnectionSettings() {
     return state.getSettings().getCurrent().getConnectionSettings();
+  }
+
+  @Override
+  public ConnectionAccount getAccount() {
+    return state.getAccount();
   }
 
   @Override
@@ -518,12 +524,33 @@ final class ClientSession implements Session {
 
   /** Implements {@code pg_terminate_backend}. */
   void terminate() {
-    state
-        .getClient()
-        .disconnect(
-            new SqlException(
-                SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
-    close();
+    terminate(
+        new SqlException(
+            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+  }
+
+  private void terminate(SqlException reason) {
+    if (!state.isClosed()) {
+      state.getClient().disconnect(reason);
+      close();
+    }
+  }
+
+  /** Takes the base reservation of the connection, or closes the session and throws 53300. */
+  ClientSession reserveBaseMemory() {
+    EventLoop loop = engine.getServices().loop();
+    ConnectionRegistry connections = loop.getMemoryBudget().getConnections();
+    if (!connections.tryAddConnection(
+        state.getAccount(),
+        () -> loop.execute(() -> terminate(MemoryRefusals.createHeapError())))) {
+      close();
+      throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already")
+          .withField(
+              SqlException.Field.DETAIL,
+              "This node has memory for %d connections."
+                  .formatted(connections.getMaxConnectionCount()));
+    }
+    return this;
   }
 
   @Override
@@ -541,6 +568,8 @@ final class ClientSession implements Session {
       objects.removeStatement("");
       state.getMemory().close();
       state.getResultMemory().close();
+      releaseLastParsed();
+      state.getAccount().close();
     }
   }
 }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.SessionStatement;
@@ -25,7 +25,7 @@ final class Cursor {
   private final Interruption interruption;
   private final ArrayDeque<@Nullable Object[]> bufferedRows = new ArrayDeque<>();
   private final HoldableRows source;
-  private final MemoryBudget budget;
+  private final ConnectionAccount account;
   private final long plannedBytes;
 
   /** The number of rows that have been fetched or skipped. */
@@ -36,12 +36,12 @@ final class Cursor {
       Statement.DeclareCursor declaration,
       StatementResult result,
       Interruption interruption,
-      MemoryBudget budget) {
+      ConnectionAccount account) {
     this.declaration = declaration;
     this.interruption = interruption;
     columns = requireNonNull(result.columns());
     source = new HoldableRows(result.rows());
-    this.budget = budget;
+    this.account = account;
     plannedBytes = StatementCache.estimatePlannedBytes(declaration.sql());
   }
 
@@ -87,7 +87,7 @@ final class Cursor {
   }
 
   Promise<Unit> holdRows(Interruption caller) {
-    return interruption.cancelWith(caller, source.holdRows(budget));
+    return interruption.cancelWith(caller, source.holdRows(account));
   }
 
   void close() {

@@ -2,9 +2,9 @@ package io.kindb.sql.session;
 
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.MemoryRefusals;
-import io.kindb.runtime.MemoryBudget;
-import io.kindb.runtime.MemoryClass;
-import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.ConnectionAccount;
+import io.kindb.runtime.MemoryAccount;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.RowSource;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class HoldableRows implements RowSource {
   private final RowSource source;
   private final ArrayDeque<List<@Nullable Object[]>> heldBatches = new ArrayDeque<>(0);
-  private @Nullable MemoryReservation heldMemory;
+  private @Nullable MemoryAccount heldMemory;
   private @Nullable PackedRows packedRows;
   private long heldBytes;
   private long lastBatchBytes;
@@ -55,11 +55,11 @@ final class HoldableRows implements RowSource {
    * Reads the remaining rows, so that they no longer need their transaction or catalog. If their
    * memory is refused, all rows stay readable.
    */
-  Promise<Unit> holdRows(MemoryBudget budget) {
+  Promise<Unit> holdRows(ConnectionAccount account) {
     if (heldMemory == null) {
-      heldMemory = budget.createReservation(MemoryClass.HELD_RESULTS);
+      heldMemory = account.openAccount(MemoryUse.HELD_RESULTS);
     }
-    MemoryReservation memory = heldMemory;
+    MemoryAccount memory = heldMemory;
     return Promise.repeatWhile(
         () -> {
           MemoryRefusals.resizeOrRefuse(memory, heldBytes);
@@ -90,8 +90,7 @@ final class HoldableRows implements RowSource {
   /** Returns the size of the rows that neither a running statement nor this object has reserved. */
   long measureUnreservedBytes() {
     return (source instanceof PlanRun run ? run.getFinishedBytes() : 0)
-        + (packedRows == null ? 0 : packedRows.getHeapBytes())
-        + (heldMemory == null ? 0 : Math.max(0, heldBytes - heldMemory.getSizeBytes()));
+        + (packedRows == null ? 0 : packedRows.getHeapBytes());
   }
 
   void close() {

@@ -1,7 +1,7 @@
 package io.kindb.sql.session;
 
 import io.kindb.runtime.MemoryBudget;
-import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryUse;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
@@ -11,6 +11,9 @@ import java.util.SequencedSet;
  * short.
  */
 final class IdleStatements {
+  /** A statement up to this size is never evicted. */
+  static final int MIN_EVICTED_BYTES = 128 << 10;
+
   private final MemoryBudget budget;
 
   /** In the order in which the sessions became idle. */
@@ -30,13 +33,13 @@ final class IdleStatements {
   }
 
   /**
-   * Evicts the oldest statements while the node's sessions reserve more than a quarter of their
-   * share. The newest is the likeliest to be bound again, and is evicted only above half.
+   * Evicts the oldest statements while the node's statements take more than a sixteenth of its
+   * budget. The newest is the likeliest to be bound again, and is evicted only above an eighth.
    */
   void evictStatements() {
     while (!holders.isEmpty()
-        && budget.getUsage(MemoryClass.SESSIONS).reservedBytes()
-            > budget.getShareBytes(MemoryClass.SESSIONS) / (holders.size() > 1 ? 4 : 2)) {
+        && budget.getUsage(MemoryUse.SYNTAX_TREES).reservedBytes()
+            > budget.getCapacityBytes() / (holders.size() > 1 ? 16 : 8)) {
       holders.removeFirst().removeStatement("");
     }
   }

@@ -3,9 +3,8 @@ package io.kindb.sql.session;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.sql.ast.Statement;
 import io.kindb.sql.parser.SqlParser;
-import java.util.List;
+import io.kindb.sql.parser.SqlParser.ParsedQuery;
 
 /**
  * Parses the queries that are too long to cache on a worker thread, because that can take seconds.
@@ -28,11 +27,10 @@ final class LargeQueryParser {
             memoryBytes / MEMORY_BYTES_PER_TOKEN, MIN_TOKEN_LIMIT, SqlParser.MAX_QUERY_TOKEN_COUNT);
   }
 
-  Promise<List<Statement>> parseStatements(String sql) {
-    Promise<List<Statement>> statements =
-        lastParse.then(
-            _ -> loop.executeBlocking(() -> SqlParser.parseStatements(sql, maxTokenCount)));
-    lastParse = statements.handle(_ -> Promise.done(), _ -> Promise.done());
-    return statements;
+  Promise<ParsedQuery> parseQuery(String sql) {
+    Promise<ParsedQuery> query =
+        lastParse.then(_ -> loop.executeBlocking(() -> SqlParser.parseQuery(sql, maxTokenCount)));
+    lastParse = query.handle(_ -> Promise.done(), _ -> Promise.done());
+    return query;
   }
 }

@@ -2,8 +2,7 @@ package io.kindb.sql.session;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.runtime.MemoryBudget;
-import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.Batches;
@@ -88,7 +87,7 @@ final class NamedObjects {
     PreparedStatement statement = statements.get("");
     if (statement != null
         && isUnnamedStatementUsed
-        && statement.estimateBytes() > MemoryReservation.UNRESERVED_BYTES) {
+        && statement.estimateBytes() > IdleStatements.MIN_EVICTED_BYTES) {
       idleStatements.addHolder(this);
     }
   }
@@ -143,9 +142,9 @@ final class NamedObjects {
     }
   }
 
-  Promise<Unit> holdPortals(MemoryBudget budget, Interruption caller) {
+  Promise<Unit> holdPortals(ConnectionAccount account, Interruption caller) {
     return Batches.forEachSerially(
-        List.copyOf(portals.values()), portal -> portal.holdRows(budget, caller));
+        List.copyOf(portals.values()), portal -> portal.holdRows(account, caller));
   }
 
   void closePortals() {

@@ -4,7 +4,7 @@ import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
-import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.Operator;
@@ -234,13 +234,13 @@ final class Portal implements PlanRun.PlanResolver {
    * caller} is cancelled, a failure stays in the portal until its next Execute, which may never
    * come.
    */
-  Promise<Unit> holdRows(MemoryBudget budget, Interruption caller) {
+  Promise<Unit> holdRows(ConnectionAccount account, Interruption caller) {
     if (unsentRows == null || locksOnDemand) {
       return Promise.done();
     }
     requestedRowCount = Operator.NO_LIMIT;
     return interruption
-        .cancelWith(caller, unsentRows.holdRows(budget))
+        .cancelWith(caller, unsentRows.holdRows(account))
         .recover(
             failure -> {
               close();
@@ -251,8 +251,8 @@ final class Portal implements PlanRun.PlanResolver {
   }
 
   /** Reads the unsent rows into memory, as part of the running Execute. */
-  Promise<Unit> bufferUnsentRows(MemoryBudget budget) {
-    return unsentRows == null ? Promise.done() : unsentRows.holdRows(budget);
+  Promise<Unit> bufferUnsentRows(ConnectionAccount account) {
+    return unsentRows == null ? Promise.done() : unsentRows.holdRows(account);
   }
 
   private void releaseRows() {

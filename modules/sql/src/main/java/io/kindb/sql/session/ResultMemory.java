@@ -1,9 +1,9 @@
 package io.kindb.sql.session;
 
 import io.kindb.catalog.MemoryRefusals;
-import io.kindb.runtime.MemoryBudget;
-import io.kindb.runtime.MemoryClass;
-import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.ConnectionAccount;
+import io.kindb.runtime.MemoryAccount;
+import io.kindb.runtime.MemoryUse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -14,14 +14,11 @@ import java.util.function.LongSupplier;
  * so no holder has to release anything.
  */
 final class ResultMemory {
-  private final MemoryReservation reservation;
+  private final MemoryAccount account;
   private final List<LongSupplier> holders = new ArrayList<>();
 
-  /** Whether the reservation omits parameters that the reservation of their message covers. */
-  private boolean omitsCoveredBytes;
-
-  ResultMemory(MemoryBudget budget) {
-    reservation = budget.createReservation(MemoryClass.SCANS);
+  ResultMemory(ConnectionAccount connection) {
+    account = connection.openAccount(MemoryUse.PORTALS);
   }
 
   void addHolder(LongSupplier retainedBytes) {
@@ -33,42 +30,40 @@ final class ResultMemory {
    * more statement, which cannot be refused once it has finished.
    */
   void reserveForNextResult() {
-    long byteCount = measureBytes();
-    MemoryRefusals.resizeOrRefuse(
-        reservation,
-        byteCount + (byteCount > MemoryReservation.UNRESERVED_BYTES ? PlanRun.BUFFER_BYTES : 0));
+    long retainedBytes = measureBytes();
+    long byteCount =
+        retainedBytes + (retainedBytes > PlanRun.BUFFER_BYTES / 2 ? PlanRun.BUFFER_BYTES : 0);
+    long limitBytes = account.getConnection().getBudget().getLimitBytes(MemoryUse.SCANS);
+    if (byteCount > limitBytes) {
+      throw MemoryRefusals.createLimitError(MemoryUse.PORTALS, limitBytes);
+    }
+    MemoryRefusals.resizeOrRefuse(account, byteCount);
   }
 
   /**
-   * Throws unless the unnamed portal is granted, less the {@code coveredBytes} that its message has
-   * reserved. One message of any permitted size fits.
+   * Throws unless the unnamed portal is granted. Only the limit of its connection applies to it.
    */
-  void reserveForUnnamedPortal(long coveredBytes) {
-    MemoryRefusals.resizeOrRefuse(
-        reservation, Math.clamp(measureBytes() - coveredBytes, 0, reservation.getLimitBytes()));
-    omitsCoveredBytes = coveredBytes > 0;
-  }
-
-  /** Counts the whole unnamed portal, which outlasts the reservation of its message. */
-  void countCoveredBytes() {
-    if (omitsCoveredBytes) {
-      omitsCoveredBytes = false;
-      reservation.forceResize(Math.min(measureBytes(), reservation.getLimitBytes()));
+  void reserveForUnnamedPortal() {
+    long byteCount = measureBytes();
+    if (byteCount - account.getSizeBytes() <= MemoryAccount.GUARANTEED_BYTES) {
+      // It may be that of a COMMIT.
+      account.forceResize(byteCount);
+    } else {
+      MemoryRefusals.resizeOrRefuse(account, byteCount);
     }
   }
 
   /** Counts what the holders retain, and until the next call {@code unsentBytes} of rows. */
   void updateSize(long unsentBytes) {
-    omitsCoveredBytes = false;
-    reservation.forceResize(measureBytes() + unsentBytes);
+    account.forceResize(measureBytes() + unsentBytes);
   }
 
   long getReservedBytes() {
-    return reservation.getSizeBytes();
+    return account.getSizeBytes();
   }
 
   void close() {
-    reservation.close();
+    account.close();
   }
 
   private long measureBytes() {

@@ -3,7 +3,7 @@ package io.kindb.sql.session;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryBudget;
-import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.sql.text.Utf8;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -31,7 +31,7 @@ final class ResultRowLimit {
     }
     long limitBytes =
         Math.clamp(
-            budget.getShareBytes(MemoryClass.CLIENT_OUTPUT) / 2, MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
+            budget.getLimitBytes(MemoryUse.CLIENT_OUTPUT) / 2, MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
     for (@Nullable Object[] row : rows) {
       if (estimateTextBytes(Arrays.copyOf(row, columnCount)) > limitBytes) {
         throw new SqlException(

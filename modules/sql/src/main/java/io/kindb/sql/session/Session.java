@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.type.OutputStyle;
@@ -51,22 +52,6 @@ public interface Session {
       @Nullable Object[] parameters,
       short[] resultFormats);
 
-  /**
-   * Creates a portal for a caller that reserves {@code coveredBytes} of the parameters' memory
-   * until the next Execute, Sync, Flush or Query has ended.
-   */
-  default void bind(
-      String portalName,
-      String statementName,
-      @Nullable Object[] parameters,
-      short[] resultFormats,
-      long coveredBytes) {
-    bind(portalName, statementName, parameters, resultFormats);
-  }
-
-  /** Returns whether the prepared statement is a query without effects. */
-  boolean isReadOnlyQuery(String statementName);
-
   /** Returns whether {@link #executeAhead} may apply to the prepared statement. */
   boolean isInsert(String statementName);
 
@@ -110,6 +95,9 @@ public interface Session {
 
   /** Returns the node's memory that uncommitted writes and paused statements have reserved. */
   long getReservedBytes();
+
+  /** Returns the account in which the caller counts its buffers for this session. */
+  ConnectionAccount getAccount();
 
   /** Returns the key with which {@link SessionFactory#cancelStatement} finds this session. */
   CancelKey createCancelKey(int secret);

@@ -67,8 +67,7 @@ final class SessionCursors {
         .cancelWith(caller, run.start())
         .then(
             result -> {
-              var cursor =
-                  new Cursor(declaration, result, interruption, services.loop().getMemoryBudget());
+              var cursor = new Cursor(declaration, result, interruption, state.getAccount());
               entriesByName.put(declaration.name(), new Entry(cursor, savepointNumber));
               return savepointNumber == COMMITTED && run.hasSideEffects()
                   ? holdOrClose(cursor, caller)

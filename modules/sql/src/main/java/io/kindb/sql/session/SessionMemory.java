@@ -1,70 +1,58 @@
 package io.kindb.sql.session;
 
 import io.kindb.catalog.MemoryRefusals;
-import io.kindb.runtime.MemoryBudget;
-import io.kindb.runtime.MemoryClass;
-import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.ConnectionAccount;
+import io.kindb.runtime.MemoryAccount;
+import io.kindb.runtime.MemoryUse;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The memory of one session's prepared statements, settings and savepoints. */
 final class SessionMemory {
   /** What a session holds apart from its named statements. */
   enum Part {
-    UNNAMED_STATEMENT,
-    SETTINGS,
-    SAVEPOINTS
+    UNNAMED_STATEMENT(MemoryUse.SYNTAX_TREES),
+    SETTINGS(MemoryUse.SESSIONS),
+    SAVEPOINTS(MemoryUse.SESSIONS);
+
+    private final MemoryUse use;
+
+    Part(MemoryUse use) {
+      this.use = use;
+    }
   }
 
-  /** Lets a session continue to work while its named statements fill all that it is granted. */
-  private static final long UNCOUNTED_PART_BYTES = 32 << 10;
+  private final MemoryAccount namedStatements;
+  private final List<MemoryAccount> accountsByPart;
 
-  private final MemoryReservation reservation;
-  private final long[] bytesByPart = new long[Part.values().length];
-  private long partBytes;
-  private long statementBytes;
-
-  SessionMemory(MemoryBudget budget) {
-    reservation = budget.createReservation(MemoryClass.SESSIONS);
+  SessionMemory(ConnectionAccount connection) {
+    namedStatements = connection.openAccount(MemoryUse.SESSIONS);
+    accountsByPart =
+        Stream.of(Part.values()).map(part -> connection.openAccount(part.use)).toList();
   }
 
   /** Sets the size of {@code part}. Throws if an increase is refused. */
   void resizePart(Part part, long byteCount) {
-    long extraBytes = byteCount - bytesByPart[part.ordinal()];
-    long totalBytes = computeTotalBytes(partBytes + extraBytes);
-    if (extraBytes > 0 && partBytes + extraBytes > UNCOUNTED_PART_BYTES) {
-      // One message of any permitted size fits.
-      MemoryRefusals.resizeOrRefuse(
-          reservation,
-          part == Part.UNNAMED_STATEMENT
-              ? Math.min(totalBytes, reservation.getLimitBytes())
-              : totalBytes);
-    }
-    forcePart(part, byteCount);
+    MemoryRefusals.resizeOrRefuse(accountsByPart.get(part.ordinal()), byteCount);
   }
 
   /** Sets the size of {@code part}, for a change that cannot be refused. */
   void forcePart(Part part, long byteCount) {
-    partBytes += byteCount - bytesByPart[part.ordinal()];
-    bytesByPart[part.ordinal()] = byteCount;
-    reservation.forceResize(computeTotalBytes(partBytes));
+    accountsByPart.get(part.ordinal()).forceResize(byteCount);
   }
 
   /** Counts a new named statement, or throws. */
   void reserveStatementBytes(long extraBytes) {
-    MemoryRefusals.resizeOrRefuse(reservation, computeTotalBytes(partBytes) + extraBytes);
-    statementBytes += extraBytes;
+    MemoryRefusals.addOrRefuse(namedStatements, extraBytes);
   }
 
   /** Counts a statement that is in memory already or, with a negative size, ends counting it. */
   void forceStatementBytes(long extraBytes) {
-    statementBytes += extraBytes;
-    reservation.forceResize(computeTotalBytes(partBytes));
+    namedStatements.forceResize(namedStatements.getSizeBytes() + extraBytes);
   }
 
   void close() {
-    reservation.close();
-  }
-
-  private long computeTotalBytes(long newPartBytes) {
-    return statementBytes + Math.max(0, newPartBytes - UNCOUNTED_PART_BYTES);
+    namedStatements.close();
+    accountsByPart.forEach(MemoryAccount::close);
   }
 }

@@ -7,7 +7,7 @@ import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.lock.LockSettings;
-import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.activity.SessionActivity;
 import io.kindb.sql.activity.SessionStatus;
@@ -33,7 +33,9 @@ final class SessionState implements SessionContext {
   private final SessionRole role;
   private final int processId;
   private final SessionDirectory directory;
+  private final ConnectionAccount account;
   private final SessionMemory memory;
+  private final OperationMemory operationMemory;
   private final ResultMemory resultMemory;
   private final SessionSettings settings;
   private final SessionBlock block;
@@ -70,9 +72,10 @@ final class SessionState implements SessionContext {
     role = new SessionRole(schemas, roleId);
     userName = startupParameters.getOrDefault("user", "kindb");
     Database database = engine.getServices().database();
-    MemoryBudget budget = engine.getServices().loop().getMemoryBudget();
-    memory = new SessionMemory(budget);
-    resultMemory = new ResultMemory(budget);
+    account = engine.getServices().loop().createConnectionAccount();
+    memory = new SessionMemory(account);
+    operationMemory = new OperationMemory(account);
+    resultMemory = new ResultMemory(account);
     resultMemory.addHolder(cursors::measureRetainedBytes);
     Settings initial =
         SessionSettings.parseStartupParameters(
@@ -84,7 +87,7 @@ final class SessionState implements SessionContext {
       checkOwnRole(setting.getSqlName(), initial.getValue(setting));
     }
     settings = new SessionSettings(initial, this::reportParameter, memory);
-    advisoryLocks = new SessionLocks(database, processId);
+    advisoryLocks = new SessionLocks(database, processId, account);
     block = new SessionBlock(database, settings, memory, advisoryLocks);
   }
 
@@ -98,6 +101,15 @@ final class SessionState implements SessionContext {
 
   SessionSettings getSettings() {
     return settings;
+  }
+
+  @Override
+  public ConnectionAccount getAccount() {
+    return account;
+  }
+
+  OperationMemory getOperationMemory() {
+    return operationMemory;
   }
 
   SessionMemory getMemory() {
@@ -130,7 +142,10 @@ final class SessionState implements SessionContext {
   }
 
   long getReservedBytes() {
-    return block.getReservedBytes() + pausedStatementBytes + resultMemory.getReservedBytes();
+    return block.getReservedBytes()
+        + pausedStatementBytes
+        + resultMemory.getReservedBytes()
+        + operationMemory.getTreeBytes();
   }
 
   /** Counts the memory of a statement that waits for the client, until {@code resumption}. */
@@ -204,7 +219,8 @@ final class SessionState implements SessionContext {
         advisoryLocks,
         getTimeZone(),
         cancellation,
-        notice -> sendNotice(SessionClient.Severity.NOTICE, notice));
+        notice -> sendNotice(SessionClient.Severity.NOTICE, notice),
+        account);
   }
 
   void sendNotice(SessionClient.Severity severity, SqlException notice) {
@@ -384,16 +400,6 @@ final class SessionState implements SessionContext {
   @Override
   public SessionLocks getAdvisoryLocks() {
     return advisoryLocks;
-  }
-
-  /**
-   * Returns whether a statement may wait without a timeout for memory whose holders wait for locks.
-   * The session must hold no lock, and have no {@code lock_timeout}.
-   */
-  boolean mayWaitForMemory() {
-    return !block.hasTransaction()
-        && advisoryLocks.isEmpty()
-        && settings.getCurrent().getLockTimeoutMillis() == 0;
   }
 
   @Override

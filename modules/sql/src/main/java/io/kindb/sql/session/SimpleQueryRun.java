@@ -40,12 +40,14 @@ final class SimpleQueryRun {
     StatementTemplate template = StatementTemplate.extractTemplate(sql);
     CachedStatement shared = template == null ? null : engine.getCache().findTemplate(template);
     if (template != null && shared != null) {
+      state.getOperationMemory().reserveTree(shared);
       var resolver = new TemplateResolver(sql, template, shared, engine.getCache(), state);
       return executeSimple(shared.getStatement(), resolver, true);
     }
     return engine
         .getCache()
-        .runQuery(sql, state.mayWaitForMemory(), interruption, this::executeSerially);
+        .loadStatements(StatementCache.Key.ofQuery(sql), /* reused= */ false)
+        .then(this::executeSerially);
   }
 
   private Promise<Unit> executeSerially(List<CachedStatement> statements) {
@@ -70,6 +72,7 @@ final class SimpleQueryRun {
             timer.restartTimeout(interruption);
           }
           CachedStatement cached = remaining.next();
+          state.getOperationMemory().reserveTree(cached);
           PlanRun.PlanResolver resolver =
               (scope, schema) ->
                   new PlanRun.ResolvedPlan(cached.getPlan(scope, schema), NO_PARAMETERS);

@@ -138,8 +138,9 @@ public final class SqlEngine implements SessionFactory {
     return directory.addSession(
         processId ->
             new ClientSession(
-                this,
-                new SessionState(this, processId, roleId, database, startupParameters, client)));
+                    this,
+                    new SessionState(this, processId, roleId, database, startupParameters, client))
+                .reserveBaseMemory());
   }
 
   /** Returns whether {@code authenticated} still exists, with the same secret and with LOGIN. */

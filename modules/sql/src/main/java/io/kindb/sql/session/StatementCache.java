@@ -1,16 +1,15 @@
 package io.kindb.sql.session;
 
-import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryBudget;
-import io.kindb.runtime.MemoryClass;
-import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.parser.SqlParser.ParsedQuery;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.plan.Planner;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -18,8 +17,6 @@ import java.util.AbstractList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,17 +34,6 @@ final class StatementCache {
 
   private static final int ENTRY_OVERHEAD_BYTES = 512;
   private static final int TREE_BYTES_PER_WORD = 48;
-
-  /** The measured heap of a running statement is 145 to 260 bytes for each of its constants. */
-  private static final int RUNNING_BYTES_PER_WORD = 240;
-
-  /**
-   * So many statements always fit the share. The reservations of their messages bound larger ones.
-   */
-  private static final int MIN_RUNNING_TREE_COUNT = 48;
-
-  /** The holders of the memory may wait for a row lock of the waiting session. */
-  private static final long MEMORY_TIMEOUT_MILLIS = 10_000;
 
   /** A text. {@code parameterTypeOids} is null for a simple query, which cannot have parameters. */
   record Key(String sql, @Nullable List<Integer> parameterTypeOids, boolean isTemplate) {
@@ -77,11 +63,9 @@ final class StatementCache {
     }
   }
 
-  private final EventLoop loop;
   private final Planner planner;
   private final LargeQueryParser largeQueryParser;
   private final SchemaRegistry schemas;
-  private final MemoryBudget budget;
   private final long capacityBytes;
   private final SequencedMap<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
   private long usedBytes;
@@ -90,12 +74,11 @@ final class StatementCache {
   private @Nullable Schema otherSchema;
 
   StatementCache(EventLoop loop, int loopCount, Planner planner, SchemaRegistry schemas) {
-    this.loop = loop;
     this.planner = planner;
     this.schemas = schemas;
-    budget = loop.getMemoryBudget();
+    MemoryBudget budget = loop.getMemoryBudget();
     largeQueryParser =
-        new LargeQueryParser(loop, budget.getShareBytes(MemoryClass.SORTS) / loopCount);
+        new LargeQueryParser(loop, budget.getLimitBytes(MemoryUse.SORTS) / loopCount);
     capacityBytes =
         Math.clamp(budget.getCacheBytes() / loopCount, MIN_CAPACITY_BYTES, MAX_CAPACITY_BYTES);
     schemas.addInstallListener(() -> loop.execute(() -> removeOutdatedPlans(null)));
@@ -115,97 +98,18 @@ final class StatementCache {
       return Promise.of(getStatements(key));
     }
     return largeQueryParser
-        .parseStatements(key.sql)
-        .map(trees -> reused && trees.size() == 1 ? addEntry(key, trees) : createView(key, trees));
+        .parseQuery(key.sql)
+        .map(
+            query ->
+                reused && query.statements().size() == 1
+                    ? addEntry(key, query)
+                    : createView(key, query));
   }
 
-  /**
-   * Runs {@code action} on the tree of {@code statement}. A large one that was evicted is reserved
-   * meanwhile, and waits for its memory.
-   */
-  <T> Promise<T> loadPrepared(
-      PreparedStatement statement,
-      Interruption interruption,
-      Function<CachedStatement, Promise<T>> action) {
-    Key key = statement.getDefinition().text();
-    Entry entry = entries.get(key);
-    if (entry != null) {
-      return action.apply(entry.statements.getFirst());
-    }
-    MemoryReservation memory = budget.createReservation(MemoryClass.CLIENT_INPUT);
-    long deadlineMillis = loop.getMonotonicMillis() + MEMORY_TIMEOUT_MILLIS;
-    return memory.runWithSize(
-        loop,
-        Math.min(estimatePlannedBytes(key.sql), memory.getLimitBytes()),
-        () -> {
-          interruption.getCancellation().throwIfCancelled();
-          if (loop.getMonotonicMillis() > deadlineMillis) {
-            throw MemoryRefusals.createRefusal(MemoryClass.CLIENT_INPUT);
-          }
-        },
-        () ->
-            loadStatements(key, /* reused= */ true)
-                .then(statements -> action.apply(statements.getFirst())));
-  }
-
-  /**
-   * Runs {@code action} on the statements of the simple query {@code sql}. An uncached tree is
-   * reserved meanwhile.
-   *
-   * @param mayWait whether it waits for that memory, and otherwise exceeds the share
-   */
-  <T> Promise<T> runQuery(
-      String sql,
-      boolean mayWait,
-      Interruption interruption,
-      Function<List<CachedStatement>, Promise<T>> action) {
-    Supplier<Promise<T>> work =
-        () -> loadStatements(Key.ofQuery(sql), /* reused= */ false).then(action);
-    return sql.length() <= MAX_SQL_LENGTH
-        ? work.get()
-        : runWithTreeMemory(sql, mayWait, interruption, work, work);
-  }
-
-  /**
-   * As {@link #runQuery}, for the {@code source} that a Parse of {@code key} has just yielded. A
-   * wait does not retain it, so the text is then parsed again.
-   */
-  <T> Promise<T> runParsed(
-      Key key,
-      CachedStatement source,
-      boolean mayWait,
-      Interruption interruption,
-      Function<CachedStatement, Promise<T>> action) {
-    if (key.sql.length() <= MAX_SQL_LENGTH || entries.containsKey(key)) {
-      return action.apply(source);
-    }
-    return runWithTreeMemory(
-        key.sql,
-        mayWait,
-        interruption,
-        () -> action.apply(source),
-        () ->
-            loadStatements(key, /* reused= */ false)
-                .then(statements -> action.apply(statements.getFirst())));
-  }
-
-  /** Runs {@code work}, or {@code delayedWork} after a wait, with the memory for {@code sql}. */
-  private <T> Promise<T> runWithTreeMemory(
-      String sql,
-      boolean mayWait,
-      Interruption interruption,
-      Supplier<Promise<T>> work,
-      Supplier<Promise<T>> delayedWork) {
-    MemoryReservation memory = budget.createReservation(MemoryClass.SYNTAX_TREES);
-    long wordBytes = RUNNING_BYTES_PER_WORD * countWords(sql);
-    long byteCount =
-        Math.min(2L * sql.length() + wordBytes, memory.getLimitBytes() / MIN_RUNNING_TREE_COUNT);
-    if (mayWait && !memory.tryResize(byteCount)) {
-      return memory.runWithSize(
-          loop, byteCount, interruption.getCancellation()::throwIfCancelled, delayedWork);
-    }
-    memory.forceResize(byteCount);
-    return Promise.start(work).andFinally(memory::close);
+  /** Returns the tree of a prepared statement's {@code text}, or null if it has been evicted. */
+  @Nullable CachedStatement findPrepared(Key text) {
+    Entry entry = entries.get(text);
+    return entry == null ? null : entry.statements.getFirst();
   }
 
   /** Returns the statement of {@code template}, or null if the template does not parse. */
@@ -215,7 +119,7 @@ final class StatementCache {
     try {
       statements = getStatements(key);
     } catch (SqlException _) {
-      statements = addEntry(key, List.of());
+      statements = addEntry(key, new ParsedQuery(List.of(), 0));
     }
     return statements.isEmpty() ? null : statements.getFirst();
   }
@@ -245,14 +149,18 @@ final class StatementCache {
 
   private List<CachedStatement> getStatements(Key key) {
     Entry entry = entries.get(key);
-    return entry != null ? entry.statements : addEntry(key, SqlParser.parseStatements(key.sql));
+    return entry != null
+        ? entry.statements
+        : addEntry(key, SqlParser.parseQuery(key.sql, SqlParser.MAX_QUERY_TOKEN_COUNT));
   }
 
-  private List<CachedStatement> createView(Key key, List<Statement> trees) {
+  private List<CachedStatement> createView(Key key, ParsedQuery query) {
+    List<Statement> trees = query.statements();
+    var size = new OperationMemory.TreeSize(key.sql, query.nodeCount());
     return new AbstractList<>() {
       @Override
       public CachedStatement get(int index) {
-        return new CachedStatement(planner, trees.get(index), key, _ -> {});
+        return new CachedStatement(planner, trees.get(index), key, size, _ -> {});
       }
 
       @Override
@@ -262,13 +170,15 @@ final class StatementCache {
     };
   }
 
-  private List<CachedStatement> addEntry(Key key, List<Statement> trees) {
+  private List<CachedStatement> addEntry(Key key, ParsedQuery query) {
+    var size = new OperationMemory.TreeSize(key.sql, query.nodeCount());
     var entry = new Entry(estimateTreeBytes(key.sql));
     entry.statements =
-        trees.stream()
+        query.statements().stream()
             .map(
                 tree ->
-                    new CachedStatement(planner, tree, key, plan -> recordPlan(key, entry, plan)))
+                    new CachedStatement(
+                        planner, tree, key, size, plan -> recordPlan(key, entry, plan)))
             .toList();
     if (2 * entry.treeBytes < capacityBytes && entries.putIfAbsent(key, entry) == null) {
       updateSize(key, entry);

@@ -3,7 +3,7 @@ package io.kindb.sql.session;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.BlockRequiredException;
-import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlCommand;
@@ -83,11 +83,11 @@ final class StatementDispatcher {
   }
 
   private Promise<Unit> holdOpenResults(Interruption interruption) {
-    MemoryBudget budget = engine.getServices().loop().getMemoryBudget();
+    ConnectionAccount account = state.getAccount();
     return state
         .getCursors()
         .holdAll(interruption)
-        .then(_ -> objects.holdPortals(budget, interruption));
+        .then(_ -> objects.holdPortals(account, interruption));
   }
 
   /** DDL in a block waits for nothing, and takes time in proportion to the catalog. */

@@ -5,9 +5,12 @@ import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.MemoryAccount;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.function.LongSupplier;
@@ -49,6 +52,11 @@ public final class TransactionSize {
 
   private final EventLoop loop;
   private final LongSupplier minBudgetBytes;
+  private @Nullable ConnectionAccount account;
+
+  /** Counts the writes while they are too small for {@link #reservation}. */
+  private @Nullable MemoryAccount smallWrites;
+
   private @Nullable MemoryReservation reservation;
   private long heapBytes;
   private long lockCount;
@@ -59,6 +67,10 @@ public final class TransactionSize {
   TransactionSize(EventLoop loop, LongSupplier minBudgetBytes) {
     this.minBudgetBytes = minBudgetBytes;
     this.loop = loop;
+  }
+
+  void setAccount(@Nullable ConnectionAccount account) {
+    this.account = account;
   }
 
   /** Throws SQLSTATE 54000 if {@code rowCount} exceeds the limit. */
@@ -102,6 +114,16 @@ public final class TransactionSize {
       MemoryRefusals.resizeOrRefuse(
           getReservation(), Math.clamp(getReservation().getLimitBytes(), requiredBytes, heapBytes));
     }
+    resizeSmallWrites(released || getReservedBytes() > 0 ? 0 : heapBytes);
+  }
+
+  private void resizeSmallWrites(long byteCount) {
+    if (smallWrites == null && account != null && byteCount > MemoryAccount.GUARANTEED_BYTES) {
+      smallWrites = account.openAccount(MemoryUse.SMALL_WRITES);
+    }
+    if (smallWrites != null) {
+      MemoryRefusals.resizeOrRefuse(smallWrites, byteCount);
+    }
   }
 
   /** Raises the reservation to the size for {@code count} locks on ancestors, or throws 40001. */
@@ -117,7 +139,7 @@ public final class TransactionSize {
   private void checkSmallestNode(long requiredBytes) {
     long limitBytes = MemoryClass.WRITE_BUFFERS.computeShareBytes(minBudgetBytes.getAsLong());
     if (requiredBytes > limitBytes) {
-      throw MemoryRefusals.createLimitError(MemoryClass.WRITE_BUFFERS, limitBytes)
+      throw MemoryRefusals.createWriteLimitError(limitBytes)
           .withField(SqlException.Field.DETAIL, "The node with the least memory sets this limit.");
     }
   }
@@ -140,7 +162,7 @@ public final class TransactionSize {
             () -> {
               cancellationCheck.run();
               if (loop.getMonotonicMillis() > deadlineMillis) {
-                throw MemoryRefusals.createRefusal(MemoryClass.WRITE_BUFFERS);
+                throw MemoryRefusals.createWriteRefusal();
               }
             });
   }
@@ -157,6 +179,7 @@ public final class TransactionSize {
   /** A statement that is still unwinding reserves nothing afterwards. */
   void release() {
     released = true;
+    resizeSmallWrites(0);
     if (reservation != null) {
       reservation.close();
     }
@@ -164,7 +187,9 @@ public final class TransactionSize {
 
   private MemoryReservation getReservation() {
     if (reservation == null) {
-      reservation = loop.getMemoryBudget().createReservation(MemoryClass.WRITE_BUFFERS);
+      reservation =
+          (account != null ? account : loop.createConnectionAccount())
+              .createReservation(MemoryClass.WRITE_BUFFERS);
     }
     return reservation;
   }

@@ -14,6 +14,7 @@ import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.Slices;
 import io.kindb.kvclient.read.KeyRange;
+import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -248,6 +249,11 @@ public final class WriteBuffer {
 
   public long getReservedBytes() {
     return transactionSize.getReservedBytes();
+  }
+
+  /** Sets the connection that the writes count for, or null. It must precede the first write. */
+  public void setAccount(@Nullable ConnectionAccount account) {
+    transactionSize.setAccount(account);
   }
 
   public @Nullable RowChange findChange(byte[] key) {

@@ -86,7 +86,8 @@ final class StoredColumnFill implements ColumnFill {
             CommitGuard.NONE,
             state.getTimeZone(),
             cancellation,
-            _ -> {});
+            _ -> {},
+            null);
   }
 
   /** A statement that writes while it reads needs a snapshot that cannot restart. */

@@ -141,6 +141,7 @@ final class TransactionState {
   void beginAttempt(StatementSettings settings, boolean isLocking, boolean isRestartable) {
     lockSettings = settings.lockSettings();
     timeZone = settings.timeZone();
+    buffer.setAccount(settings.account());
     locking = isLocking;
     restartable = isRestartable;
   }
