@@ -113,7 +113,7 @@ class AdminPortTest {
         .orElse(Double.NaN);
   }
 
-  private static HttpResponse<String> fetchPath(NodeAddress address, String path, String password)
+  static HttpResponse<String> fetchPath(NodeAddress address, String path, String password)
       throws IOException, InterruptedException {
     HttpRequest.Builder request = HttpRequest.newBuilder(createUri(address, path));
     if (!password.isEmpty()) {

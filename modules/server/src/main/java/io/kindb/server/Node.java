@@ -3,6 +3,7 @@ package io.kindb.server;
 import io.kindb.cascade.CascadeDriver;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
+import io.kindb.control.node.DecommissionProgress;
 import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.recovery.ParticipantRecovery;
@@ -120,6 +121,10 @@ public final class Node implements AutoCloseable {
 
   public Promise<Exit> getExit() {
     return exit;
+  }
+
+  public DecommissionProgress getDecommission() {
+    return control.getDecommission();
   }
 
   public SessionFactory getSessionFactory(EventLoop loop) {

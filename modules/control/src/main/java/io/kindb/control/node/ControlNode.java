@@ -151,6 +151,10 @@ public final class ControlNode {
     return removal;
   }
 
+  public DecommissionProgress getDecommission() {
+    return watcher.getDecommission();
+  }
+
   /** A decommission does not end while the thread-safe {@code check} reports a pinned snapshot. */
   public void setPinCheck(BooleanSupplier check) {
     watcher.setPinCheck(check);

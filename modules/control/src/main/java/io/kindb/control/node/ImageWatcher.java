@@ -25,6 +25,7 @@ final class ImageWatcher {
   private final ImageStore store;
   private final MetadataClient client;
   private final Promise<Unit> firstUpdate = new Promise<>();
+  private final DecommissionProgress decommission = new DecommissionProgress();
   private volatile long freshUntilMillis = Long.MIN_VALUE;
   private boolean connected;
   private BooleanSupplier pinCheck = () -> false;
@@ -37,6 +38,10 @@ final class ImageWatcher {
 
   void setPinCheck(BooleanSupplier check) {
     pinCheck = check;
+  }
+
+  DecommissionProgress getDecommission() {
+    return decommission;
   }
 
   /** Starts watching. The result completes when the leader has first answered. */
@@ -87,6 +92,6 @@ final class ImageWatcher {
     Member self = topology.findMemberByStoreId(identity.storeId());
     return topology.clusterVersion() >= 4
         && self != null
-        && (!topology.isDrained(self.nodeId()) || pinCheck.getAsBoolean());
+        && !decommission.updateProgress(topology, self, pinCheck);
   }
 }

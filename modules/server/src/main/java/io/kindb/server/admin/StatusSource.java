@@ -41,6 +41,7 @@ public final class StatusSource {
   private final NodeRuntime runtime;
   private final StatusCollector collector;
   private final BooleanSupplier readiness;
+  private final BooleanSupplier decommissionCheck;
   private final IntSupplier connectionCounter;
   private final CachedQuery<ClusterState> clusterState;
   private final CachedQuery<List<RunningCascade>> cascades;
@@ -52,10 +53,12 @@ public final class StatusSource {
       NodeRuntime runtime,
       StatusCollector collector,
       BooleanSupplier readiness,
+      BooleanSupplier decommissionCheck,
       IntSupplier connectionCounter) {
     this.runtime = runtime;
     this.collector = collector;
     this.readiness = readiness;
+    this.decommissionCheck = decommissionCheck;
     this.connectionCounter = connectionCounter;
     clusterState = new CachedQuery<>(collector::collectClusterState);
     cascades = new CachedQuery<>(collector::listCascades);
@@ -93,9 +96,10 @@ public final class StatusSource {
     return readiness.getAsBoolean();
   }
 
-  /** Returns whether the node accepts SQL, and has contact with a leader. */
+  /** Returns whether the node accepts SQL, stays in the cluster, and has contact with a leader. */
   boolean canServe() {
     return isReady()
+        && !decommissionCheck.getAsBoolean()
         && !awaitResult(
                 LoopFutures.startOperation(runtime.getEventLoop(0), collector::checkIsolation),
                 System.nanoTime())

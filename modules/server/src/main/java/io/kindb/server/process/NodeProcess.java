@@ -124,9 +124,12 @@ public final class NodeProcess {
     try (var server = new Server(options, directory, this::haltOnFatalError)) {
       server.start();
       CompletableFuture<Node.Exit> exit = server.getExit();
-      CompletableFuture.anyOf(exit, shutdownRequest).join();
+      CompletableFuture.anyOf(exit, shutdownRequest, server.getDrainRequest()).join();
       if (!exit.isDone()) {
         server.drain();
+        CompletableFuture.anyOf(exit, shutdownRequest).join();
+      }
+      if (!exit.isDone()) {
         return true;
       }
       return switch (exit.join()) {

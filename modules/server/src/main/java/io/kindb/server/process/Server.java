@@ -2,6 +2,7 @@ package io.kindb.server.process;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.control.node.DecommissionProgress;
 import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.pgwire.PgServer;
 import io.kindb.pgwire.PgServerOptions;
@@ -37,6 +38,9 @@ final class Server implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
   private static final long DRAIN_TIMEOUT_MILLIS = 5_000;
 
+  /** The least time for which /ready fails before a decommission drains the clients. */
+  private static final long DECOMMISSION_DRAIN_DELAY_MILLIS = 10_000;
+
   private final ServerOptions options;
   private final DataDirectory directory;
   private final Storage storage;
@@ -44,10 +48,13 @@ final class Server implements AutoCloseable {
   private final Node node;
   private final ConnectionLimits connectionLimits = ConnectionLimits.readProcessLimits();
   private final CompletableFuture<Node.Exit> exit = new CompletableFuture<>();
+  private final CompletableFuture<Unit> drainRequest = new CompletableFuture<>();
   private @Nullable PgServer sqlServer;
   private @Nullable AdminServer adminServer;
   private volatile boolean acceptingSessions;
+  private volatile boolean decommissioning;
   private volatile boolean draining;
+  private volatile boolean drained;
 
   /** Opens the store. Nothing runs until {@link #start}. */
   Server(ServerOptions options, DataDirectory directory, Consumer<Throwable> fatalErrorHandler) {
@@ -89,6 +96,21 @@ final class Server implements AutoCloseable {
       throw exception;
     }
     node.getExit().onValue(exit::complete);
+    watchDecommission(node.getDecommission());
+  }
+
+  private void watchDecommission(DecommissionProgress decommission) {
+    decommission.setClientCheck(() -> !drained);
+    decommission
+        .getStart()
+        .then(
+            _ -> {
+              decommissioning = true;
+              LOGGER.info("this node is being decommissioned, so /ready answers 503");
+              return runtime.getEventLoop(0).sleep(DECOMMISSION_DRAIN_DELAY_MILLIS);
+            })
+        .then(_ -> decommission.getDataHandoff())
+        .onValue(drainRequest::complete);
   }
 
   /** Binds the ports, then starts to join the cluster. */
@@ -109,6 +131,11 @@ final class Server implements AutoCloseable {
     return exit;
   }
 
+  /** Completes when this node's decommission waits only for {@link #drain}. */
+  CompletableFuture<Unit> getDrainRequest() {
+    return drainRequest;
+  }
+
   /**
    * Lets running statements and transactions finish, hands over all leaderships, and then ends the
    * remaining sessions and frees their advisory locks.
@@ -123,6 +150,7 @@ final class Server implements AutoCloseable {
       sqlServer.close();
     }
     LoopFutures.startOperation(runtime.getEventLoop(0), node::awaitAdvisoryLockErasures).join();
+    drained = true;
   }
 
   @Override
@@ -172,6 +200,7 @@ final class Server implements AutoCloseable {
             runtime,
             node.createStatusCollector(),
             () -> acceptingSessions && !draining,
+            () -> decommissioning,
             clients::getConnectionCount);
     System.getProperties()
         .putIfAbsent(

@@ -1,0 +1,44 @@
+package io.kindb.control.node;
+
+import io.kindb.control.image.Member;
+import io.kindb.control.image.Topology;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * This node's own decommission. The node drains its clients while it is still a member, because the
+ * cluster frees the advisory locks of a removed node. The promises belong to loop 0.
+ */
+public final class DecommissionProgress {
+  private final Promise<Unit> start = new Promise<>();
+  private final Promise<Unit> dataHandoff = new Promise<>();
+  private BooleanSupplier clientCheck = () -> false;
+
+  /** Completes when the node learns that it is being decommissioned. */
+  public Promise<Unit> getStart() {
+    return start;
+  }
+
+  /** Completes when the node has no replica and no pinned snapshot left. */
+  public Promise<Unit> getDataHandoff() {
+    return dataHandoff;
+  }
+
+  /** The node is not removed while it is live and the thread-safe {@code check} returns true. */
+  public void setClientCheck(BooleanSupplier check) {
+    clientCheck = check;
+  }
+
+  /** Completes the steps that have been reached, and returns whether the node may be removed. */
+  boolean updateProgress(Topology topology, Member self, BooleanSupplier pinCheck) {
+    if (self.state() == Member.State.LEAVING) {
+      start.complete(Unit.VALUE);
+    }
+    if (!topology.isDrained(self.nodeId()) || pinCheck.getAsBoolean()) {
+      return false;
+    }
+    dataHandoff.complete(Unit.VALUE);
+    return !clientCheck.getAsBoolean();
+  }
+}
