@@ -1,5 +1,6 @@
 package io.kindb.cli;
 
+import io.kindb.server.process.NodeTls;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -7,7 +8,9 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Selects the address on which a node without {@code --listen} accepts connections. */
+/**
+ * Selects the defaults of {@code --listen} and {@code --tls}, which depend on a node's addresses.
+ */
 final class ListenAddresses {
   private static final Logger LOGGER = LoggerFactory.getLogger(ListenAddresses.class);
 
@@ -34,6 +37,20 @@ final class ListenAddresses {
         resolvedAddress.getHostAddress(),
         listensOnAll ? "the node listens on all addresses" : "no other machine can reach the node");
     return listensOnAll ? new InetSocketAddress(0).getAddress() : resolvedAddress;
+  }
+
+  /** The peers of a node that advertises loopback may listen only there, and have no TLS. */
+  static NodeTls.Mode selectDefaultTlsMode(
+      String advertisedHost,
+      InetAddress resolvedAddress,
+      InetAddress listenAddress,
+      boolean hasCertificate) {
+    if (listenAddress.isLoopbackAddress()) {
+      return hasCertificate ? NodeTls.Mode.MIXED : NodeTls.Mode.OFF;
+    }
+    return resolvedAddress.isLoopbackAddress() && isExplicitLoopback(advertisedHost)
+        ? NodeTls.Mode.MIXED
+        : NodeTls.Mode.ON;
   }
 
   private static boolean isExplicitLoopback(String host) {

@@ -6,12 +6,12 @@ import io.kindb.runtime.NodeAddress;
 import io.kindb.server.process.CpuAffinity;
 import io.kindb.server.process.Credentials;
 import io.kindb.server.process.NodeProcess;
+import io.kindb.server.process.NodeTls;
 import io.kindb.server.process.ResourceBudget;
 import io.kindb.server.process.ServerOptions;
 import io.kindb.server.process.ThreadPlacement;
 import io.kindb.server.process.TlsFiles;
 import io.kindb.server.process.UsageException;
-import io.netty.handler.ssl.JdkSslContext;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -91,9 +91,17 @@ final class NodeCommand extends Subcommand {
   @Nullable String cpuList;
 
   @Option(
+      names = "--tls",
+      paramLabel = "MODE",
+      description =
+          "'on' enables TLS on all three ports, 'mixed' also works with nodes that are 'off', and 'off' disables it. Default: on, unless the node advertises or listens on loopback.")
+  @Nullable String tlsModeName;
+
+  @Option(
       names = "--tls-cert-file",
       paramLabel = "FILE",
-      description = "PEM certificate chain that enables TLS on all three ports.")
+      description =
+          "PEM certificate chain, with which SQL clients beyond loopback must use TLS. Default: a generated one.")
   @Nullable Path certificateFile;
 
   @Option(
@@ -128,7 +136,7 @@ final class NodeCommand extends Subcommand {
             new ResourceBudget(memoryBytes, loopCount),
             selectThreadPlacement(),
             credentials,
-            createTlsContext()));
+            new NodeTls(selectTlsMode(advertisedAddress, listenAddress), findTlsFiles())));
   }
 
   private ThreadPlacement selectThreadPlacement() {
@@ -143,14 +151,26 @@ final class NodeCommand extends Subcommand {
         Stream.of(cpuList.split(",")).map(Integer::valueOf).toList(), loopCount);
   }
 
-  private @Nullable JdkSslContext createTlsContext() {
+  private NodeTls.Mode selectTlsMode(InetAddress advertisedAddress, InetAddress listenAddress) {
+    return switch (tlsModeName) {
+      case null ->
+          ListenAddresses.selectDefaultTlsMode(
+              advertisedHost, advertisedAddress, listenAddress, certificateFile != null);
+      case "on" -> NodeTls.Mode.ON;
+      case "mixed" -> NodeTls.Mode.MIXED;
+      case "off" -> NodeTls.Mode.OFF;
+      default -> throw new UsageException("--tls must be on, mixed or off, but is " + tlsModeName);
+    };
+  }
+
+  private @Nullable TlsFiles findTlsFiles() {
     if (certificateFile == null && keyFile == null) {
       return null;
     }
     if (certificateFile == null || keyFile == null) {
       throw new UsageException("--tls-cert-file and --tls-key-file must be given together");
     }
-    return new TlsFiles(certificateFile, keyFile).createContext();
+    return new TlsFiles(certificateFile, keyFile);
   }
 
   @SuppressWarnings("AddressSelection")

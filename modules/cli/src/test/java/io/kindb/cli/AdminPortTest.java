@@ -4,8 +4,11 @@ import static io.kindb.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kindb.cli.client.SqlConnections;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.testing.TestPorts;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -19,6 +22,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.jdbc.SslMode;
 
 /** The HTTP port of real nodes. */
 @Timeout(300)
@@ -101,6 +105,33 @@ class AdminPortTest {
     }
   }
 
+  @Test
+  void generatedCertificateProtectsThePasswordAndIsOfferedToSqlClients() throws Exception {
+    Map<String, String> environment = Map.of("KINDB_PASSWORD", "s3cret");
+    try (var node =
+        TestNode.start(directory, TestPorts.findFreePorts(), environment, List.of("--tls=on"))) {
+      node.waitForLog("listening on");
+      NodeAddress address = node.address();
+      TestCluster.runCommand("init", "--host", address, "--replicas=1", "--partitions=4");
+      waitUntil(() -> fetchPath(address, "/ready", "").statusCode() == 200);
+      assertThat(fetchPath(address, "/health", "").statusCode()).isEqualTo(200);
+      assertThat(fetchPath(address, "/metrics", "s3cret").statusCode()).isEqualTo(403);
+      assertThat(fetchPath(address, "/", "").headers().firstValue("WWW-Authenticate")).isEmpty();
+
+      Path certificate = directory.resolve("node" + address.port(), "tls/generated.crt");
+      var verifier =
+          (JdkSslContext) SslContextBuilder.forClient().trustManager(certificate.toFile()).build();
+      try (HttpClient client = HttpClient.newBuilder().sslContext(verifier.context()).build()) {
+        URI uri = createUri("https", address, "/metrics");
+        assertThat(fetchUri(client, uri, "").statusCode()).isEqualTo(401);
+        assertThat(fetchUri(client, uri, "s3cret").body()).contains("kindb_ready 1.0");
+      }
+      for (SslMode mode : List.of(SslMode.VERIFY_FULL, SslMode.DISABLE)) {
+        SqlConnections.connect(address, "kindb", "s3cret", mode, certificate).close();
+      }
+    }
+  }
+
   /** Returns NaN if the metric is absent. */
   private static double readMetric(NodeAddress address, String name)
       throws IOException, InterruptedException {
@@ -115,17 +146,23 @@ class AdminPortTest {
 
   static HttpResponse<String> fetchPath(NodeAddress address, String path, String password)
       throws IOException, InterruptedException {
-    HttpRequest.Builder request = HttpRequest.newBuilder(createUri(address, path));
+    try (var client = HttpClient.newHttpClient()) {
+      return fetchUri(client, createUri("http", address, path), password);
+    }
+  }
+
+  private static HttpResponse<String> fetchUri(HttpClient client, URI uri, String password)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request = HttpRequest.newBuilder(uri);
     if (!password.isEmpty()) {
       byte[] credentials = ("kindb:" + password).getBytes(StandardCharsets.UTF_8);
       request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
     }
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
-    }
+    return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }
 
-  private static URI createUri(NodeAddress address, String path) {
-    return URI.create("http://%s:%d%s".formatted(address.host(), address.getAdminPort(), path));
+  private static URI createUri(String scheme, NodeAddress address, String path) {
+    return URI.create(
+        "%s://%s:%d%s".formatted(scheme, address.host(), address.getAdminPort(), path));
   }
 }

@@ -2,6 +2,7 @@ package io.kindb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.server.process.NodeTls;
 import java.net.InetAddress;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,5 +28,28 @@ class ListenAddressesTest {
   void otherwiseListensOnResolvedAddress(String host, String address, boolean hasSecrets) {
     InetAddress resolved = InetAddress.ofLiteral(address);
     assertThat(ListenAddresses.selectDefault(host, resolved, hasSecrets)).isEqualTo(resolved);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10.0.0.1, 10.0.0.1, 10.0.0.1, false, ON",
+    "db1, 127.0.1.1, 0.0.0.0, false, ON",
+    "127.0.0.1, 127.0.0.1, 0.0.0.0, false, MIXED",
+    "127.0.0.1, 127.0.0.1, 127.0.0.1, true, MIXED",
+    "127.0.0.1, 127.0.0.1, 127.0.0.1, false, OFF"
+  })
+  void enablesTlsBeyondLoopback(
+      String host,
+      String resolvedAddress,
+      String listenAddress,
+      boolean hasCertificate,
+      NodeTls.Mode expectedMode) {
+    assertThat(
+            ListenAddresses.selectDefaultTlsMode(
+                host,
+                InetAddress.ofLiteral(resolvedAddress),
+                InetAddress.ofLiteral(listenAddress),
+                hasCertificate))
+        .isEqualTo(expectedMode);
   }
 }

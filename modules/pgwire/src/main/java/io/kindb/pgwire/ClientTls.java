@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ClientTls {
   /** What the connections of a server share. */
-  record Configuration(SslContext context, HandshakeExecutor executor) {}
+  record Configuration(SslContext context, HandshakeExecutor executor, boolean isRequired) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ClientTls.class);
   private static final String APPLICATION_PROTOCOL = "postgresql";
@@ -66,6 +67,17 @@ final class ClientTls {
   void start() {
     if (configuration != null) {
       channel.pipeline().addFirst(createHandler(configuration));
+    }
+  }
+
+  /** Throws if the client should have started TLS. */
+  void checkEncryption() {
+    boolean isLoopback =
+        channel.remoteAddress() instanceof InetSocketAddress address
+            && address.getAddress().isLoopbackAddress();
+    if (configuration != null && configuration.isRequired() && handler == null && !isLoopback) {
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS");
     }
   }
 

@@ -63,7 +63,9 @@ public final class PgServer implements AutoCloseable {
     var admission =
         new Admission(
             clusterPasswords == null ? null : clusterPasswords.createVerifier(),
-            tlsContext == null ? null : new ClientTls.Configuration(tlsContext, handshakeExecutor),
+            tlsContext == null
+                ? null
+                : new ClientTls.Configuration(tlsContext, handshakeExecutor, options.requiresTls()),
             new SessionSlots(options.maxConnections()),
             options.memoryBudget());
     var initializer =

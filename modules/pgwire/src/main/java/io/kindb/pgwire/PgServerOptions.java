@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param passwords each client must prove one of them with SCRAM-SHA-256. If absent, all clients
  *     are trusted, and the server listens only on loopback addresses
  * @param memoryBudget counts large messages and unsent results
- * @param tlsContext if present, clients that are not on a loopback address must use TLS
+ * @param tlsContext if present, clients are offered TLS
+ * @param requiresTls whether clients that are not on a loopback address must accept that offer
  */
 public record PgServerOptions(
     @Nullable Supplier<List<String>> passwords,
     int maxConnections,
     MemoryBudget memoryBudget,
-    @Nullable SslContext tlsContext) {}
+    @Nullable SslContext tlsContext,
+    boolean requiresTls) {}

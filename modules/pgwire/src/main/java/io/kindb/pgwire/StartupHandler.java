@@ -18,7 +18,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -198,13 +197,7 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
     if (replication != null && !replication.matches("(?i)f(alse)?|no?|off|0")) {
       throw SqlException.createUnsupported("a replication connection");
     }
-    boolean isLoopback =
-        channel.remoteAddress() instanceof InetSocketAddress address
-            && address.getAddress().isLoopbackAddress();
-    if (tls.canStart() && !isLoopback) {
-      throw new SqlException(
-          SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS");
-    }
+    tls.checkEncryption();
     // libpq acts on 57P03, by trying its next host, only before any authentication message.
     SessionFactory readyFactory = sessionFactory.get();
     Promise<Unit> prepared = readyFactory.prepareLogin(getUserName());

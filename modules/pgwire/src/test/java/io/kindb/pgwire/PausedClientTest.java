@@ -40,7 +40,7 @@ class PausedClientTest {
             _ ->
                 new ScriptedSessions(
                     session -> session.settings = new ConnectionSettings(0, 0, 60_000, 1, 1, 1)),
-            new PgServerOptions(null, 1, new MemoryBudget(64 << 20), null))) {
+            new PgServerOptions(null, 1, new MemoryBudget(64 << 20), null, false))) {
       int port = server.bind(InetAddress.ofLiteral("127.0.0.1"), 0).getPort();
       try (var socket = new Socket()) {
         socket.setReceiveBufferSize(4_096);

@@ -121,7 +121,8 @@ class PgServerTest {
                 password == null ? null : () -> List.of(password),
                 10,
                 new MemoryBudget(64 << 20),
-                null));
+                null,
+                false));
     port = server.bind(InetAddress.ofLiteral("127.0.0.1"), 0).getPort();
   }
 

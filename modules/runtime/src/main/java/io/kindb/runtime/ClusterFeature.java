@@ -9,6 +9,9 @@ public enum ClusterFeature {
   /** The status of a cluster includes the warnings about its placement. */
   PLACEMENT_WARNINGS(5),
 
+  /** Every node has TLS unless its operator disables it, so a node may refuse peers without it. */
+  REQUIRED_PEER_TLS(5),
+
   /** Every store has had a boot that created the marker of its WAL's end. */
   WAL_END_MARKER(4);
 

@@ -42,6 +42,9 @@ final class IncomingLink extends TcpLink {
     Hello hello;
     try {
       hello = handshake.verifyRequest(frame, PeerTls.exportChannelBinding(getChannel()));
+      if (transport.isTlsRequired() && PeerTls.isFromPlaintextNode(getChannel())) {
+        throw new Handshake.RefusedException(PeerTls.MODE_MISMATCH_MESSAGE);
+      }
     } catch (Handshake.RefusedException exception) {
       sendHandshakeFrame(Handshake.createRefusal(String.valueOf(exception.getMessage())));
       throw exception;

@@ -12,6 +12,7 @@ final class OutgoingLink extends TcpLink {
   private final ArrayDeque<byte[]> queuedFrames = new ArrayDeque<>();
   private long queuedBytes;
   private boolean challengeAnswered;
+  private boolean isEncrypted;
 
   OutgoingLink(TcpTransport transport, Hello hello, Connection connection) {
     super(transport);
@@ -20,12 +21,16 @@ final class OutgoingLink extends TcpLink {
   }
 
   @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
   public void sendFrame(byte[] frame, int length) {
-    if (isEstablished()) {
-      super.sendFrame(frame, length);
-    } else {
+    if (!isEstablished()) {
       queuedFrames.add(Arrays.copyOf(frame, length));
       queuedBytes += length;
+    } else if (isEncrypted || !transport.isTlsRequired()) {
+      super.sendFrame(frame, length);
+    } else {
+      // The link is older than the requirement.
+      getChannel().close();
     }
   }
 
@@ -40,8 +45,13 @@ final class OutgoingLink extends TcpLink {
   protected void handleHandshakeFrame(byte[] frame) {
     if (!challengeAnswered) {
       challengeAnswered = true;
-      if (handshake.readChallenge(frame)) {
-        transport.getTls().startAsConnector(getChannel(), this::sendRequest);
+      isEncrypted = handshake.readChallenge(frame);
+      if (isEncrypted) {
+        transport
+            .getTls()
+            .startAsConnector(getChannel(), transport.acceptsPlaintext(), this::sendRequest);
+      } else if (transport.isTlsRequired()) {
+        throw new Handshake.RefusedException(PeerTls.MODE_MISMATCH_MESSAGE);
       } else {
         sendRequest();
       }

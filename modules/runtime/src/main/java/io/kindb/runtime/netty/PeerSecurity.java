@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param clusterSecrets consulted for each connection. This node proves the first secret, and
  *     accepts any
  * @param tlsContext if present, every connection that this node accepts uses TLS
+ * @param requiresTls whether nodes without TLS are refused, once {@link
+ *     io.kindb.runtime.ClusterFeature#REQUIRED_PEER_TLS} is active
  */
-public record PeerSecurity(Supplier<List<String>> clusterSecrets, @Nullable SslContext tlsContext) {
+public record PeerSecurity(
+    Supplier<List<String>> clusterSecrets, @Nullable SslContext tlsContext, boolean requiresTls) {
   /** {@code clusterSecret} is empty if the cluster has none. */
   public static PeerSecurity createWithoutCertificate(String clusterSecret) {
-    return new PeerSecurity(() -> List.of(clusterSecret), null);
+    return new PeerSecurity(() -> List.of(clusterSecret), null, /* requiresTls= */ false);
   }
 }

@@ -16,6 +16,12 @@ import javax.net.ssl.SSLException;
  * different session with each end, so neither proof passes through it.
  */
 final class PeerTls implements AutoCloseable {
+  static final String MODE_MISMATCH_MESSAGE =
+      "one node has --tls on and the other --tls off; give all nodes the same mode, or use mixed while changing it";
+
+  /** The ALPN protocol of a node whose own peer port has no TLS. Release 0.3.0 ignores it. */
+  private static final String PLAINTEXT_NODE_PROTOCOL = "kindb-tls-off";
+
   private static final String BINDING_LABEL = "EXPORTER-Channel-Binding";
   private static final int BINDING_BYTES = 32;
 
@@ -50,13 +56,25 @@ final class PeerTls implements AutoCloseable {
   }
 
   void startAsAcceptor(Channel channel, SslContext context) {
-    channel.pipeline().addFirst(createHandler(channel, context));
+    OffloadingSslHandler handler = createHandler(channel, context);
+    handler.setApplicationProtocol(PLAINTEXT_NODE_PROTOCOL);
+    channel.pipeline().addFirst(handler);
+  }
+
+  /** Returns whether the node that opened {@code channel} accepts connections without TLS. */
+  static boolean isFromPlaintextNode(Channel channel) {
+    SslHandler handler = channel.pipeline().get(SslHandler.class);
+    return handler == null
+        || PLAINTEXT_NODE_PROTOCOL.equals(handler.engine().getApplicationProtocol());
   }
 
   /** Runs {@code onSuccess} when the session is ready. A failure closes the channel. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  void startAsConnector(Channel channel, Runnable onSuccess) {
-    SslHandler handler = createHandler(channel, Connector.CONTEXT);
+  void startAsConnector(Channel channel, boolean acceptsPlaintext, Runnable onSuccess) {
+    OffloadingSslHandler handler = createHandler(channel, Connector.CONTEXT);
+    if (acceptsPlaintext) {
+      handler.setApplicationProtocol(PLAINTEXT_NODE_PROTOCOL);
+    }
     handler
         .handshakeFuture()
         .addListener(

@@ -1,5 +1,6 @@
 package io.kindb.runtime.netty;
 
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.NodeAddress;
@@ -107,6 +108,16 @@ final class TcpTransport implements Transport {
 
   MemoryBudget getMemoryBudget() {
     return runtime.getMemoryBudget();
+  }
+
+  boolean isTlsRequired() {
+    return getSecurity().requiresTls()
+        && runtime.getClusterVersion().isActive(ClusterFeature.REQUIRED_PEER_TLS);
+  }
+
+  /** Returns whether this process accepts peers without TLS. A {@link PeerClient} has port 0. */
+  boolean acceptsPlaintext() {
+    return getSecurity().tlsContext() == null && options.advertisedAddress().port() != 0;
   }
 
   PeerTls getTls() {

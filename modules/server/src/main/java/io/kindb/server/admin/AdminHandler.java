@@ -1,27 +1,26 @@
 package io.kindb.server.admin;
 
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import io.kindb.catalog.Catalog;
 import io.kindb.server.ClusterState;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Answers the requests of the admin port. None of them changes anything. */
-final class AdminHandler implements HttpHandler {
-  private static final Logger LOGGER = LoggerFactory.getLogger(AdminHandler.class);
+final class AdminHandler {
   private static final Response NOT_READY =
       Response.createText(HTTP_UNAVAILABLE, "the node is starting, joining or stopping");
 
@@ -31,35 +30,35 @@ final class AdminHandler implements HttpHandler {
   }
 
   private final StatusSource source;
+  private final AccessPolicy accessPolicy;
   private @Nullable ConstraintGraph graph;
 
-  AdminHandler(StatusSource source) {
+  AdminHandler(StatusSource source, AccessPolicy accessPolicy) {
     this.source = source;
+    this.accessPolicy = accessPolicy;
   }
 
-  @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      String method = exchange.getRequestMethod();
-      boolean headersOnly = method.equals("HEAD");
-      Response response =
-          headersOnly || method.equals("GET")
-              ? createResponse(exchange.getRequestURI().getPath())
-              : Response.createText(HTTP_BAD_METHOD, "only GET and HEAD are supported");
-      Headers headers = exchange.getResponseHeaders();
-      headers.set("Allow", "GET, HEAD");
-      headers.set("Cache-Control", "no-store");
-      headers.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
-      headers.set("Content-Type", response.contentType());
-      headers.set("X-Content-Type-Options", "nosniff");
-      exchange.sendResponseHeaders(response.status(), headersOnly ? -1 : response.body().length);
-      if (!headersOnly) {
-        exchange.getResponseBody().write(response.body());
-      }
-    } catch (RuntimeException exception) {
-      // The HTTP server closes the connection, but logs the exception only at its trace level.
-      LOGGER.error("a request of the HTTP port failed", exception);
-      throw exception;
+  /** Blocks while it queries the node. */
+  Response handleRequest(HttpRequest request, boolean isEncrypted) throws IOException {
+    String path = parsePath(request);
+    if (path == null) {
+      return Response.createText(HTTP_BAD_REQUEST, "the request is malformed");
+    }
+    Response refusal =
+        accessPolicy.findRefusal(path, request.headers().get("Authorization", ""), isEncrypted);
+    if (refusal != null) {
+      return refusal;
+    }
+    return request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD)
+        ? createResponse(path)
+        : Response.createText(HTTP_BAD_METHOD, "only GET and HEAD are supported");
+  }
+
+  private static @Nullable String parsePath(HttpRequest request) {
+    try {
+      return request.decoderResult().isSuccess() ? new URI(request.uri()).getPath() : null;
+    } catch (URISyntaxException _) {
+      return null;
     }
   }
 

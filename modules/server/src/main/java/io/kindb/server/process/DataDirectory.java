@@ -47,6 +47,7 @@ final class DataDirectory implements AutoCloseable {
           FORMAT_FILE_NAME,
           FileSystemDisk.LOCK_FILE_NAME,
           FileSystemDisk.TEMPORARY_DIRECTORY_NAME,
+          GeneratedCertificate.DIRECTORY_NAME,
           "lost+found");
 
   private final Path root;

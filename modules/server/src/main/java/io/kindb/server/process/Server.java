@@ -22,6 +22,7 @@ import io.kindb.server.admin.StatusSource;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.storage.Storage;
 import io.kindb.storage.rocksdb.RocksStorage;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -43,6 +44,7 @@ final class Server implements AutoCloseable {
 
   private final ServerOptions options;
   private final DataDirectory directory;
+  private final @Nullable SslContext tlsContext;
   private final Storage storage;
   private final NettyRuntime runtime;
   private final Node node;
@@ -60,6 +62,8 @@ final class Server implements AutoCloseable {
   Server(ServerOptions options, DataDirectory directory, Consumer<Throwable> fatalErrorHandler) {
     this.options = options;
     this.directory = directory;
+    tlsContext =
+        options.tls().loadContext(options.dataDirectory(), options.advertisedAddress().host());
     ReplicationNode.checkStorage(
         directory.getDisk(), key -> RocksStorage.readValue(directory.getStoragePath(), key));
     ResourceBudget budget = options.budget();
@@ -68,7 +72,9 @@ final class Server implements AutoCloseable {
             options.advertisedAddress(),
             budget.loopCount(),
             new PeerSecurity(
-                options.credentials().clusterSecret()::getAcceptedValues, options.tlsContext()),
+                options.credentials().clusterSecret()::getAcceptedValues,
+                tlsContext,
+                options.tls().isRequiredOfPeers()),
             budget.getBufferHeapBytes(),
             budget.getSendBufferLimitBytes(),
             fatalErrorHandler);
@@ -172,7 +178,8 @@ final class Server implements AutoCloseable {
             getPasswords(),
             connectionLimits.getMaxSessionCount(),
             runtime.getMemoryBudget(),
-            options.tlsContext());
+            tlsContext,
+            options.tls().isRequiredOfClients());
     sqlServer =
         new PgServer(
             runtime.getEventLoopGroup(),
@@ -202,16 +209,12 @@ final class Server implements AutoCloseable {
             () -> acceptingSessions && !draining,
             () -> decommissioning,
             clients::getConnectionCount);
-    System.getProperties()
-        .putIfAbsent(
-            "jdk.httpserver.maxConnections",
-            Integer.toString(connectionLimits.getMaxHttpConnectionCount()));
     adminServer =
         new AdminServer(
             new InetSocketAddress(
                 options.listenAddress(), options.advertisedAddress().getAdminPort()),
             getPasswords(),
-            options.tlsContext(),
+            tlsContext,
             source);
   }
 

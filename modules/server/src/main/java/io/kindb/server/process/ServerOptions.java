@@ -2,10 +2,8 @@ package io.kindb.server.process;
 
 import io.kindb.control.ControlOptions;
 import io.kindb.runtime.NodeAddress;
-import io.netty.handler.ssl.JdkSslContext;
 import java.net.InetAddress;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 
 /** The configuration of a node process. */
 public record ServerOptions(
@@ -16,7 +14,7 @@ public record ServerOptions(
     ResourceBudget budget,
     ThreadPlacement threadPlacement,
     Credentials credentials,
-    @Nullable JdkSslContext tlsContext) {
+    NodeTls tls) {
   /** Throws a {@link UsageException} if the node would be exposed without secrets. */
   void checkExposure() {
     if (!listenAddress.isLoopbackAddress() && !credentials.isComplete()) {

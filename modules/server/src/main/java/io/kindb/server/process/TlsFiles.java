@@ -1,6 +1,6 @@
 package io.kindb.server.process;
 
-import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
@@ -13,19 +13,19 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.SignatureException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 
 /** PEM files with a node's certificate chain and its unencrypted PKCS#8 private key. */
 public record TlsFiles(Path certificateChain, Path privateKey) {
   /** Throws an {@link IllegalArgumentException} if the files are unusable. */
-  public JdkSslContext createContext() {
+  public SslContext createContext() {
     try {
-      var context =
-          (JdkSslContext)
-              SslContextBuilder.forServer(certificateChain.toFile(), privateKey.toFile())
-                  .sslProvider(SslProvider.JDK)
-                  .build();
+      SslContext context =
+          SslContextBuilder.forServer(certificateChain.toFile(), privateKey.toFile())
+              .sslProvider(SslProvider.JDK)
+              .build();
       checkKeyPair();
       return context;
     } catch (IOException | GeneralSecurityException | IllegalArgumentException exception) {
@@ -36,11 +36,15 @@ public record TlsFiles(Path certificateChain, Path privateKey) {
     }
   }
 
+  X509Certificate readCertificate() throws IOException, GeneralSecurityException {
+    var certificate = new ByteArrayInputStream(readPemBlock(certificateChain, "CERTIFICATE"));
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509").generateCertificate(certificate);
+  }
+
   /** A context accepts the key of another certificate, and then fails every handshake. */
   private void checkKeyPair() throws IOException, GeneralSecurityException {
-    var certificate = new ByteArrayInputStream(readPemBlock(certificateChain, "CERTIFICATE"));
-    PublicKey publicKey =
-        CertificateFactory.getInstance("X.509").generateCertificate(certificate).getPublicKey();
+    PublicKey publicKey = readCertificate().getPublicKey();
     var keySpec = new PKCS8EncodedKeySpec(readPemBlock(privateKey, "PRIVATE KEY"));
     Signature signature =
         Signature.getInstance(

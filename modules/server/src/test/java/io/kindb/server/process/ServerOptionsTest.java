@@ -41,6 +41,6 @@ class ServerOptionsTest {
         new ResourceBudget(ResourceBudget.MIN_MEMORY_BYTES, 1),
         ThreadPlacement.NONE,
         credentials,
-        null);
+        new NodeTls(NodeTls.Mode.OFF, null));
   }
 }
