@@ -47,7 +47,6 @@ public final class AdvisoryLocks {
   private static final Service<Holder, HolderStatus> HOLDER_SERVICE =
       new Service<>(39, RecordCodec.create(Holder.class), RecordCodec.create(HolderStatus.class));
   private static final long QUERY_TIMEOUT_MILLIS = 1_000;
-  private static final long ERASE_RETRY_DELAY_MILLIS = 1_000;
   private static final long ERASE_POLL_MILLIS = 10;
 
   /** The bits that all tokens of one run of a loop share. */
@@ -87,8 +86,7 @@ public final class AdvisoryLocks {
   /** The acquisitions that are held or in progress. */
   private final Map<Holder, Integer> processIdsByHolder = new HashMap<>();
 
-  /** The number of released holders whose erasure is in progress. */
-  private int pendingErasureCount;
+  private final ErasureQueue erasures;
 
   /** The latest token, or 0 before the first. */
   private long lastToken;
@@ -96,6 +94,7 @@ public final class AdvisoryLocks {
   /** Must be called on the gateway's loop when the node starts, to answer for its earlier runs. */
   public AdvisoryLocks(Gateway gateway) {
     this.gateway = gateway;
+    erasures = new ErasureQueue(gateway.loop(), this::eraseHolders);
     gateway.loop().getMessenger().serve(HOLDER_SERVICE, (_, holder) -> describeHolder(holder));
   }
 
@@ -120,7 +119,7 @@ public final class AdvisoryLocks {
               return Promise.of(acquisition);
             },
             failure -> {
-              releaseLock(holder);
+              releaseLock(holder, /* hasUnknownCommit= */ false);
               return Promise.failed(failure);
             });
   }
@@ -140,7 +139,7 @@ public final class AdvisoryLocks {
   }
 
   private boolean hasHolders() {
-    return !processIdsByHolder.isEmpty() || pendingErasureCount > 0;
+    return !processIdsByHolder.isEmpty() || !erasures.isEmpty();
   }
 
   private Promise<HolderStatus> describeHolder(Holder holder) {
@@ -186,13 +185,9 @@ public final class AdvisoryLocks {
     public void release() {
       if (hasUnknownCommit) {
         // As one of an earlier run, the stored holder makes its successor change the key stamp.
-        processIdsByHolder.remove(holder);
         lastToken = 0;
-        pendingErasureCount++;
-        eraseExpiredHolder(holder);
-      } else {
-        releaseLock(holder);
       }
+      releaseLock(holder, hasUnknownCommit);
     }
 
     @Override
@@ -281,7 +276,8 @@ public final class AdvisoryLocks {
             isActive ->
                 isActive
                     ? InternalRows.executeWithRetries(
-                            gateway, rows -> replaceHolder(rows, lock.holder, List.of(expired), 0))
+                            gateway,
+                            rows -> replaceHolders(rows, List.of(lock.holder), List.of(expired), 0))
                         .<Acquisition>map(_ -> createConflict(expired))
                     : Promise.<Acquisition>of(lock));
   }
@@ -332,45 +328,37 @@ public final class AdvisoryLocks {
   /**
    * Also erases the stored holder if it can, so that the key stays free if this node then fails.
    */
-  private void releaseLock(Holder holder) {
+  private void releaseLock(Holder holder, boolean hasUnknownCommit) {
     processIdsByHolder.remove(holder);
-    pendingErasureCount++;
-    InternalRows.executeWithRetries(gateway, rows -> replaceHolder(rows, holder, List.of(), 0))
-        .andFinally(() -> pendingErasureCount--);
+    erasures.addHolder(holder, hasUnknownCommit, gateway.getLatestSchema().getPartitionCount());
   }
 
   /**
-   * Erases the released {@code holder} as its successor would, so that the key stays free if this
-   * node then fails. Retries while a schema change may take effect, and after a failure.
+   * After an unknown commit, it erases {@code holders} as their successors would: with a new key
+   * stamp, and only once no schema change of this node can take effect.
    */
-  private void eraseExpiredHolder(Holder holder) {
-    mayChangeSchema(holder)
+  private Promise<Boolean> eraseHolders(List<Holder> holders, boolean hasUnknownCommit) {
+    int keyStampIncrement = hasUnknownCommit ? 1 : 0;
+    return (hasUnknownCommit ? mayChangeSchema(holders.getFirst()) : Promise.of(false))
         .then(
             isActive ->
                 isActive
                     ? Promise.of(false)
                     : InternalRows.executeWithRetries(
-                        gateway, rows -> replaceHolder(rows, holder, List.of(), 1)))
-        .onComplete(
-            (isErased, _) -> {
-              if (Boolean.TRUE.equals(isErased)) {
-                pendingErasureCount--;
-              } else {
-                gateway.loop().schedule(ERASE_RETRY_DELAY_MILLIS, () -> eraseExpiredHolder(holder));
-              }
-            });
+                        gateway,
+                        rows -> replaceHolders(rows, holders, List.of(), keyStampIncrement)));
   }
 
-  /** Yields false if the outcome is unknown. */
-  private static Promise<Boolean> replaceHolder(
-      InternalRows rows, Holder holder, List<Holder> replacements, int keyStampIncrement) {
-    byte[] rowKey = LockBucket.createRowKey(holder.key(), rows.getPartitionCount());
+  /** Yields false if the outcome is unknown. All of {@code replaced} belong to one bucket. */
+  private static Promise<Boolean> replaceHolders(
+      InternalRows rows, List<Holder> replaced, List<Holder> replacements, int keyStampIncrement) {
+    byte[] rowKey = LockBucket.createRowKey(replaced.getFirst().key(), rows.getPartitionCount());
     return rows.readRow(rowKey)
         .then(
             stored -> {
               var holders = new ArrayList<>(LockBucket.decode(stored.orElse(null)).holders());
               holders.addAll(replacements);
-              return holders.remove(holder)
+              return holders.removeAll(replaced)
                   ? rows.replaceRow(
                           rowKey,
                           stored.orElse(null),

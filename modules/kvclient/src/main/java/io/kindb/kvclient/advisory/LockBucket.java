@@ -25,8 +25,12 @@ record LockBucket(List<Holder> holders) {
   private static final int FORMAT = 1;
   private static final Codec<LockBucket> CODEC = RecordCodec.create(LockBucket.class);
 
+  static int computeIndex(AdvisoryKey key) {
+    return Math.floorMod(Long.hashCode(key.value()), BUCKET_COUNT);
+  }
+
   static byte[] createRowKey(AdvisoryKey key, int partitionCount) {
-    int bucketIndex = Math.floorMod(Long.hashCode(key.value()), BUCKET_COUNT);
+    int bucketIndex = computeIndex(key);
     return Keys.createRelationPrefix(
         1 + bucketIndex % partitionCount, FIRST_RELATION_ID + bucketIndex);
   }

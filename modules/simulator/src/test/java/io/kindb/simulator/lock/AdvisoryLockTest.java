@@ -11,7 +11,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
-import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -586,7 +585,6 @@ class AdvisoryLockTest {
   }
 
   @Test
-  @ExpectedFailure("each released key starts its erasure at once")
   void erasuresOfAClosedSessionHaveAConcurrencyLimit() {
     holder.query("SELECT pg_advisory_lock(g) FROM generate_series(1, 1000) g");
     var commits = new ArrayList<Object>();
@@ -608,7 +606,6 @@ class AdvisoryLockTest {
   }
 
   @Test
-  @ExpectedFailure("a failed erasure is not repeated")
   void shutdownFreesLocksThatWereReleasedDuringAnOutage() {
     holder.query("SELECT pg_advisory_lock(g) FROM generate_series(1, 20) g");
     List<Integer> pausedIndexes = List.of(0, 1, 2);
