@@ -112,10 +112,11 @@ class ValueMemoryTest extends MemoryTestBase {
   }
 
   @Test
-  @ExpectedFailure("a jsonb input is normalized in several copies before any limit applies")
   void jsonbInputAllocatesAtMostTwoCopies() {
     String document = "[" + ("\"" + "x".repeat(100) + "\",").repeat(25_000) + "\"€\"]";
     long textBytes = (long) Character.BYTES * document.length();
+// The first call also loads the classes of the parser.
+TypeCodec.of(SqlType.JSONB).parseText("[\"x\"]", ZoneOffset.UTC);
 
     assertThat(
             measureAllocatedBytes(

@@ -66,7 +66,7 @@ record DumpCodec(SqlType type) implements TypeCodec {
     }
     return JsonText.readDocument(FACTORY, text, parser -> isNormalized(parser, text))
         ? text
-        : JsonText.normalizeForDump(text);
+        : JsonNormalizer.normalizeText(text, new DigitCounter(/* limitsOnlyLength= */ true));
   }
 
   private static boolean isNormalized(JsonParser parser, String text) throws IOException {

@@ -63,14 +63,6 @@ public final class JsonText {
     return readDocument(text, parser -> readValue(parser, new DigitCounter()));
   }
 
-  /** Returns the normalized form of {@code text}, under the limit on digits of a dump. */
-  static String normalizeForDump(String text) {
-    JsonValue value = readDocument(text, parser -> readValue(parser, new DigitCounter(true)));
-    var output = new StringBuilder();
-    appendValue(output, value, 0, new DigitCounter(true));
-    return output.toString();
-  }
-
   /** Reads from a parser that is at the first token of a value, and leaves it at the last. */
   interface ValueReader<T> {
     T readValue(JsonParser parser) throws IOException;
@@ -190,25 +182,24 @@ public final class JsonText {
 
   static String readString(JsonParser parser) throws IOException {
     String text = parser.getText();
-    if (text.indexOf(0) >= 0) {
-      throw new SqlException(
-              SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence")
-          .withField(SqlException.Field.DETAIL, "\\u0000 cannot be converted to text.");
-    }
-    if (hasUnpairedSurrogate(text)) {
-      throw createSyntaxError("A Unicode surrogate is not part of a pair.");
-    }
+    checkCharacters(text);
     return text;
   }
 
-  private static boolean hasUnpairedSurrogate(String text) {
+  /** Throws if a string or key has an escape that text cannot represent. */
+  static void checkCharacters(CharSequence text) {
     for (int index = 0; index < text.length(); index++) {
-      if (Character.isSurrogate(text.charAt(index))
-          && !Character.isSupplementaryCodePoint(text.codePointAt(index++))) {
-        return true;
+      char character = text.charAt(index);
+      if (character == 0) {
+        throw new SqlException(
+                SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence")
+            .withField(SqlException.Field.DETAIL, "\\u0000 cannot be converted to text.");
+      }
+      if (Character.isSurrogate(character)
+          && !Character.isSupplementaryCodePoint(Character.codePointAt(text, index++))) {
+        throw createSyntaxError("A Unicode surrogate is not part of a pair.");
       }
     }
-    return false;
   }
 
   private static void appendValue(
@@ -255,7 +246,7 @@ public final class JsonText {
   }
 
   /** Appends {@code text} as a JSON string. */
-  public static void appendString(StringBuilder output, String text) {
+  public static void appendString(StringBuilder output, CharSequence text) {
     output.append('"');
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);

@@ -53,7 +53,7 @@ record StringCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec
 
   private String normalize(String text) {
     return switch (type.getKind()) {
-      case JSONB -> JsonText.format(JsonText.parse(text));
+      case JSONB -> JsonNormalizer.normalizeText(text, new DigitCounter());
       case JSON -> {
         JsonSource.validate(text);
         yield text;
