@@ -3,11 +3,8 @@ package io.kindb.sql.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
-import io.kindb.catalog.HeapSizes;
-import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.expression.BoundExpression;
@@ -35,16 +32,13 @@ import org.jspecify.annotations.Nullable;
  * the enclosing query. Operators evaluate expressions only inside {@link #evaluateRows} and {@link
  * #evaluateOnce}, which wait for the subqueries and sequences that the expressions read.
  */
-public final class Frame extends SessionEvaluation {
+public final class Frame extends FrameMemory {
   static final @Nullable Object[] EMPTY_ROW = {};
 
   private static final long NO_ROW = -1;
 
   /** An evaluation cannot yield in the middle of a row, so its work, in characters, is limited. */
   private static final long MAX_ROW_WORK = 1 << 29;
-
-  /** Operands that add up to the longest string are permitted on every node. */
-  private static final long MIN_OPERAND_LIMIT_BYTES = 33 << 20;
 
   /** By nesting depth, how many rows of a batch may wait for reads at the same time. */
   private static final int[] CONCURRENT_ROW_COUNTS = {64, 4, 1};
@@ -59,29 +53,18 @@ public final class Frame extends SessionEvaluation {
   private final int depth;
   private @Nullable Frame parent;
   private @Nullable Set<Frame> openChildren;
-  private boolean closed;
   private @Nullable RowEvaluation evaluation;
   private @Nullable VolatileResults volatileResults;
-  private @Nullable HeldBatches heldBatches;
   private List<@Nullable Object[]> workingRows = List.of();
-  private long reservedBytes;
   private boolean stableOrderRequired;
   private boolean callsOnDemand;
   private boolean changesSettingsOnDemand;
 
-  /** The size of the values that were computed for the current batch. */
-  private long computedBytes;
-
-  private long heldComputedBytes;
-
   /** The work of the row function that is in progress, or {@link #NO_ROW}. */
   private long rowWork = NO_ROW;
 
-  /** The size of the computed operands that the row function in progress retains. */
-  private long operandBytes;
-
   Frame(StatementExecution execution, @Nullable Object[] arguments, int depth) {
-    super(execution.getServices(), execution.getInvocation().session());
+    super(execution);
     this.execution = execution;
     this.arguments = arguments;
     this.depth = depth;
@@ -119,20 +102,13 @@ public final class Frame extends SessionEvaluation {
    * reserve more, so its owner closes the frame again afterwards.
    */
   void close() {
-    closed = true;
     if (openChildren != null) {
       List.copyOf(openChildren).forEach(Frame::close);
     }
     if (parent != null) {
       requireNonNull(parent.openChildren).remove(this);
     }
-    releaseBatches(null);
-    execution.releaseMemory(reservedBytes);
-    reservedBytes = 0;
-  }
-
-  boolean isClosed() {
-    return closed;
+    releaseAllMemory();
   }
 
   StatementExecution getExecution() {
@@ -250,14 +226,14 @@ public final class Frame extends SessionEvaluation {
     volatileResults = calls;
     calls.rewind();
     long enclosingWork = rowWork;
-    long enclosingBytes = operandBytes;
+    long enclosingBytes = getOperandBytes();
     rowWork = 0;
-    operandBytes = 0;
+    setOperandBytes(0);
     try {
       return function.apply(row);
     } finally {
       rowWork = enclosingWork;
-      operandBytes = enclosingBytes;
+      setOperandBytes(enclosingBytes);
       volatileResults = enclosingCalls;
     }
   }
@@ -326,11 +302,7 @@ public final class Frame extends SessionEvaluation {
       BoundExpression expression = expressions.get(index);
       values[index] = expression.evaluate(row, this);
       if (expression.createsValue()) {
-        computedBytes += HeapSizes.estimateValueBytes(values[index]);
-        if (computedBytes >= heldComputedBytes + HeldBatches.MIN_COUNTED_BYTES) {
-          holdBatch(this, null, computedBytes);
-          heldComputedBytes = computedBytes;
-        }
+        countComputedValue(values[index]);
       }
     }
     return values;
@@ -417,56 +389,6 @@ public final class Frame extends SessionEvaluation {
   }
 
   /**
-   * Reserves memory for the batch that {@code holder} works on, until it has another or this frame
-   * closes. {@code scan} is the operator whose cursor it is, if it is one.
-   */
-  public void holdBatch(Object holder, @Nullable Operator scan, long sizeBytes) {
-    if (heldBatches == null && sizeBytes >= HeldBatches.MIN_COUNTED_BYTES) {
-      heldBatches = new HeldBatches(execution.getScanMemory());
-    }
-    if (heldBatches != null) {
-      heldBatches.replaceBatch(holder, scan, sizeBytes);
-    }
-  }
-
-  /** Returns the size at which batches are no longer joined. */
-  long getMaxMergedBytes() {
-    return getScanShareBytes() / 4;
-  }
-
-  private long getScanShareBytes() {
-    return execution.getServices().loop().getMemoryBudget().getLimitBytes(MemoryUse.SCANS);
-  }
-
-  /** Returns {@code source}, and reserves the {@code sizeBytes} that it retains until its end. */
-  RowSource holdUntilEnd(RowSource source, @Nullable Operator scan, long sizeBytes) {
-    if (sizeBytes < HeldBatches.MIN_COUNTED_BYTES) {
-      return source;
-    }
-    var holder = new Object();
-    holdBatch(holder, scan, sizeBytes);
-    RowSource[] remaining = {source};
-    return () ->
-        remaining[0]
-            .readBatch()
-            .map(
-                batch -> {
-                  if (batch.isEmpty()) {
-                    remaining[0] = RowSource.EMPTY;
-                    holdBatch(holder, scan, 0);
-                  }
-                  return batch;
-                });
-  }
-
-  /** Returns a source of the batch that was just computed, which keeps its values reserved. */
-  RowSource holdComputedBatch(List<@Nullable Object[]> batch) {
-    long sizeBytes = computedBytes;
-    resetComputedBytes();
-    return holdUntilEnd(RowSource.ofBatch(Promise.of(batch)), null, sizeBytes);
-  }
-
-  /**
    * Yields the source that {@code opener} returns for each row. Their first reads run concurrently,
    * until those hold much memory. Each later source is opened when it is read.
    */
@@ -488,39 +410,6 @@ public final class Frame extends SessionEvaluation {
         singleRow -> RowSource.defer(evaluateRows(singleRow, opener::apply).map(List::getFirst)));
   }
 
-  /** Releases what the cursors of {@code scan} hold, or everything if it is null. */
-  void releaseBatches(@Nullable Operator scan) {
-    if (heldBatches != null) {
-      heldBatches.releaseBatches(scan);
-    }
-  }
-
-  private void resetComputedBytes() {
-    computedBytes = 0;
-    heldComputedBytes = 0;
-    holdBatch(this, null, 0);
-  }
-
-  void reserveMemory(long byteCount) {
-    execution.reserveMemory(byteCount);
-    reservedBytes += byteCount;
-  }
-
-  /** Reserves memory for {@code row} until this frame closes, and returns the row. */
-  public @Nullable Object[] reserveRow(@Nullable Object[] row) {
-    reserveMemory(HeapSizes.estimateRowBytes(row));
-    return row;
-  }
-
-  void releaseRow(@Nullable Object[] row) {
-    if (closed) {
-      return;
-    }
-    long byteCount = HeapSizes.estimateRowBytes(row);
-    execution.releaseMemory(byteCount);
-    reservedBytes -= byteCount;
-  }
-
   @Override
   public void throwIfCancelled() {
     execution.checkRunning();
@@ -539,27 +428,9 @@ public final class Frame extends SessionEvaluation {
     }
   }
 
-  @Override
-  public void addOperandBytes(long byteCount) {
-    boolean isFirst = operandBytes == 0;
-    operandBytes += byteCount;
-    if (operandBytes > MIN_OPERAND_LIMIT_BYTES
-        && byteCount >= HeldBatches.MIN_COUNTED_BYTES
-        && !isFirst) {
-      long limitBytes = Math.max(MIN_OPERAND_LIMIT_BYTES, getScanShareBytes());
-      if (operandBytes > limitBytes) {
-        throw MemoryRefusals.createLimitError(MemoryUse.SCANS, limitBytes);
-      }
-    }
-  }
-
   /** Returns the size of the current row's subquery results, which are reserved until it ends. */
   long getSubqueryBytes() {
     return evaluation == null ? 0 : evaluation.getSubqueryBytes();
-  }
-
-  long getOperandBytes() {
-    return operandBytes;
   }
 
   @Override
