@@ -39,6 +39,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   /** A buffer has up to twice the capacity of its content, and rows wait behind it. */
   private static final int BYTES_PER_UNSENT_BYTE = 3;
 
+  private static final long MEMORY_POLL_MILLIS = 200;
+
   private final Channel channel;
   private final MemoryAccount outputMemory;
   private final EventLoop loop;
@@ -55,6 +57,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   private boolean isMessageRunning;
   private boolean isInProcessingLoop;
   private boolean exceedsOutputMemory;
+  private boolean isOutputUpdateScheduled;
+  private boolean isPausedForHeap;
   private boolean isDraining;
   private boolean hasInputEnded;
   private boolean isClosing;
@@ -75,7 +79,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     session = openSession.apply(endpoint);
     outputMemory = session.getAccount().openAccount(MemoryUse.CLIENT_OUTPUT);
     processor = new QueryProcessor(session, endpoint, writer, input);
-    flushTask = writer.output()::flush;
+    flushTask = this::flushOutput;
     acknowledgementTimer = new AcknowledgementTimer(channel);
     timer = new ClientTimer(channel, loop, this::handleTimeout);
     settings = session.getConnectionSettings();
@@ -118,10 +122,33 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
       // The event can fire inside a flush that the session itself caused.
       loop.executeNextIteration(this::resume);
     }
-    long byteCount = channel.isWritable() ? 0 : BYTES_PER_UNSENT_BYTE * timer.countUnsentBytes();
-    exceedsOutputMemory = !outputMemory.tryResize(byteCount);
+    updateOutputMemory();
+  }
+
+  private void flushOutput() {
+    writer.output().flush();
+    if (timer.countUnsentBytes() > 0 || outputMemory.getSizeBytes() > 0) {
+      updateOutputMemory();
+    }
+  }
+
+  /** Polls while output is unsent, since no event reports progress below the water marks. */
+  private void updateOutputMemory() {
+    long byteCount = BYTES_PER_UNSENT_BYTE * timer.countUnsentBytes();
+    if (byteCount != outputMemory.getSizeBytes()) {
+      exceedsOutputMemory = !outputMemory.tryResize(byteCount);
+    }
     outputMemory.forceResize(byteCount);
     updateTimeout();
+    if (outputMemory.getSizeBytes() > 0 && !isOutputUpdateScheduled) {
+      isOutputUpdateScheduled = true;
+      loop.schedule(
+          MEMORY_POLL_MILLIS,
+          () -> {
+            isOutputUpdateScheduled = false;
+            updateOutputMemory();
+          });
+    }
   }
 
   @Override
@@ -176,7 +203,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
       return;
     }
     isInProcessingLoop = true;
-    while (!isMessageRunning && !isClosing && channel.isWritable()) {
+    while (!isMessageRunning && !isClosing && channel.isWritable() && !pauseForHeap()) {
       FrontendMessage message = input.poll();
       if (message == null) {
         break;
@@ -193,6 +220,26 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
           new SqlException(
               SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
     }
+  }
+
+  /**
+   * Returns whether the next message must wait. Under heap pressure, only open transactions
+   * continue.
+   */
+  private boolean pauseForHeap() {
+    if (!isPausedForHeap
+        && getAccount().getBudget().isUnderPressure()
+        && processor.isIdle()
+        && input.hasWork()) {
+      isPausedForHeap = true;
+      loop.schedule(
+          MEMORY_POLL_MILLIS,
+          () -> {
+            isPausedForHeap = false;
+            resume();
+          });
+    }
+    return isPausedForHeap;
   }
 
   private void startMessage(FrontendMessage message) {
@@ -245,6 +292,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
           ? ClientTimer.Wait.INPUT
           : null;
     }
+    if (isPausedForHeap) {
+      return null;
+    }
     if (input.isInputIncomplete()) {
       return ClientTimer.Wait.INPUT;
     }
@@ -257,7 +307,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   private boolean isAwaitingOutput() {
-    return isClosing || !channel.isWritable();
+    return isClosing || exceedsOutputMemory || !channel.isWritable();
   }
 
   private void handleTimeout(SqlException error) {
@@ -297,6 +347,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     // The session itself may be the caller.
     loop.execute(this::closeSession);
     writer.output().closeAfterFlush();
-    updateTimeout();
+    updateOutputMemory();
   }
 }

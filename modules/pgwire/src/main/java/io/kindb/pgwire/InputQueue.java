@@ -99,6 +99,11 @@ final class InputQueue {
     return decoder.isMessagePending();
   }
 
+  /** Returns whether the next message is any other than Terminate. */
+  boolean hasWork() {
+    return !messages.isEmpty() && !(messages.peek() instanceof FrontendMessage.Terminate);
+  }
+
   int getMessageCount() {
     return messages.size();
   }

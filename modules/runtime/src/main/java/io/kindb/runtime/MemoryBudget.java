@@ -46,6 +46,7 @@ public final class MemoryBudget {
   private long smallCreditBytes;
   private long partialInputBytes;
   private volatile boolean isSmallReserveLow;
+  private volatile boolean isUnderPressure;
 
   public MemoryBudget(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -101,7 +102,20 @@ public final class MemoryBudget {
    * Returns whether half of the reserve for small work is in use, so that read-ahead should stop.
    */
   public boolean isSmallReserveLow() {
-    return isSmallReserveLow;
+    return isSmallReserveLow || isUnderPressure;
+  }
+
+  /**
+   * Returns whether the {@link HeapGovernor} has found the heap nearly full. The budget then counts
+   * as full too.
+   */
+  public boolean isUnderPressure() {
+    return isUnderPressure;
+  }
+
+  synchronized void setPressure(boolean hasPressure) {
+    isUnderPressure = hasPressure;
+    poolStates.values().forEach(this::grantWaiters);
   }
 
   /**
@@ -132,7 +146,9 @@ public final class MemoryBudget {
 
   /** Returns what the node can still grant to large work. It may be negative. */
   public synchronized long getFreeBytes() {
-    return getAdmissionLimitBytes() - reservedBytes + Math.min(0, getFreeSmallBytes());
+    return isUnderPressure
+        ? 0
+        : getAdmissionLimitBytes() - reservedBytes + Math.min(0, getFreeSmallBytes());
   }
 
   /**
@@ -169,6 +185,10 @@ public final class MemoryBudget {
    * Returns a loop's new credit, from {@code minBytes} to {@code maxBytes}, or 0 if it is refused.
    */
   synchronized long tryGrantCredit(boolean isSmall, MemoryUse use, long minBytes, long maxBytes) {
+    // Under pressure, a message that has already been read waits instead of failing.
+    if (isUnderPressure && use != MemoryUse.CLIENT_INPUT) {
+      return 0;
+    }
     long overdraftBytes = use == MemoryUse.DUMPS ? getLimitBytes(use) : 0;
     long freeBytes =
         Math.max(0, getFreeBytes() + overdraftBytes)

@@ -2,6 +2,7 @@ package io.kindb.server.admin;
 
 import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
+import io.kindb.runtime.HeapGovernor;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryUse;
@@ -39,6 +40,7 @@ final class Metrics {
     metrics.addGauge(
         "kindb_sql_connections", "Open client connections.", source.getConnectionCount());
     metrics.addJvmMetrics();
+    metrics.addGovernorMetrics(source.getHeapGovernor());
     metrics.addMemoryMetrics(source.getMemoryBudget());
     source.collectStatistics().ifPresent(metrics::addLoopMetrics);
     source
@@ -62,7 +64,22 @@ final class Metrics {
             / 1000);
   }
 
+  private void addGovernorMetrics(HeapGovernor governor) {
+    addCounter(
+        "kindb_heap_measurements",
+        "Full collections that a nearly full heap has caused.",
+        (double) governor.getMeasurementCount());
+    addCounter(
+        "kindb_heap_terminations",
+        "Sessions that were ended to free the heap.",
+        (double) governor.getTerminationCount());
+  }
+
   private void addMemoryMetrics(MemoryBudget budget) {
+    addGauge(
+        "kindb_heap_pressure",
+        "1 while a nearly full heap pauses new transactions.",
+        budget.isUnderPressure() ? 1 : 0);
     addGauge(
         "kindb_memory_budget_bytes",
         "Capacity of the memory budget.",

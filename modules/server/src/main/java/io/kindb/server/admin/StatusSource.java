@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.cascade.RunningCascade;
 import io.kindb.control.SchemaChangeStatus;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.HeapGovernor;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
@@ -43,6 +44,7 @@ public final class StatusSource {
   private final BooleanSupplier readiness;
   private final BooleanSupplier decommissionCheck;
   private final IntSupplier connectionCounter;
+  private final HeapGovernor heapGovernor;
   private final CachedQuery<ClusterState> clusterState;
   private final CachedQuery<List<RunningCascade>> cascades;
   private final CachedQuery<List<SchemaChangeStatus>> schemaChanges;
@@ -54,7 +56,9 @@ public final class StatusSource {
       StatusCollector collector,
       BooleanSupplier readiness,
       BooleanSupplier decommissionCheck,
-      IntSupplier connectionCounter) {
+      IntSupplier connectionCounter,
+      HeapGovernor heapGovernor) {
+    this.heapGovernor = heapGovernor;
     this.runtime = runtime;
     this.collector = collector;
     this.readiness = readiness;
@@ -182,6 +186,10 @@ public final class StatusSource {
                 .whenComplete((_, _) -> endNanos = System.nanoTime());
       }
     }
+  }
+
+  HeapGovernor getHeapGovernor() {
+    return heapGovernor;
   }
 
   MemoryBudget getMemoryBudget() {

@@ -11,6 +11,7 @@ import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.netty.ConnectionLimits;
+import io.kindb.runtime.netty.HeapMonitor;
 import io.kindb.runtime.netty.LoopFutures;
 import io.kindb.runtime.netty.NettyRuntime;
 import io.kindb.runtime.netty.PeerSecurity;
@@ -48,6 +49,7 @@ final class Server implements AutoCloseable {
   private final Storage storage;
   private final NettyRuntime runtime;
   private final Node node;
+  private final HeapMonitor heapMonitor;
   private final ConnectionLimits connectionLimits = ConnectionLimits.readProcessLimits();
   private final CompletableFuture<Node.Exit> exit = new CompletableFuture<>();
   private final CompletableFuture<Unit> drainRequest = new CompletableFuture<>();
@@ -102,6 +104,7 @@ final class Server implements AutoCloseable {
       throw exception;
     }
     node.getExit().onValue(exit::complete);
+    heapMonitor = new HeapMonitor(runtime.getMemoryBudget());
     watchDecommission(node.getDecommission());
   }
 
@@ -161,6 +164,7 @@ final class Server implements AutoCloseable {
 
   @Override
   public void close() {
+    heapMonitor.close();
     if (adminServer != null) {
       adminServer.close();
     }
@@ -208,7 +212,8 @@ final class Server implements AutoCloseable {
             node.createStatusCollector(),
             () -> acceptingSessions && !draining,
             () -> decommissioning,
-            clients::getConnectionCount);
+            clients::getConnectionCount,
+            heapMonitor.getGovernor());
     adminServer =
         new AdminServer(
             new InetSocketAddress(

@@ -115,8 +115,8 @@ class ValueMemoryTest extends MemoryTestBase {
   void jsonbInputAllocatesAtMostTwoCopies() {
     String document = "[" + ("\"" + "x".repeat(100) + "\",").repeat(25_000) + "\"€\"]";
     long textBytes = (long) Character.BYTES * document.length();
-// The first call also loads the classes of the parser.
-TypeCodec.of(SqlType.JSONB).parseText("[\"x\"]", ZoneOffset.UTC);
+    // The first call also loads the classes of the parser.
+    TypeCodec.of(SqlType.JSONB).parseText("[\"x\"]", ZoneOffset.UTC);
 
     assertThat(
             measureAllocatedBytes(

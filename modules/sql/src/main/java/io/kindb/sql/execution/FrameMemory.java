@@ -1,6 +1,5 @@
 package io.kindb.sql.execution;
 
-
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.MemoryRefusals;
 import io.kindb.runtime.MemoryUse;

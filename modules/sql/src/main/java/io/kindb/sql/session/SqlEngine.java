@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.DatabaseEntry;
+import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.Schema;
@@ -115,6 +116,9 @@ public final class SqlEngine implements SessionFactory {
   @Override
   public Session openSession(
       @Nullable Role role, Map<String, String> startupParameters, SessionClient client) {
+    if (services.loop().getMemoryBudget().isUnderPressure()) {
+      throw MemoryRefusals.createHeapError();
+    }
     int roleId = role == null ? Privileges.ADMINISTRATOR_ID : role.id();
     if (role != null && !isLoginPermitted(role)) {
       throw new SqlException(
