@@ -14,8 +14,7 @@ import java.util.stream.Stream;
  * on having read every earlier write. It has not read the buffered writes of open transactions, so
  * those cannot commit in a later epoch. An epoch is the catalog version on which its block began.
  *
- * @param baseVersion the epoch that all tables share before cluster version 4. It concerns only the
- *     tables that its block has locked, according to the {@link TableLockHistory}
+ * @param baseVersion unused: the epoch that all tables shared in format version 3
  * @param lockEpochs the epochs of the last committed LOCK TABLE of each table. Row locks end with
  *     such an epoch
  * @param exclusiveTableIds the tables under the LOCK TABLE of an unfinished block, which take no
@@ -31,8 +30,6 @@ public record CopyMark(
     implements CatalogObject {
   /** Reserved, and below every other id. */
   private static final int ID = 1;
-
-  private static final int TABLE_EPOCH_CLUSTER_VERSION = 4;
 
   /** The epoch of one table. */
   public record TableEpoch(int tableId, long epoch) {}
@@ -65,10 +62,7 @@ public record CopyMark(
    * before.
    */
   public static CopyMark raiseEpochs(
-      Catalog base, Set<Integer> tableIds, List<Integer> exclusiveTableIds, int clusterVersion) {
-    if (clusterVersion < TABLE_EPOCH_CLUSTER_VERSION) {
-      return new CopyMark(base.version(), List.of(), List.of(), List.of());
-    }
+      Catalog base, Set<Integer> tableIds, List<Integer> exclusiveTableIds) {
     CopyMark previous = getMark(base);
     return new CopyMark(
         previous.baseVersion,

@@ -15,7 +15,6 @@ public final class SchemaRegistry {
 
   private final IndexExpressions.Compiler compiler;
   private final List<Runnable> installListeners = new ArrayList<>();
-  private final TableLockHistory lockHistory = new TableLockHistory();
   private volatile @Nullable Versions versions;
 
   /** Creates a registry for a node that has no SQL layer. */
@@ -36,10 +35,7 @@ public final class SchemaRegistry {
       if (previousSchema == null && previous != null) {
         previousSchema = new Schema(previous, partitionCount, compiler, Set.of());
       }
-      if (previous != null) {
-        lockHistory.recordCatalog(previous);
-      }
-      lockHistory.recordCatalog(latest);
+
       versions =
           new Versions(
               new Schema(latest, partitionCount, compiler, Set.of()),
@@ -47,10 +43,6 @@ public final class SchemaRegistry {
               previousSchema == null ? null : new CascadeReach(previousSchema, latest));
       installListeners.forEach(Runnable::run);
     }
-  }
-
-  public TableLockHistory getLockHistory() {
-    return lockHistory;
   }
 
   /** Calls {@code listener} after each new version, on the thread that has installed it. */

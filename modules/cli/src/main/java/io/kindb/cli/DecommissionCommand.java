@@ -33,7 +33,7 @@ final class DecommissionCommand extends HostCommand {
     AdminResponse.Status status;
     try (AdminClient client = openAdminClient()) {
       status = client.fetchStatus();
-      startDecommission(client, status);
+      client.send(new AdminRequest.StartDecommission(nodeIds));
     }
     try (var client =
         new AdminClient(
@@ -65,17 +65,6 @@ final class DecommissionCommand extends HostCommand {
     } else {
       replicaCountsByNodeId.remove(nodeId);
       printLine("Removed node %d.", nodeId);
-    }
-  }
-
-  /**
-   * Has the cluster accept or refuse the nodes as a set. Before cluster version 4, it decides on
-   * each node at its first poll.
-   */
-  private void startDecommission(AdminClient client, AdminResponse.Status status)
-      throws InterruptedException {
-    if (status.clusterVersion() >= 4) {
-      client.send(new AdminRequest.StartDecommission(nodeIds));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.kindb.control;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +18,4 @@ public record SchemaChangeStatus(
     String state,
     double progress,
     @Nullable String error,
-    @Nullable String waitingFor) {
-
-  /** Returns whether the job is running a step towards its target. */
-  public boolean isProgressing() {
-    return List.of("running", "backfilling", "validating").contains(state);
-  }
-}
+    @Nullable String waitingFor) {}

@@ -32,9 +32,6 @@ public final class Committer {
   /** With the timeout of the prepare, this stays within an overloaded partition's retention. */
   private static final long VOTE_RECOVERY_MILLIS = 15_000;
 
-  /** The cluster version that added {@link Prepare#estimateFactor}. */
-  private static final int MIN_ESTIMATE_FACTOR_VERSION = 4;
-
   private final EventLoop loop;
   private final NodeRuntime runtime;
   private final PartitionRouter router;
@@ -147,9 +144,7 @@ public final class Committer {
               resolved,
               request.isCascadeAwaited() && participantIds.length == 1,
               request.hasCascadePermit(),
-              runtime.getClusterVersion().getActive() < MIN_ESTIMATE_FACTOR_VERSION
-                  ? 0
-                  : request.computeEstimateFactor(participant.partitionId()));
+              request.computeEstimateFactor(participant.partitionId()));
       Promise<PartitionResponse> vote =
           router.send(participant.partitionId(), prepare, request.getWorkClass());
       vote.onComplete(

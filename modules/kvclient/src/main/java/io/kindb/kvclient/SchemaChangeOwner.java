@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The origin of the running schema change.
  *
- * @param requestId null if no change is running, and always before cluster version 4
+ * @param requestId null if no change is running
  * @param outlastsSession whether the change can take effect after its session has ended. That of a
  *     block cannot until it begins to commit.
  */

@@ -129,7 +129,6 @@ public final class PartitionHost implements StateMachine.Factory {
     followerBacklog = new FollowerBacklog(loop);
     staleEntryBudget =
         new StaleEntryStore.Budget(
-            runtime.getClusterVersion(),
             computeStaleEntryLimit(runtime.getMemoryBudget().getCapacityBytes()));
     holderMonitor = new HolderMonitor(loop, this::listRowLockTables);
     loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);

@@ -114,9 +114,10 @@ final class PartitionReplica implements StateMachine {
     host.getEffectListener().accept(effect);
     // While the log is replayed after a restart, storage may be ahead of the entry.
     if (effect instanceof Effect.ComputeChecksum(long checksumId, int formatVersion)
+        && formatVersion >= ClusterVersion.OLDEST
         && checksumId > host.getStartTimestamp()) {
-      byte[] image = state.serializeForChecksum(formatVersion);
-      checksum = image == null ? null : ReplicaChecksum.start(checksumId, replica, image);
+      checksum =
+          ReplicaChecksum.start(checksumId, replica, state.serializeForChecksum(formatVersion));
     }
   }
 

@@ -2,6 +2,7 @@ package io.kindb.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -13,13 +14,7 @@ class IncompleteRelationTest extends PartitionTestBase {
   /** A deposed leader has missed versions too, but its entries never commit. */
   @Test
   void lossIsReportedOnlyAfterItsEntryHasCommitted() {
-    partition
-        .simulation
-        .getNodes()
-        .getFirst()
-        .getProcess()
-        .getClusterVersion()
-        .observeVersion(4, "the test");
+
     var read = new PartitionRequest.GetRows(TAG, ReadTime.LATEST, List.of(getParentKey(1)));
     var lostIds = new Fence.IdRange(TestPartition.PARENTS, TestPartition.PARENTS + 1);
 
@@ -29,5 +24,17 @@ class IncompleteRelationTest extends PartitionTestBase {
 
     partition.applyLog();
     assertThat(partition.call(read)).isInstanceOf(PartitionResponse.IncompleteRelation.class);
+  }
+
+  /** A fence of format version 3 has no id bound, so a lost change would affect every relation. */
+  @Test
+  void fenceWithoutAnIdBoundGetsThatOfItsCatalog() {
+    partition.schemas.install(
+        new Catalog(2, 20_000, List.of(), List.of(), List.of(), List.of()), null, 1);
+    partition.call(new PartitionRequest.AdvanceFence(new Fence(2, 2, 2), 0));
+
+    partition.runFor(2);
+
+    assertThat(partition.getFence().completedIdBound()).isEqualTo(20_000);
   }
 }

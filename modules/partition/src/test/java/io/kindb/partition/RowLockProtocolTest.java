@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.RowCodec;
 import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.Fence;
+import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -12,6 +14,7 @@ import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,12 +69,32 @@ class RowLockProtocolTest extends PartitionTestBase {
 
   @Test
   void newLeaderDoesNotRuleOutThatAnAbsentRowWasMoved() {
+    var keyUpdate =
+        new Condition.RowLive(
+            getParentKey(1),
+            LockMode.EXCLUSIVE,
+            Condition.ANY,
+            Condition.ANY,
+            RowLockMode.KEY_UPDATE);
+    long moveTimestamp =
+        commit(
+            runAsHolder(
+                createPrepare(
+                    ALONE, List.of(keyUpdate), List.of(new Write.DeleteRow(getParentKey(1))))));
+
+    partition.replaceLeader();
+
+    assertThat(findLastPossibleMove()).isGreaterThanOrEqualTo(moveTimestamp);
+  }
+
+  @Test
+  void newLeaderRulesOutThatADeletedRowWasMoved() {
     long deleteTimestamp = commit(runAsHolder(deleteRow(getParentKey(1))));
     assertThat(findLastPossibleMove()).isLessThan(deleteTimestamp);
 
     partition.replaceLeader();
 
-    assertThat(findLastPossibleMove()).isGreaterThan(deleteTimestamp);
+    assertThat(findLastPossibleMove()).isLessThan(deleteTimestamp);
   }
 
   @Test

@@ -21,13 +21,7 @@ class SequenceFenceTest {
 
   @BeforeEach
   void advanceFenceAndReplaceLeader() {
-    partition
-        .simulation
-        .getNodes()
-        .getFirst()
-        .getProcess()
-        .getClusterVersion()
-        .observeVersion(4, "the test");
+
     setValue(1);
     partition.call(new PartitionRequest.AdvanceFence(new Fence(2, 2, 2), 0));
     partition.replaceLeader();

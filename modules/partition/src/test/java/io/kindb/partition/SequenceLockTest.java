@@ -9,7 +9,6 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.SequenceLocked;
 import io.kindb.partition.protocol.SequenceCounter;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SequenceLockTest {
@@ -17,14 +16,6 @@ class SequenceLockTest {
       new Sequence(99, "numbers", DataType.BIGINT, 1, 1, 1, 1_000, 1, 0, null);
 
   private final TestPartition partition = new TestPartition(List.of(0));
-
-  @BeforeEach
-  void activateVersion4() {
-    partition
-        .simulation
-        .getNodes()
-        .forEach(node -> node.getProcess().getClusterVersion().observeVersion(4, "the test"));
-  }
 
   @Test
   void duplicateRequestsHaveTheSameResponses() {

@@ -17,6 +17,7 @@ import io.kindb.partition.leader.DeleteBudget;
 import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.leader.TransactionResolver;
 import io.kindb.partition.protocol.CascadeAddress;
+import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -123,6 +124,10 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
 
   TableSchema getTable(int tableId) {
     return schemas.findLatestSchema().getTable(tableId);
+  }
+
+  Fence getFence() {
+    return ((PartitionReplica) machine).getState().getFence();
   }
 
   TransactionId createId() {

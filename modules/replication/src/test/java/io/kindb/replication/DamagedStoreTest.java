@@ -66,6 +66,7 @@ final class DamagedStoreTest {
   @Test
   @ExpectedFailure("without an end marker, which 0.2.0 does not write, the loss is a torn write")
   void truncatedWalOfRelease3LosesNoWrite() {
+    damagedNode.clusterVersion = 3;
     assertNoWriteIsLost(
         disk -> {
           disk.listStamps("replication/wal-end").forEach(disk::deleteStamp);

@@ -37,7 +37,7 @@ final class TestNode {
 
   void start() {
     SimulatedProcess process = machine.start();
-    process.getClusterVersion().observeVersion(clusterVersion, "the test");
+    process.getClusterVersion().observeCommittedVersion(clusterVersion);
     process.getNetwork().setIdentity(1, nodeId);
     cluster.nodes.forEach(
         peer -> process.getNetwork().setPeerAddress(peer.nodeId, peer.machine.getAddress()));

@@ -9,6 +9,9 @@ public enum ClusterFeature {
   /** The status of a cluster includes the warnings about its placement. */
   PLACEMENT_WARNINGS(5),
 
+  /** The image lists the recent rewrites. An older metadata log is replayed without them. */
+  RECENT_REWRITES(4),
+
   /** Every node has TLS unless its operator disables it, so a node may refuse peers without it. */
   REQUIRED_PEER_TLS(5),
 

@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  * it has read.
  */
 public final class ClusterVersion {
-  /** The oldest version that a node writes. Versions 1 and 2 are only read, from disk. */
-  public static final int OLDEST = 3;
+  /**
+   * The oldest version that a node writes: that of the previous release. Earlier versions are read
+   * from disk, after a stop of all nodes.
+   */
+  public static final int OLDEST = 4;
 
   /** The newest version that this release defines. */
   public static final int LATEST = 5;
@@ -23,6 +26,7 @@ public final class ClusterVersion {
 
   private final int maxSupported;
   private final AtomicInteger active;
+  private volatile int committed;
   private volatile @Nullable RemovalListener removalListener;
 
   public ClusterVersion(int maxSupported) {
@@ -46,6 +50,20 @@ public final class ClusterVersion {
   /** Returns whether every member supports {@code feature}. Once true, it stays true. */
   public boolean isActive(ClusterFeature feature) {
     return feature.isActiveIn(getActive());
+  }
+
+  /**
+   * Returns the version in the node's cluster image, or 0 without one. Unlike the active version,
+   * it is below {@link #OLDEST} until every member has opened its older store.
+   */
+  public int getCommitted() {
+    return committed;
+  }
+
+  /** As {@link #observeVersion}, for the {@code version} in the node's cluster image. */
+  public void observeCommittedVersion(int version) {
+    observeVersion(version, "the cluster");
+    committed = version;
   }
 
   public int getMaxSupported() {

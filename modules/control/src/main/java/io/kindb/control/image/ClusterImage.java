@@ -6,7 +6,6 @@ import io.kindb.control.ClusterSettings;
 import io.kindb.control.placement.PlacementPlanner;
 import io.kindb.control.plan.CatalogDelta;
 import io.kindb.control.plan.RewriteDefinition;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Since;
 import java.util.Collections;
 import java.util.Comparator;
@@ -54,7 +53,7 @@ public record ClusterImage(
             members.size() + 1,
             members,
             voters.stream().map(Assignment::of).toList(),
-            ClusterVersion.OLDEST);
+            founders.stream().mapToInt(NodeDescriptor::maxClusterVersion).min().orElseThrow());
     return new ClusterImage(clusterId, 1, topology, Catalog.INITIAL, null, voters, List.of());
   }
 

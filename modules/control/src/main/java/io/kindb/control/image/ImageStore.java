@@ -163,7 +163,7 @@ public final class ImageStore {
   private void publishImage(ClusterImage image) {
     Current previous = current;
     Topology topology = image.topology();
-    clusterVersion.observeVersion(topology.getActiveVersion(), "the cluster");
+    clusterVersion.observeCommittedVersion(topology.clusterVersion());
     if (previous == null || previous.image().catalog().version() != image.catalog().version()) {
       catalogRevision = image.revision();
     }

@@ -33,8 +33,7 @@ public record Member(
   }
 
   public Member withDescriptor(NodeDescriptor newDescriptor, Topology topology) {
-    boolean recordsMove =
-        topology.getActiveVersion() >= 4 && !newDescriptor.address().equals(descriptor.address());
+    boolean recordsMove = !newDescriptor.address().equals(descriptor.address());
     return new Member(
         nodeId, newDescriptor, state, recordsMove ? topology.nextNodeId() : nextNodeIdAtMove);
   }

@@ -22,11 +22,7 @@ public record NodeDescriptor(
     this(storeId, address, zone, loopCount, maxClusterVersion, 0);
   }
 
-  /**
-   * An earlier version would not store the budget, and so would replace the descriptor for ever.
-   */
-  public NodeDescriptor withMemoryBudget(long byteCount, int clusterVersion) {
-    return new NodeDescriptor(
-        storeId, address, zone, loopCount, maxClusterVersion, clusterVersion >= 4 ? byteCount : 0);
+  public NodeDescriptor withMemoryBudget(long byteCount) {
+    return new NodeDescriptor(storeId, address, zone, loopCount, maxClusterVersion, byteCount);
   }
 }

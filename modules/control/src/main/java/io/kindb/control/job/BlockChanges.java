@@ -76,11 +76,7 @@ final class BlockChanges implements StagedChanges {
     }
     var first = new FirstChange(binder);
     return jobs.startJob(
-            statement,
-            (catalog, header) -> first.planJob(catalog, header, settings),
-            settings,
-            selectDdlLockTimeoutMillis(settings),
-            cancellation)
+            statement, first::planJob, settings, selectDdlLockTimeoutMillis(settings), cancellation)
         .recover(failure -> Promise.failed(convertStartFailure(failure)))
         .then(
             jobId -> jobId.isEmpty() ? Promise.done() : first.stageChange(settings, cancellation));
@@ -166,18 +162,9 @@ final class BlockChanges implements StagedChanges {
         : timeoutMillis;
   }
 
-  private StatementStage createStage(
-      StagedCatalog staged, SchemaChange change, StatementSettings settings) {
-    return new StatementStage(
-        staged,
-        change,
-        jobs.gateway().clusterVersion().getActive(),
-        jobs.supportsTimeZone(settings.timeZone()));
-  }
-
   private Promise<Unit> stageChange(
       SchemaChange change, StatementSettings settings, Promise<Unit> cancellation) {
-    var stage = createStage(history.getLast(), change, settings);
+    var stage = new StatementStage(history.getLast(), change);
     return staging
         .expandDeletes(stage.listChangedTableIds(), settings.cancellation())
         .then(
@@ -266,8 +253,7 @@ final class BlockChanges implements StagedChanges {
             staging.describeCopySources(),
             staging.listRepointedTableIds());
     return running
-        .runBatch(
-            stage.planBatch(jobs.gateway().clusterVersion().getActive()), settings, new Promise<>())
+        .runBatch(stage.planBatch(), settings, new Promise<>())
         .then(
             _ -> {
               staging.setCommitCatalog(
@@ -338,14 +324,14 @@ final class BlockChanges implements StagedChanges {
       this.binder = binder;
     }
 
-    JobClient.PlannedJob planJob(Catalog catalog, JobHeader jobHeader, StatementSettings settings) {
+    JobClient.PlannedJob planJob(Catalog catalog, JobHeader jobHeader) {
       header = jobHeader;
       base = catalog;
       change = binder.apply(catalog);
       List<RolloutStep> steps =
           change.lockedTableIds().isEmpty()
               ? SchemaChangePlanner.planChange(catalog, change)
-              : createStage(StagedCatalog.create(catalog), change, settings)
+              : new StatementStage(StagedCatalog.create(catalog), change)
                   .planStatement(Set.of(), renamer)
                   .batch()
                   .steps();

@@ -21,7 +21,6 @@ import io.kindb.runtime.Unit;
 import io.kindb.transaction.CommitGuard;
 import io.kindb.transaction.StatementSettings;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -31,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 record JobClient(
     Gateway gateway, ImageFetcher fetcher, MetadataClient client, int maxCascadeWaitCount) {
 
-  private static final int TIME_ZONE_CLUSTER_VERSION = 4;
-  private static final int START_TOKEN_CLUSTER_VERSION = 4;
   private static final int MAX_STATEMENT_LENGTH = 4_096;
   private static final long CATALOG_TIMEOUT_MILLIS = 5_000;
 
@@ -135,24 +132,16 @@ record JobClient(
             fetcher.getMinMemoryBudgetBytes()));
   }
 
-  /** Returns whether a job's workers can evaluate a CHECK in {@code timeZone}. */
-  boolean supportsTimeZone(ZoneId timeZone) {
-    return gateway.clusterVersion().getActive() >= TIME_ZONE_CLUSTER_VERSION
-        || timeZone.normalized().equals(ZoneOffset.UTC);
-  }
-
-  /** Returns {@code steps} with the session's {@code timeZone}, if every node can read that. */
+  /** Returns {@code steps} with the session's {@code timeZone}. */
   List<RolloutStep> applyTimeZone(List<RolloutStep> steps, ZoneId timeZone) {
-    return gateway.clusterVersion().getActive() < TIME_ZONE_CLUSTER_VERSION
-        ? steps
-        : steps.stream()
-            .map(
-                step ->
-                    new RolloutStep(
-                        step.delta(),
-                        step.works().stream().map(work -> work.withTimeZone(timeZone)).toList(),
-                        step.rollback()))
-            .toList();
+    return steps.stream()
+        .map(
+            step ->
+                new RolloutStep(
+                    step.delta(),
+                    step.works().stream().map(work -> work.withTimeZone(timeZone)).toList(),
+                    step.rollback()))
+        .toList();
   }
 
   Promise<MetadataResponse> sendRequest(MetadataRequest request) {
@@ -238,9 +227,7 @@ record JobClient(
    * since its commit verifies the locks.
    */
   private Promise<MetadataRequest> confirmLocks(MetadataRequest request, CommitGuard guard) {
-    if (!(request instanceof MetadataRequest.StartJob start)
-        || guard.listConditions().isEmpty()
-        || gateway.clusterVersion().getActive() < START_TOKEN_CLUSTER_VERSION) {
+    if (!(request instanceof MetadataRequest.StartJob start) || guard.listConditions().isEmpty()) {
       return guard.confirmLocks().map(_ -> request);
     }
     return sendRequest(new MetadataRequest.GetStartToken())

@@ -1,7 +1,6 @@
 package io.kindb.control.job;
 
 import io.kindb.catalog.Catalog;
-import io.kindb.control.BlockRequiredException;
 import io.kindb.control.ColumnRenamer;
 import io.kindb.control.SchemaChange;
 import io.kindb.control.SchemaChanger;
@@ -14,7 +13,6 @@ import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.control.plan.PendingChecks;
 import io.kindb.control.plan.RolloutStep;
 import io.kindb.control.plan.SchemaChangePlanner;
-import io.kindb.control.plan.Work;
 import io.kindb.control.scan.BlockWorker;
 import io.kindb.kvclient.Gateway;
 import io.kindb.runtime.Promise;
@@ -56,7 +54,7 @@ public final class JobSubmitter implements SchemaChanger {
                 statement,
                 (base, header) -> {
                   SchemaChange change = binder.apply(base);
-                  boolean supportsTimeZone = jobs.supportsTimeZone(settings.timeZone());
+
                   var checks = new PendingChecks(base, change.target(), renamer);
                   List<RolloutStep> steps =
                       jobs.applyTimeZone(
@@ -64,12 +62,7 @@ public final class JobSubmitter implements SchemaChanger {
                               .map(checks::convertStep)
                               .toList(),
                           settings.timeZone());
-                  if (!supportsTimeZone
-                      && steps.stream()
-                          .flatMap(step -> step.works().stream())
-                          .anyMatch(Work::mayDependOnTimeZone)) {
-                    throw new BlockRequiredException();
-                  }
+
                   return new JobClient.PlannedJob(
                       steps.isEmpty() ? null : new MetadataRequest.StartJob(header, steps, 0),
                       steps);

@@ -212,12 +212,9 @@ final class PartitionBroadcast {
         (_, response) -> response instanceof PartitionResponse.Done);
   }
 
-  private Fence createFence(long minStepVersion, long version, long completedVersion, int idBound) {
-    var fence = new Fence(minStepVersion, version, version);
-    return leadership.getState().image().topology().clusterVersion()
-            >= Fence.COMPLETION_CLUSTER_VERSION
-        ? fence.withCompletion(completedVersion, idBound)
-        : fence;
+  private static Fence createFence(
+      long minStepVersion, long version, long completedVersion, int idBound) {
+    return new Fence(minStepVersion, version, version).withCompletion(completedVersion, idBound);
   }
 
   private Promise<Unit> advanceAllFences(Fence fence) {

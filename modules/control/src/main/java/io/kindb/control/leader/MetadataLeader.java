@@ -159,8 +159,7 @@ public final class MetadataLeader {
       // request.
       return Promise.of(new MetadataResponse.Rejected());
     }
-    return ApplicantProbe.checkWaiting(
-            messenger, node, sourceNodeId, imageStore.getTopology().clusterVersion())
+    return ApplicantProbe.checkWaiting(messenger, node, sourceNodeId)
         .then(
             isWaiting ->
                 isWaiting

@@ -14,24 +14,20 @@ public final class ApplicantProbe {
   /** Below the timeout of the request for admission, which leaves time for a forwarded probe. */
   private static final long TIMEOUT_MILLIS = 2_000;
 
-  private static final int FORWARDING_VERSION = 4;
-
   private ApplicantProbe() {}
 
   /** If {@code node} is unreachable, asks through the member that forwarded its application. */
   public static Promise<Boolean> checkWaiting(
-      Messenger messenger, NodeDescriptor node, int forwarderNodeId, int clusterVersion) {
+      Messenger messenger, NodeDescriptor node, int forwarderNodeId) {
     return sendProbe(messenger, node.address())
         .recover(
-            failure ->
-                clusterVersion < FORWARDING_VERSION
-                    ? Promise.failed(failure)
-                    : messenger.call(
-                        MembershipRequest.SERVICE,
-                        forwarderNodeId,
-                        0,
-                        new MembershipRequest.ForwardProbe(node.address()),
-                        TIMEOUT_MILLIS))
+            _ ->
+                messenger.call(
+                    MembershipRequest.SERVICE,
+                    forwarderNodeId,
+                    0,
+                    new MembershipRequest.ForwardProbe(node.address()),
+                    TIMEOUT_MILLIS))
         .map(
             response ->
                 response instanceof MembershipResponse.Waiting waiting

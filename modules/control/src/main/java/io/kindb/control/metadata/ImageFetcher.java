@@ -65,8 +65,7 @@ public final class ImageFetcher implements ClusterView {
   @Override
   public Promise<SchemaChangeOwner> fetchSchemaChangeOwner(
       EventLoop callerLoop, boolean revokesStartToken) {
-    return new MetadataClient(callerLoop, this)
-        .fetchJobOwner(store.getTopology().getActiveVersion(), revokesStartToken);
+    return new MetadataClient(callerLoop, this).fetchJobOwner(revokesStartToken);
   }
 
   @Override

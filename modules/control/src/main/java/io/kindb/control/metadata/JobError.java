@@ -17,15 +17,6 @@ public record JobError(String sqlStateCode, String message, SortedMap<String, St
         exception.getSqlState().getCode(), requireNonNull(exception.getMessage()), fields);
   }
 
-  /** Omits the fields that a node of {@code clusterVersion} cannot convert. */
-  public JobError restrictToVersion(int clusterVersion) {
-    var knownFields = new TreeMap<>(fields);
-    if (clusterVersion < 4) {
-      knownFields.remove(SqlException.Field.SCHEMA.name());
-    }
-    return new JobError(sqlStateCode, message, knownFields);
-  }
-
   public SqlException toException() {
     SqlState sqlState =
         Arrays.stream(SqlState.values())

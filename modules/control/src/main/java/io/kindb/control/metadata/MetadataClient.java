@@ -2,7 +2,6 @@ package io.kindb.control.metadata;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.control.SchemaChangeStatus;
 import io.kindb.control.async.Tasks;
 import io.kindb.kvclient.SchemaChangeOwner;
 import io.kindb.replication.Replica;
@@ -81,18 +80,10 @@ public final class MetadataClient {
   }
 
   /** As {@link #send}, with a short timeout, since the callers poll. */
-  public Promise<SchemaChangeOwner> fetchJobOwner(int clusterVersion, boolean revokesStartToken) {
+  public Promise<SchemaChangeOwner> fetchJobOwner(boolean revokesStartToken) {
     // Each poll has a new client, which must not always begin with the same unreachable voter.
     nextVoterIndex = loop.getRandom().nextInt(Integer.MAX_VALUE);
-    if (clusterVersion < 4) {
-      return send(new MetadataRequest.ListJobs(), OWNER_TIMEOUT_MILLIS)
-          .map(
-              response ->
-                  new SchemaChangeOwner(
-                      null,
-                      ((MetadataResponse.Jobs) response)
-                          .jobs().stream().anyMatch(SchemaChangeStatus::isProgressing)));
-    }
+
     return send(new MetadataRequest.GetJobOwner(revokesStartToken), OWNER_TIMEOUT_MILLIS)
         .map(response -> ((MetadataResponse.JobOwner) response).owner());
   }

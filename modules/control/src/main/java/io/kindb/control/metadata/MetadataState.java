@@ -7,6 +7,7 @@ import io.kindb.control.image.ClusterImage;
 import io.kindb.control.image.ImageDelta;
 import io.kindb.control.plan.RewriteDefinition;
 import io.kindb.control.plan.RolloutStep;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Since;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,8 +64,7 @@ public record MetadataState(
    * running job ends first, because it may publish the lost catalog versions again.
    */
   public boolean canAdoptImage(long revision, long catalogVersion) {
-    return image.topology().clusterVersion() >= 4
-        && (catalogVersion > getCatalogVersion() ? job == null : revision > image.revision());
+    return catalogVersion > getCatalogVersion() ? job == null : revision > image.revision();
   }
 
   /**
@@ -72,7 +72,7 @@ public record MetadataState(
    * state's version refuse it, and so hold no write that depends on it.
    */
   public boolean canSkipCatalogVersion(long catalogVersion) {
-    return image.topology().clusterVersion() >= 4 && catalogVersion > getCatalogVersion() + 1;
+    return catalogVersion > getCatalogVersion() + 1;
   }
 
   Transition applyCommand(MetadataCommand command) {
@@ -170,7 +170,7 @@ public record MetadataState(
   private Transition publishStep(Job newJob) {
     RolloutStep step = newJob.getStep();
     List<RewriteDefinition> rewrites =
-        image.topology().clusterVersion() >= 4
+        ClusterFeature.RECENT_REWRITES.isActiveIn(image.topology().clusterVersion())
             ? RewriteDefinition.listRewrites(step, image.catalog())
             : List.of();
     return applyDelta(

@@ -57,8 +57,7 @@ final class ImageWatcher {
 
   private Promise<Boolean> watchOnce(NodeDescriptor identity, ReplicationNode replication) {
     NodeDescriptor descriptor =
-        identity.withMemoryBudget(
-            loop.getMemoryBudget().getCapacityBytes(), store.getTopology().clusterVersion());
+        identity.withMemoryBudget(loop.getMemoryBudget().getCapacityBytes());
     long startMillis = loop.getMonotonicMillis();
     return client
         .sendOnce(
@@ -67,11 +66,9 @@ final class ImageWatcher {
                 store.getImage().revision(),
                 connected,
                 servesReads(identity),
-                store.getTopology().clusterVersion() >= 4 && pinCheck.getAsBoolean(),
-                store.getTopology().clusterVersion() >= 4
-                    ? store.getImage().catalog().version()
-                    : 0,
-                store.getTopology().clusterVersion() >= 4 && replication.hasUnreportedRestore()))
+                pinCheck.getAsBoolean(),
+                store.getImage().catalog().version(),
+                replication.hasUnreportedRestore()))
         .then(
             response -> {
               if (response.orElse(null) instanceof MetadataResponse.Done) {
@@ -90,8 +87,6 @@ final class ImageWatcher {
   private boolean servesReads(NodeDescriptor identity) {
     Topology topology = store.getTopology();
     Member self = topology.findMemberByStoreId(identity.storeId());
-    return topology.clusterVersion() >= 4
-        && self != null
-        && !decommission.updateProgress(topology, self, pinCheck);
+    return self != null && !decommission.updateProgress(topology, self, pinCheck);
   }
 }

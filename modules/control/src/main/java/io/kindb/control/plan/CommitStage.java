@@ -79,18 +79,14 @@ public final class CommitStage {
    * committed under a version of this batch, which is transitional, so no dump has them without the
    * view.
    */
-  public BatchPlan planBatch(int clusterVersion) {
+  public BatchPlan planBatch() {
     List<BatchPlan.Stage> stages =
         List.of(
             new BatchPlan.Stage(createPreparedCatalog(false), List.of()),
             new BatchPlan.Stage(
                 createPreparedCatalog(true), List.of(), !writtenTableIds.isEmpty()));
     return BatchPlan.create(
-        staged,
-        staged.shared(),
-        stages,
-        raiseEpochs(listPublishedCatalogs(), clusterVersion),
-        List.of());
+        staged, staged.shared(), stages, raiseEpochs(listPublishedCatalogs()), List.of());
   }
 
   /**
@@ -233,7 +229,7 @@ public final class CommitStage {
   }
 
   /** Neither a lock nor the check covers the buffered writes of open transactions. */
-  private List<Catalog> raiseEpochs(List<Catalog> catalogs, int clusterVersion) {
+  private List<Catalog> raiseEpochs(List<Catalog> catalogs) {
     var tableIds = new TreeSet<>(checkedSourceIds);
     tableIds.addAll(repointedTableIds);
     // A referential action converts a table without making it a copy source.
@@ -244,9 +240,7 @@ public final class CommitStage {
     return tableIds.isEmpty() && exclusiveTableIds.isEmpty()
         ? catalogs
         : catalogs.stream()
-            .map(
-                CopyMark.raiseEpochs(staged.base(), tableIds, exclusiveTableIds, clusterVersion)
-                    ::applyTo)
+            .map(CopyMark.raiseEpochs(staged.base(), tableIds, exclusiveTableIds)::applyTo)
             .toList();
   }
 

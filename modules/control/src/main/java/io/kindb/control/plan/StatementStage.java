@@ -52,8 +52,6 @@ public final class StatementStage {
       boolean needsNewSnapshot) {}
 
   private final StagedCatalog previous;
-  private final int clusterVersion;
-  private final boolean workersHaveTimeZone;
   private final ViewChange change;
   private final SchemaChange schemaChange;
   private final CatalogDelta delta;
@@ -66,14 +64,7 @@ public final class StatementStage {
   private final Set<Integer> writtenTableIds = new TreeSet<>();
   private final List<Work> copies = new ArrayList<>();
 
-  /** Unless {@code workersHaveTimeZone}, that of the session, the block validates each CHECK. */
-  public StatementStage(
-      StagedCatalog previous,
-      SchemaChange schemaChange,
-      int clusterVersion,
-      boolean workersHaveTimeZone) {
-    this.workersHaveTimeZone = workersHaveTimeZone;
-    this.clusterVersion = clusterVersion;
+  public StatementStage(StagedCatalog previous, SchemaChange schemaChange) {
     this.previous = previous;
     this.schemaChange = schemaChange;
     change = ViewChange.compute(previous, schemaChange);
@@ -300,7 +291,6 @@ public final class StatementStage {
       return false;
     }
     return tableIds.stream().anyMatch(writtenTableIds::contains)
-        || (work.mayDependOnTimeZone() && !workersHaveTimeZone)
         || (work instanceof Work.ValidateRows && hasNewColumnType(scannedId));
   }
 
@@ -350,9 +340,7 @@ public final class StatementStage {
         PendingLabels.addLabels(
             Elements.withContents(previous.shared(), change.view().nextId(), tables, keys),
             change.view());
-    return clusterVersion >= 4
-        ? markExclusiveTables(PendingBounds.addBounds(shared, change.view()))
-        : shared;
+    return markExclusiveTables(PendingBounds.addBounds(shared, change.view()));
   }
 
   /** Other sessions know a table that the block has rewritten by its id in the base. */

@@ -14,13 +14,9 @@ import org.jspecify.annotations.Nullable;
  * A pass over all partitions, which runs once every transaction of earlier versions has drained.
  */
 public sealed interface Work {
-  /** Returns this work with the time zone of its session. Needs cluster version 4. */
+  /** Returns this work with the time zone of its session. */
   default Work withTimeZone(ZoneId timeZone) {
     return this;
-  }
-
-  default boolean mayDependOnTimeZone() {
-    return false;
   }
 
   /** Adds the entries that existing rows have in the indexes {@code indexIds}. */
@@ -51,11 +47,6 @@ public sealed interface Work {
     @Override
     public Work withTimeZone(ZoneId timeZone) {
       return new ValidateRows(tableId, notNullColumnIds, checks, matchFullKeys, timeZone.getId());
-    }
-
-    @Override
-    public boolean mayDependOnTimeZone() {
-      return !checks.isEmpty();
     }
 
     ValidateRows mapChecks(UnaryOperator<CheckConstraint> mapper) {

@@ -87,9 +87,9 @@ public final class ScanWorker {
   }
 
   /** An unexpected failure would recur on every retry, so it also rolls the change back. */
-  private JobError convertFailure(RuntimeException failure) {
+  private static JobError convertFailure(RuntimeException failure) {
     if (failure instanceof SqlException violation) {
-      return JobError.of(violation).restrictToVersion(gateway.clusterVersion().getActive());
+      return JobError.of(violation);
     }
     return JobError.of(new SqlException(SqlState.INTERNAL_ERROR, failure.toString()));
   }

@@ -12,6 +12,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.CatalogEditor;
 import io.kindb.replication.Replica;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.runtime.SimulatedNode.DiskImage;
@@ -366,13 +367,13 @@ class LostBackfillTest {
   @Test
   void lossOfTheFirstChangeAfterAnUpgradeLeavesOlderTablesComplete() {
     var cluster = new TestCluster(1, 4);
-    restartWithMaxVersion(cluster, 3);
+    restartWithMaxVersion(cluster, ClusterVersion.OLDEST);
     cluster.administer(new AdminRequest.Initialize(4, 3, 4));
     cluster.waitUntilReady();
     cluster.createParentsAndChildren(10, 100);
     cluster.administer(new AdminRequest.Configure(1, null, null, null, null));
     cluster.simulation.runFor(30_000);
-    restartWithMaxVersion(cluster, 4);
+    restartWithMaxVersion(cluster, ClusterVersion.LATEST);
     cluster.simulation.runFor(15_000);
 
     applyPartialChange(cluster, LostBackfillTest::addIndex);

@@ -144,16 +144,12 @@ public final class AdvisoryLocks {
 
   private Promise<HolderStatus> describeHolder(Holder holder) {
     if (((holder.token() ^ lastToken) & RUN_MASK) != 0 && !processIdsByHolder.containsKey(holder)) {
-      return mayChangeSchema(holder)
-          .map(
-              isActive -> new HolderStatus(isActive, 0, gateway.clusterVersion().getActive() >= 4));
+      return mayChangeSchema(holder).map(isActive -> new HolderStatus(isActive, 0, true));
     }
     return Promise.of(
         new HolderStatus(
             processIdsByHolder.containsKey(holder),
-            gateway.clusterVersion().getActive() >= 4
-                ? processIdsByHolder.getOrDefault(holder, 0)
-                : 0,
+            processIdsByHolder.getOrDefault(holder, 0),
             false));
   }
 

@@ -1,7 +1,6 @@
 package io.kindb.kvclient.lock;
 
 import io.kindb.kvclient.AttemptFence;
-import io.kindb.kvclient.Gateway;
 
 /**
  * How one attempt at a statement acquires locks.
@@ -18,11 +17,4 @@ public record LockContext(
     boolean restartable,
     boolean stagesSchema,
     boolean endsSchemaWaits,
-    Runnable cancellationCheck) {
-  /**
-   * Returns {@code stagesSchema} in the form that the active cluster version allows in a request.
-   */
-  boolean reportsStagedSchema(Gateway gateway) {
-    return stagesSchema && gateway.clusterVersion().getActive() >= 4;
-  }
-}
+    Runnable cancellationCheck) {}

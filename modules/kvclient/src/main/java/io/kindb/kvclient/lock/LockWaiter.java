@@ -107,7 +107,7 @@ final class LockWaiter {
             List.of(lock),
             Math.clamp(remainingMillis, 1, POLL_MILLIS),
             /* probes= */ false,
-            context.reportsStagedSchema(gateway))
+            context.stagesSchema())
         .then(this::handleResponse);
   }
 

@@ -322,7 +322,7 @@ public final class TransactionLocks implements LockRegistry.Member {
                   locks,
                   0,
                   probes,
-                  context.reportsStagedSchema(gateway))
+                  context.stagesSchema())
               .map(
                   response -> {
                     responseHandler.accept(locks, response);
@@ -390,7 +390,7 @@ public final class TransactionLocks implements LockRegistry.Member {
         LockResult result = completed.get(index);
         if (targets.get(index).isReplacement(result)) {
           keys.add(targets.get(index).key());
-          completed.set(index, result.convertToAbsent(gateway.clusterVersion().getActive()));
+          completed.set(index, result.convertToAbsent());
         }
       }
       return keys.isEmpty()

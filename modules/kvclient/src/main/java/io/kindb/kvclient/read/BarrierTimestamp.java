@@ -32,7 +32,6 @@ import java.util.stream.Stream;
  * every write of a later version follows the timestamp too.
  */
 final class BarrierTimestamp {
-  static final int MIN_BARRIER_CLUSTER_VERSION = 4;
 
   /** The time for which an unreachable node or a crashed reader keeps a barrier open. */
   private static final long INITIAL_TIMEOUT_MILLIS = 100;
@@ -60,29 +59,17 @@ final class BarrierTimestamp {
   }
 
   Promise<Long> chooseTimestamp() {
-    if (gateway.clusterVersion().getActive() >= MIN_BARRIER_CLUSTER_VERSION) {
-      long roundMillis = snapshot.takeFencedRoundMillis();
-      return roundMillis > RoundMonitor.MAX_FAST_ROUND_MILLIS
-          ? runBarrierRounds(0, roundMillis)
-          : chooseWithBarrier(0);
-    }
-    return runRound(ReadTime.LATEST)
-        .then(
-            timestamp ->
-                runRound(new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.NO_UNCERTAINTY)));
+
+    long roundMillis = snapshot.takeFencedRoundMillis();
+    return roundMillis > RoundMonitor.MAX_FAST_ROUND_MILLIS
+        ? runBarrierRounds(0, roundMillis)
+        : chooseWithBarrier(0);
   }
 
   /** As {@link #chooseTimestamp}, for reads of {@code partitionIds} only. */
   Promise<Long> choosePartialTimestamp(List<Integer> partitionIds) {
-    if (gateway.clusterVersion().getActive() >= MIN_BARRIER_CLUSTER_VERSION) {
-      return chooseWithPartialBarrier(partitionIds, 0);
-    }
-    return askPartitions(partitionIds, ReadTime.LATEST)
-        .then(
-            timestamp ->
-                askPartitions(
-                    partitionIds,
-                    new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.NO_UNCERTAINTY)));
+
+    return chooseWithPartialBarrier(partitionIds, 0);
   }
 
   /** A round without a barrier finds the slow partitions, and fails if one is unavailable. */

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
-import io.kindb.catalog.TableLockHistory;
 import io.kindb.kvclient.AttemptFence;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.KeyBatch;
@@ -70,14 +69,6 @@ public final class KeyReader {
     this.snapshot = snapshot;
     sender = new ReadSender(gateway, fence.getTag(), partitionCount, cancellationCheck);
     snapshotReader = new SnapshotReader(gateway, schema, sender, snapshot);
-  }
-
-  public TableLockHistory getLockHistory() {
-    return gateway.cluster().getSchemas().getLockHistory();
-  }
-
-  public int getClusterVersion() {
-    return gateway.clusterVersion().getActive();
   }
 
   /** Returns whether a partition has accepted the catalog version (I13). */

@@ -60,10 +60,8 @@ final class SnapshotReader {
       return Promise.failed(sender.restart(snapshot::restartWithGlobalTimestamp));
     }
     // Under a validated key, every reference without a parent has a tombstone.
-    boolean pinsTombstones =
-        snapshot.retainsCatalog()
-            && gateway.clusterVersion().getActive() >= BarrierTimestamp.MIN_BARRIER_CLUSTER_VERSION
-            && schema.allowsDanglingReferences();
+    boolean pinsTombstones = snapshot.retainsCatalog() && schema.allowsDanglingReferences();
+
     // Some partition accepted the catalog version at the highest timestamp, so the version can read
     // it.
     Promise<Unit> observation =

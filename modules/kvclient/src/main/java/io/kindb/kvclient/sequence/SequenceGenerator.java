@@ -242,7 +242,7 @@ public final class SequenceGenerator {
   }
 
   private Promise<Unit> storeValue(SetValue call) {
-    if (call.lockConfirmation != null && gateway.clusterVersion().getActive() >= 4) {
+    if (call.lockConfirmation != null) {
       return storeValueUnderLock(call, call.lockConfirmation, MIN_LOCK_TIMEOUT_MILLIS);
     }
     return readCounter(gateway, call.sequence)
@@ -324,11 +324,7 @@ public final class SequenceGenerator {
         .router()
         .sendOrRefuse(
             getPartitionId(gateway, sequence),
-            new PartitionRequest.AllocateSequenceValues(
-                sequence,
-                catalogVersion,
-                count,
-                fenced && gateway.clusterVersion().getActive() >= 4))
+            new PartitionRequest.AllocateSequenceValues(sequence, catalogVersion, count, fenced))
         .map(
             response -> {
               throwIfRefused(sequence, response);

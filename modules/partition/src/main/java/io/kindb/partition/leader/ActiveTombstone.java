@@ -149,10 +149,7 @@ final class ActiveTombstone implements TombstoneHandle {
 
   @Override
   public long getLockWaitMillis() {
-    return leadership.context.runtime().getClusterVersion().getActive()
-            < CascadeLockWaits.MIN_CLUSTER_VERSION
-        ? 0
-        : leadership.context.cascadeLockWaits().getWaitMillis(tombstone.cascadeId());
+    return leadership.context.cascadeLockWaits().getWaitMillis(tombstone.cascadeId());
   }
 
   @Override

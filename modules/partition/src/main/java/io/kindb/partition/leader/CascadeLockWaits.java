@@ -10,7 +10,6 @@ import java.util.function.LongSupplier;
  * Steps carry it to the next level. So successive waits add up, and concurrent ones count once.
  */
 public final class CascadeLockWaits {
-  static final int MIN_CLUSTER_VERSION = 4;
 
   /** No lock breaks before the cascade has waited this long. */
   private static final long MIN_WAIT_MILLIS = 5_000;

@@ -17,7 +17,6 @@ import java.util.function.Supplier;
  * state, so the next leader continues the renewals.
  */
 final class CascadePermits {
-  static final int MIN_CLUSTER_VERSION = 4;
 
   private static final long RENEWAL_INTERVAL_MILLIS = 500;
 

@@ -215,10 +215,7 @@ final class CatalogFence {
    */
   void recordIdBoundAfterUpgrade() {
     Fence fence = leadership.fence;
-    if (fence.completedIdBound() != 0
-        || fence.minStepVersion() != fence.installedVersion()
-        || leadership.context.runtime().getClusterVersion().getActive()
-            < Fence.COMPLETION_CLUSTER_VERSION) {
+    if (fence.completedIdBound() != 0 || fence.minStepVersion() != fence.installedVersion()) {
       return;
     }
     Schema schema = leadership.context.schemas().findSchema(fence.installedVersion());

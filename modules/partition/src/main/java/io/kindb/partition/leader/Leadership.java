@@ -99,9 +99,9 @@ final class Leadership {
     term = replica.getTerm();
     storage = replica.getStorage();
     storage.cacheGroup(getPartitionId());
-    long unknownTimestamp = replicatesExclusiveWrites() ? 0 : nextTimestamp();
-    movedKeys = new RecentWrites(unknownTimestamp);
-    exclusiveWrites = new RecentWrites(unknownTimestamp);
+
+    movedKeys = new RecentWrites();
+    exclusiveWrites = new RecentWrites();
     for (LastExclusiveWrites writes : state.getLastExclusiveWrites()) {
       movedKeys.forgetWrites(writes.bucket(), writes.moveTimestamp());
       exclusiveWrites.forgetWrites(writes.bucket(), writes.timestamp());
@@ -110,10 +110,6 @@ final class Leadership {
     cascadePermits = new CascadePermits(loop, context.cascadeExecutor(), getPartitionId());
     history = new VersionHistory(context.historyBudget(), nextTimestamp());
     barriers = new SnapshotBarriers(loop, nextTimestamp());
-  }
-
-  boolean replicatesExclusiveWrites() {
-    return context.runtime().getClusterVersion().getActive() >= 4;
   }
 
   int getPartitionId() {

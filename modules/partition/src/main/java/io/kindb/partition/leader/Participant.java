@@ -300,7 +300,7 @@ final class Participant {
     }
 
     long timestamp = leadership.nextTimestamp();
-    Mutation mutation = attempt.pending.getReplicatedMutation();
+    Mutation mutation = attempt.pending.getMutation();
     if (request.participantIds().length == 1) {
       attempt.pending.publish(timestamp);
       attempt.pending.recordExclusiveWrites(timestamp);
@@ -341,7 +341,7 @@ final class Participant {
   }
 
   private static PreparedContent createContent(PendingMutation pending, List<RowLock> locks) {
-    var content = PreparedContent.of(pending.getReplicatedMutation(), locks);
+    var content = PreparedContent.of(pending.getMutation(), locks);
     if (pending.getMutation().writes().size() < MIN_ENCODED_WRITE_COUNT) {
       return content;
     }

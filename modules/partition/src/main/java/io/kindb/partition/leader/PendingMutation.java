@@ -135,13 +135,6 @@ final class PendingMutation {
     }
   }
 
-  /** Returns the mutation in the form that the active cluster version allows in the log. */
-  Mutation getReplicatedMutation() {
-    return leadership.replicatesExclusiveWrites()
-        ? mutation
-        : new Mutation(mutation.writes(), mutation.tombstones());
-  }
-
   void addMove(byte[] key, RowMove move) {
     if (movesByKey == null) {
       movesByKey = KeyMap.createLookupMap();

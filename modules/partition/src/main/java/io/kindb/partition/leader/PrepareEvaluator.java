@@ -39,9 +39,6 @@ final class PrepareEvaluator {
   static final PartitionResponse.Aborted NEEDS_MEMORY =
       new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1);
 
-  /** The cluster version that added {@link AbortReason#DELETE_TOO_LARGE}. */
-  private static final int MIN_SIZE_REFUSAL_VERSION = 4;
-
   private static final int MIN_BULK_CONDITION_COUNT = 16;
   private static final int MAX_BULK_CONDITION_COUNT = 1_024;
 
@@ -176,14 +173,13 @@ final class PrepareEvaluator {
       CascadeAdmission.Size size,
       boolean needsReserve) {
     LoopContext context = leadership.context;
-    if (size == CascadeAdmission.Size.SMALL
-        || context.runtime().getClusterVersion().getActive() < CascadePermits.MIN_CLUSTER_VERSION) {
+    if (size == CascadeAdmission.Size.SMALL) {
       return Promise.of(new AdmissionResult(Estimate.NONE, /* hasPermit= */ false));
     }
     if (request.hasCascadePermit()) {
       return Promise.of(new AdmissionResult(Estimate.NONE, /* hasPermit= */ true));
     }
-    // One row is no sample of other partitions. A gateway that is still at version 3 sends 0.
+    // One row is no sample of other partitions.
     int partitionCount = tombstones.size() > 1 ? Math.max(1, request.estimateFactor()) : 1;
     return leadership.cascadePermits.requestAdmission(
         request.age(),
@@ -394,16 +390,10 @@ final class PrepareEvaluator {
       return null;
     }
     pending.usesDeleteBudget = true;
-    AbortReason refusal =
-        leadership
-            .context
-            .deleteBudget()
-            .resizeShare(leadership.getPartitionId(), request.id(), byteCount);
-    return refusal == AbortReason.DELETE_TOO_LARGE
-            && leadership.context.runtime().getClusterVersion().getActive()
-                < MIN_SIZE_REFUSAL_VERSION
-        ? AbortReason.OVERLOADED
-        : refusal;
+    return leadership
+        .context
+        .deleteBudget()
+        .resizeShare(leadership.getPartitionId(), request.id(), byteCount);
   }
 
   private static RowDeleter.RangeAccess selectRangeAccess(PartitionRequest.Prepare request) {

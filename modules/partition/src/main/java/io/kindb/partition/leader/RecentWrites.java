@@ -26,11 +26,6 @@ final class RecentWrites {
 
   private final Int2LongMap forgottenTimestampsByBucket = new Int2LongArrayMap();
 
-  /** Nothing is known about the writes before {@code unknownTimestamp}. */
-  RecentWrites(long unknownTimestamp) {
-    forgottenTimestampsByBucket.defaultReturnValue(unknownTimestamp);
-  }
-
   /**
    * Records that any row in the tables of {@code bucket} may have been written until {@code
    * timestamp}.

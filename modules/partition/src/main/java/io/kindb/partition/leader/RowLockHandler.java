@@ -120,7 +120,6 @@ final class RowLockHandler {
         && holder.getClaimCount() > MAX_UNREFUSED_CLAIM_COUNT
         && !request.probes()
         && !request.tag().cascadeStep()
-        && leadership.context.runtime().getClusterVersion().getActive() >= 4
         && table.getHolders().stream().mapToLong(RowLockHolder::getClaimCount).sum()
                 * HEAP_BYTES_PER_CLAIM
             > 2
@@ -172,7 +171,6 @@ final class RowLockHandler {
     return report.map(
         response ->
             response instanceof PartitionResponse.Locks locks
-                    && leadership.context.runtime().getClusterVersion().getActive() >= 4
                 ? new PartitionResponse.Locks(
                     locks.token(), locks.results(), waits, blockedByMigration)
                 : response);

@@ -160,9 +160,8 @@ final class SequenceAllocator {
 
   /** Returns whether the fence has a version that neither this node nor the sender has. */
   private boolean mayLackBounds(long catalogVersion) {
-    return leadership.context.runtime().getClusterVersion().getActive() >= 4
-        && leadership.state.getFence().installedVersion()
-            > Math.max(catalogVersion, leadership.context.schemas().getLatestVersion());
+    return leadership.state.getFence().installedVersion()
+        > Math.max(catalogVersion, leadership.context.schemas().getLatestVersion());
   }
 
   private static Promise<PartitionResponse> refuseVersion(long catalogVersion) {

@@ -8,7 +8,6 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
-import io.kindb.partition.state.SpillStore;
 import io.kindb.partition.state.SpilledCascade;
 import io.kindb.runtime.Promise;
 import java.util.ArrayDeque;
@@ -47,21 +46,9 @@ final class TombstoneSpiller {
     }
   }
 
-  boolean isEnabled() {
-    return leadership.context.runtime().getClusterVersion().getActive()
-        >= SpillStore.MIN_CLUSTER_VERSION;
-  }
-
-  /** Spills {@code tombstone} as pending, at the first tick at which that is enabled. */
+  /** Spills {@code tombstone} as pending, at the next tick. */
   void addUnstarted(Tombstone tombstone) {
     unstartedTombstones.add(tombstone);
-  }
-
-  /** Reverts {@link #addUnstarted} for the tombstones that are not spilled yet. */
-  List<Tombstone> takeUnstarted() {
-    List<Tombstone> tombstones = List.copyOf(unstartedTombstones);
-    unstartedTombstones.clear();
-    return tombstones;
   }
 
   /** Spills {@code active}, whose steps are done, together with others. */
@@ -157,7 +144,7 @@ final class TombstoneSpiller {
 
   /** Has one log entry in flight, since a leader can inherit a heap full of tombstones. */
   private void spillUnstarted() {
-    if (spillingUnstarted || unstartedTombstones.isEmpty() || !isEnabled()) {
+    if (spillingUnstarted || unstartedTombstones.isEmpty()) {
       return;
     }
     spillingUnstarted = true;

@@ -36,12 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class TombstoneTracker {
   private static final PartitionResponse TIMED_OUT = new PartitionResponse.TimedOut();
 
-  /**
-   * How long inherited tombstones above the budget wait for a cluster version that can spill them.
-   * It becomes active soon after the last node is upgraded, unless they exhaust the heap first.
-   */
-  private static final long UPGRADE_TIMEOUT_MILLIS = 15_000;
-
   private static final long SPILL_POLL_MILLIS = 20;
 
   private final Leadership leadership;
@@ -67,14 +61,7 @@ final class TombstoneTracker {
   /** Takes over the tombstones of earlier leaders. */
   void start() {
     spiller.start();
-    leadership.state.getTombstones().forEach(this::activateOrSpill);
-    if (!spiller.isEnabled() && !leadership.state.getTombstones().isEmpty()) {
-      leadership
-          .context
-          .loop()
-          .schedule(
-              UPGRADE_TIMEOUT_MILLIS, () -> spiller.takeUnstarted().forEach(this::startTombstone));
-    }
+    leadership.state.getTombstones().forEach(this::startTombstone);
   }
 
   void close() {
@@ -85,15 +72,6 @@ final class TombstoneTracker {
     spiller.close();
   }
 
-  /** Starts the work of a tombstone that has been applied. */
-  void startTombstone(Tombstone tombstone) {
-    if (spiller.isEnabled()) {
-      activateOrSpill(tombstone);
-    } else {
-      activateTombstone(tombstone);
-    }
-  }
-
   /**
    * Replicates the {@code mutation} of a batch of steps. If the budget does not admit its
    * tombstones, the same log entry spills them. When {@code onApplied} runs, the mutation lists
@@ -102,7 +80,7 @@ final class TombstoneTracker {
   void proposeSteps(long timestamp, Mutation mutation, int tombstoneWidth, Runnable onApplied) {
     var effect = new Effect.Mutate(timestamp, mutation);
     List<Tombstone> created = List.copyOf(mutation.tombstones());
-    if (created.isEmpty() || !spiller.isEnabled()) {
+    if (created.isEmpty()) {
       leadership.propose(effect, onApplied);
     } else if (budget.admitsDescendant(created.getFirst().cascadeId())) {
       proposedBatches.add(created);
@@ -123,7 +101,8 @@ final class TombstoneTracker {
     }
   }
 
-  private void activateOrSpill(Tombstone tombstone) {
+  /** Starts the work of a tombstone that has been applied. */
+  void startTombstone(Tombstone tombstone) {
     if (tombstone.depth() == 0 || budget.admitsDescendant(tombstone.cascadeId())) {
       activateTombstone(tombstone);
     } else {
@@ -151,7 +130,6 @@ final class TombstoneTracker {
 
   private void spillIfOverlapped(ActiveTombstone active) {
     if (!active.getOverlaps().isEmpty()
-        && spiller.isEnabled()
         && !budget.admitsOverlapWait(active.getTombstone().cascadeId())) {
       spiller.addFinished(active);
     }

@@ -30,9 +30,6 @@ public record Fence(
     @Since(4) int repairedIdBound) {
   public static final Fence INITIAL = new Fence(1, 1, 1);
 
-  /** The cluster version from which a fence has more than its three versions. */
-  public static final int COMPLETION_CLUSTER_VERSION = 4;
-
   /** The relation ids in {@code [startId, endId)}. */
   public record IdRange(int startId, int endId) {
     public boolean containsId(int relationId) {

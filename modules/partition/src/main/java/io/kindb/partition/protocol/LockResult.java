@@ -30,13 +30,9 @@ public record LockResult(
     return new LockResult(status, otherValue, lastPossibleMove, lastExclusiveWrite, lastMove);
   }
 
-  /**
-   * Returns the result for a row whose key has passed to the locked row. Below {@code
-   * clusterVersion} 4, a leader may omit {@code lastPossibleMove} from a granted lock.
-   */
-  public LockResult convertToAbsent(int clusterVersion) {
-    return new LockResult(
-        Status.ABSENT, null, clusterVersion < 4 ? Long.MAX_VALUE : lastPossibleMove, 0, lastMove);
+  /** Returns the result for a row whose key has passed to the locked row. */
+  public LockResult convertToAbsent() {
+    return new LockResult(Status.ABSENT, null, lastPossibleMove, 0, lastMove);
   }
 
   /** Whether the lock is held. */

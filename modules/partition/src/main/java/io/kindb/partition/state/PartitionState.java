@@ -97,13 +97,10 @@ public final class PartitionState {
     return encodeImage(version, staleEntries.getElements());
   }
 
-  /** Returns bytes that are equal on all replicas, or null if {@code formatVersion} has none. */
-  public byte @Nullable [] serializeForChecksum(int formatVersion) {
-    ClusterVersion version = ClusterVersion.createFixed(formatVersion);
-    if (formatVersion >= SpillStore.MIN_CLUSTER_VERSION) {
-      return encodeImage(version, staleEntries.listCanonicalElements());
-    }
-    return staleEntries.hasSpilledKey() ? null : serialize(version);
+  /** Returns bytes that are equal on all replicas. */
+  public byte[] serializeForChecksum(int formatVersion) {
+    return encodeImage(
+        ClusterVersion.createFixed(formatVersion), staleEntries.listCanonicalElements());
   }
 
   private byte[] encodeImage(ClusterVersion version, List<byte[]> staleEntryKeys) {

@@ -28,8 +28,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class SpillStore {
-  /** The least cluster version in which a leader may spill a tombstone. */
-  public static final int MIN_CLUSTER_VERSION = 4;
+  private static final int FORMAT_VERSION = 4;
 
   /** The value of both kinds of key. */
   record Batch(List<Tombstone> tombstones) {}
@@ -41,7 +40,7 @@ public final class SpillStore {
   private static final Codec<Batch> BATCH_CODEC = RecordCodec.create(Batch.class);
 
   /** Fixed, so that all replicas store the same bytes. */
-  private static final ClusterVersion FORMAT = ClusterVersion.createFixed(MIN_CLUSTER_VERSION);
+  private static final ClusterVersion FORMAT = ClusterVersion.createFixed(FORMAT_VERSION);
 
   private final int partitionId;
   private final StorageSession storage;

@@ -3,7 +3,6 @@ package io.kindb.partition.state;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kindb.catalog.Keys;
 import io.kindb.runtime.Bytes;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.storage.NonBlockingReader;
 import io.kindb.storage.StorageSession;
 import java.util.ArrayList;
@@ -27,26 +26,16 @@ import java.util.stream.Stream;
 public final class StaleEntryStore {
   /** The heap for long keys, which all replicas of one event loop share. */
   public static final class Budget {
-    /**
-     * An older release would not remove the spilled entries of a snapshot. So while a member may
-     * run one, keys are spilled only well above the backlog at which leaders pause.
-     */
-    private static final int MIXED_VERSION_FACTOR = 3;
 
-    private final ClusterVersion version;
     private final long maxBacklogBytes;
     private long usedBytes;
 
-    public Budget(ClusterVersion version, long maxBacklogBytes) {
-      this.version = version;
+    public Budget(long maxBacklogBytes) {
       this.maxBacklogBytes = maxBacklogBytes;
     }
 
     private boolean isFull() {
-      return usedBytes
-          >= (version.getActive() < SpillStore.MIN_CLUSTER_VERSION
-              ? MIXED_VERSION_FACTOR * maxBacklogBytes
-              : maxBacklogBytes / 2);
+      return usedBytes >= maxBacklogBytes / 2;
     }
   }
 
@@ -96,10 +85,6 @@ public final class StaleEntryStore {
 
   public long getHeapBytes() {
     return heapBytes;
-  }
-
-  boolean hasSpilledKey() {
-    return elements.stream().anyMatch(StaleEntryStore::isSpillKey);
   }
 
   /** Returns the elements as if every long key were spilled, which all replicas agree on. */

@@ -37,8 +37,7 @@ final class LoopServices {
     walWriter = new WalWriter(node.wal(), node.storage(), loop);
     scheduler = new ReplicaScheduler(loop, node.options());
     entrySender = new EntrySender(node, loop, links);
-    snapshotSender =
-        new SnapshotSender(loop, session, node.options(), node.runtime().getClusterVersion());
+    snapshotSender = new SnapshotSender(loop, session, node.options());
     snapshotLoader = new SnapshotLoader(loop, node.runtime().getDisk(), session);
   }
 }

@@ -90,7 +90,7 @@ public final class ReplicationNode implements AutoCloseable {
             storage.getSession(runtime.getEventLoop(0)),
             options,
             random,
-            runtime.getClusterVersion().getActive());
+            runtime.getClusterVersion().getCommitted());
     try {
       SnapshotFile.deleteOtherFiles(runtime.getDisk(), store.listSnapshotFileIds());
       var node =

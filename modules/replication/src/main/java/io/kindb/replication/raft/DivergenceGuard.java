@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 final class DivergenceGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(DivergenceGuard.class);
-  private static final int NOTICE_VERSION = 4;
 
   private final RaftState state;
   private final RaftLog log;
@@ -97,8 +96,6 @@ final class DivergenceGuard {
   }
 
   private void sendNotice(int nodeId) {
-    if (state.context.getClusterVersion() >= NOTICE_VERSION) {
-      state.context.send(nodeId, new Diverged(state.getTerm()));
-    }
+    state.context.send(nodeId, new Diverged(state.getTerm()));
   }
 }

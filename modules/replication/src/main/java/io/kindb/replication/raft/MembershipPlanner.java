@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class MembershipPlanner {
   private static final int MAX_PROMOTION_LAG = 256;
-  private static final int JOINT_CONFIGURATION_VERSION = 4;
 
   private final RaftState state;
   private final Members members;
@@ -78,10 +77,7 @@ final class MembershipPlanner {
    */
   private Configuration createPromotion(int nodeId) {
     List<Integer> removableIds = listRemovableVoters(current.voters());
-    boolean isJoint =
-        !removableIds.isEmpty()
-            && current.voters().size() % 2 == 1
-            && state.context.getClusterVersion() >= JOINT_CONFIGURATION_VERSION;
+    boolean isJoint = !removableIds.isEmpty() && current.voters().size() % 2 == 1;
     return createConfiguration(
         addNode(current.voters(), nodeId),
         isJoint

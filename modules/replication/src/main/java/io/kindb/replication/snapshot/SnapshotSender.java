@@ -8,7 +8,6 @@ import io.kindb.replication.raft.EntryId;
 import io.kindb.replication.snapshot.SnapshotRequest.Chunk;
 import io.kindb.replication.snapshot.SnapshotRequest.Finish;
 import io.kindb.replication.snapshot.SnapshotRequest.Offer;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.OperationalFailure;
 import io.kindb.runtime.Promise;
@@ -43,24 +42,16 @@ public final class SnapshotSender {
   /** Allows for the recipient's sync of the file at 10 MB/s. */
   private static final long SYNC_BYTES_PER_MILLI = 10_000;
 
-  private static final int FRAGMENT_VERSION = 4;
-
   private final EventLoop loop;
-  private final ClusterVersion clusterVersion;
   private final StorageSession session;
   private final ReplicationOptions options;
   private final ArrayDeque<Transfer> waitingTransfers = new ArrayDeque<>();
   private int runningCount;
 
-  public SnapshotSender(
-      EventLoop loop,
-      StorageSession session,
-      ReplicationOptions options,
-      ClusterVersion clusterVersion) {
+  public SnapshotSender(EventLoop loop, StorageSession session, ReplicationOptions options) {
     this.loop = loop;
     this.session = session;
     this.options = options;
-    this.clusterVersion = clusterVersion;
   }
 
   /** Queues a transfer. The queue holds at most one current request per group and member. */
@@ -136,9 +127,7 @@ public final class SnapshotSender {
 
     /** A chunk with a wide value goes in fragments, so that heartbeats pass between them. */
     private Promise<Boolean> sendFragments(byte[] chunk, int startOffset) {
-      boolean isLast =
-          chunk.length - startOffset <= 2 * options.snapshotChunkBytes()
-              || clusterVersion.getActive() < FRAGMENT_VERSION;
+      boolean isLast = chunk.length - startOffset <= 2 * options.snapshotChunkBytes();
       int endOffset = isLast ? chunk.length : startOffset + options.snapshotChunkBytes();
       boolean isFragment = endOffset - startOffset < chunk.length;
       byte[] bytes = isFragment ? Arrays.copyOfRange(chunk, startOffset, endOffset) : chunk;

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The detection of restores, on the real file system. */
 class StoreIdentityTest {
+  private static final int VERSION_WITHOUT_END_MARKER = 3;
+
   private static final class CrashException extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -241,7 +243,7 @@ class StoreIdentityTest {
   @Test
   void walBeforeThePreviousBootOpensAsACopyWithoutItsStampAndMarker() {
     long firstBootId = recordBoot().getBootId();
-    StoreIdentity.recordBoot(disk, random, 100, ClusterVersion.OLDEST);
+    StoreIdentity.recordBoot(disk, random, 100, VERSION_WITHOUT_END_MARKER);
     disk.listStamps(WalEndMarker.DIRECTORY).forEach(disk::deleteStamp);
     assertThatThrownBy(this::recordBoot).hasMessageContaining("before the previous boot");
 
@@ -298,7 +300,7 @@ class StoreIdentityTest {
   }
 
   private StoreIdentity recordBoot() {
-    return StoreIdentity.recordBoot(disk, random, 0, ClusterVersion.OLDEST);
+    return StoreIdentity.recordBoot(disk, random, 0, VERSION_WITHOUT_END_MARKER);
   }
 
   private Disk createCrashingDisk(int successfulCallCount) {

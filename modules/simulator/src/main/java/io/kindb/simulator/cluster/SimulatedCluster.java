@@ -138,9 +138,7 @@ public final class SimulatedCluster {
     return simulation;
   }
 
-  /**
-   * A new cluster starts in the oldest format version, and activates the latest soon afterwards.
-   */
+  /** Returns at once unless the cluster was founded in an older version. */
   public void waitUntilLatestVersionIsActive() {
     simulation.runUntil(
         () ->

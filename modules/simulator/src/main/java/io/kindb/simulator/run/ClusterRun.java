@@ -58,7 +58,7 @@ public final class ClusterRun {
             partitionCount,
             drawThresholds(new Choices(sizes)),
             scenario == Scenario.FAULTS && seed % 4 == 0
-                ? ClusterVersion.LATEST - 1
+                ? ClusterVersion.OLDEST
                 : ClusterVersion.LATEST);
     new RarePathCounter(cluster, partitionCount, statistics).start();
     simulation = cluster.getSimulation();

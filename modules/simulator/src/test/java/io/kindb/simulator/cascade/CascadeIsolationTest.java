@@ -8,7 +8,7 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A cascade does not queue behind a much larger one (I11). The trees are the benchmark's. */
@@ -16,13 +16,16 @@ class CascadeIsolationTest {
   /** With their index entries, these rows fit one transaction of a simulated node. */
   private static final int BATCH_ROW_COUNT = 25_000;
 
-  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, 48);
-  private final Simulation simulation = cluster.getSimulation();
-  private final SimulatedConnection connection = cluster.connect(0);
+  private SimulatedCluster cluster;
+  private Simulation simulation;
+  private SimulatedConnection connection;
   private int baseId;
 
-  @BeforeEach
-  void createTables() {
+  private void startCluster(long seed) {
+    cluster = SimulatedCluster.start(seed, 3, 48);
+    simulation = cluster.getSimulation();
+    connection = cluster.connect(0);
+    baseId = 0;
     connection.query("CREATE TABLE workspaces (id int PRIMARY KEY)");
     connection.query(
         "CREATE TABLE users (id int PRIMARY KEY, workspace_id int REFERENCES workspaces ON DELETE CASCADE)");
@@ -40,6 +43,7 @@ class CascadeIsolationTest {
 
   @Test
   void setNullStepsDoNotWidenDeeperLevels() {
+    startCluster(1);
     loadWorkspace(1, 600);
     var widths = new ArrayList<Integer>();
     simulation.addCallObserver(
@@ -55,6 +59,16 @@ class CascadeIsolationTest {
 
   @Test
   void smallerCascadePassesGiantOne() {
+    assertThat(
+            LongStream.rangeClosed(1, 3).mapToDouble(this::measureSlowdown).average().orElseThrow())
+        .isLessThan(3);
+  }
+
+  /**
+   * Returns the latency of a delete beside a giant cascade, divided by that on the idle cluster.
+   */
+  private double measureSlowdown(long seed) {
+    startCluster(seed);
     loadWorkspace(1, 5_000);
     loadWorkspace(2, 5_000);
     loadWorkspace(3, 50_000);
@@ -64,8 +78,9 @@ class CascadeIsolationTest {
     giantConnection.query("SET cascade_wait = 0");
     giantConnection.query("DELETE FROM workspaces WHERE id = 3");
     simulation.runFor(60);
-    assertThat(deleteWorkspace(2)).isLessThan(3 * idleMillis);
+    long busyMillis = deleteWorkspace(2);
     assertThat(connection.query("SELECT * FROM kindb.cascades")).hasSize(1);
+    return (double) busyMillis / idleMillis;
   }
 
   /** Returns the latency in simulated milliseconds. */

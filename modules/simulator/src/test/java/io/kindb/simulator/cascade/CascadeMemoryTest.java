@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.catalog.SqlState;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
@@ -34,7 +33,7 @@ class CascadeMemoryTest {
   @ParameterizedTest
   @CsvSource({"1, 30, false", "1, 10, true", "1, 6000, false", "12, 10, false", "12, 10, true"})
   void tombstonesAreBounded(int workspaceCount, int threadLength, boolean hasTwoPaths) {
-    loadComments(ClusterVersion.LATEST, workspaceCount, threadLength, hasTwoPaths);
+    loadComments(workspaceCount, threadLength, hasTwoPaths);
     sampleTombstoneCount();
 
     List<Promise<SqlResult>> deletes =
@@ -48,7 +47,7 @@ class CascadeMemoryTest {
 
   @Test
   void spilledTombstonesSurviveCrashesAndReserveTheirKeys() {
-    loadComments(ClusterVersion.LATEST, 1, 30, /* hasTwoPaths= */ false);
+    loadComments(1, 30, /* hasTwoPaths= */ false);
     startDelete(0);
     SimulatedConnection connection = cluster.connect(0);
     // The first comment of the last thread is deleted after the budget is used up.
@@ -72,7 +71,7 @@ class CascadeMemoryTest {
 
   @Test
   void schemaChangeWaitsForSpilledTombstones() {
-    loadComments(ClusterVersion.LATEST, 1, 30, /* hasTwoPaths= */ false);
+    loadComments(1, 30, /* hasTwoPaths= */ false);
     SimulatedConnection connection = cluster.connect(0);
     connection.query("SET cascade_wait = 0");
     connection.query("DELETE FROM workspaces");
@@ -83,12 +82,13 @@ class CascadeMemoryTest {
   }
 
   @Test
-  void upgradeSpillsTheTombstonesOfTheOldVersion() {
-    loadComments(ClusterVersion.OLDEST, 1, 30, /* hasTwoPaths= */ false);
+  void restartWithLessMemorySpillsTheInheritedTombstones() {
+    loadComments(1, 30, /* hasTwoPaths= */ false);
+    restartNodes(1_024 * MEMORY_BUDGET_BYTES);
     startDelete(0);
     simulation.runUntil(() -> countTombstones() > 2 * MAX_TOMBSTONE_COUNT);
 
-    restartNodes(ClusterVersion.LATEST);
+    restartNodes(MEMORY_BUDGET_BYTES);
 
     simulation.runUntil(() -> countTombstones() < MAX_TOMBSTONE_COUNT);
     assertThat(countComments()).isPositive();
@@ -97,7 +97,7 @@ class CascadeMemoryTest {
 
   @Test
   void deletesAreRefusedWhileUnfinishedRootsFillTheirMemory() {
-    loadComments(ClusterVersion.LATEST, 1, 2, /* hasTwoPaths= */ false);
+    loadComments(1, 2, /* hasTwoPaths= */ false);
     simulation.setCallDelay(
         request ->
             request instanceof PartitionRequest.Envelope envelope
@@ -123,9 +123,9 @@ class CascadeMemoryTest {
 
   @Test
   void stalledRootsDoNotBlockDeletesInAvailablePartitions() {
-    cluster = SimulatedCluster.startInVersion(0, NODE_COUNT, 12, ClusterVersion.LATEST);
+    cluster = SimulatedCluster.startWithOneLoop(0, NODE_COUNT, 12);
     simulation = cluster.getSimulation();
-    restartNodes(ClusterVersion.LATEST);
+    restartNodes(MEMORY_BUDGET_BYTES);
     SimulatedConnection connection = cluster.connect(0);
     connection.query(
         """
@@ -173,9 +173,9 @@ class CascadeMemoryTest {
 
   @Test
   void rootsThatStallAtAGrandchildDoNotBlockDeletesInAvailablePartitions() {
-    cluster = SimulatedCluster.startInVersion(0, NODE_COUNT, 12, ClusterVersion.LATEST);
+    cluster = SimulatedCluster.startWithOneLoop(0, NODE_COUNT, 12);
     simulation = cluster.getSimulation();
-    restartNodes(ClusterVersion.LATEST);
+    restartNodes(MEMORY_BUDGET_BYTES);
     SimulatedConnection connection = cluster.connect(0);
     connection.query(
         """
@@ -191,9 +191,8 @@ class CascadeMemoryTest {
     assertStalledDeletesLeaveAReserve(connection, "leaves", 5_000);
   }
 
-  private void loadComments(
-      int clusterVersion, int workspaceCount, int threadLength, boolean hasTwoPaths) {
-    cluster = SimulatedCluster.startInVersion(0, NODE_COUNT, 12, clusterVersion);
+  private void loadComments(int workspaceCount, int threadLength, boolean hasTwoPaths) {
+    cluster = SimulatedCluster.startWithOneLoop(0, NODE_COUNT, 12);
     simulation = cluster.getSimulation();
     SimulatedConnection connection = cluster.connect(0);
     connection.query("CREATE TABLE workspaces (id int PRIMARY KEY)");
@@ -210,9 +209,7 @@ class CascadeMemoryTest {
     for (int firstId = 0; firstId < ROW_COUNT; firstId += 1_000) {
       insertComments(connection, firstId, workspaceId, threadLength);
     }
-    restartNodes(clusterVersion);
-    simulation.runUntil(
-        () -> cluster.getMachine(0).getProcess().getClusterVersion().getActive() == clusterVersion);
+    restartNodes(MEMORY_BUDGET_BYTES);
   }
 
   private static void insertComments(
@@ -224,11 +221,10 @@ class CascadeMemoryTest {
             .formatted(workspaceId, threadLength, firstId, firstId + 999));
   }
 
-  private void restartNodes(int clusterVersion) {
+  private void restartNodes(long memoryBudgetBytes) {
     for (int index = 0; index < NODE_COUNT; index++) {
       cluster.killNode(index);
-      cluster.getMachine(index).setMemoryBudgetBytes(MEMORY_BUDGET_BYTES);
-      cluster.getMachine(index).setMaxClusterVersion(clusterVersion);
+      cluster.getMachine(index).setMemoryBudgetBytes(memoryBudgetBytes);
     }
     IntStream.range(0, NODE_COUNT).forEach(cluster::startNode);
     cluster.waitUntilReady();

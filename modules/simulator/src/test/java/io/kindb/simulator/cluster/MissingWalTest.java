@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** Starts stores without a WAL, a checkpoint or an end marker, which 0.2.0 does not write. */
 class MissingWalTest {
-  private final SimulatedCluster cluster = SimulatedCluster.startInVersion(1, 3, 4, 3);
+  private final SimulatedCluster cluster = SimulatedCluster.startWithOneLoop(1, 3, 4);
 
   @Test
   void voterIsDiscardedBeforeItReachesAPeer() {

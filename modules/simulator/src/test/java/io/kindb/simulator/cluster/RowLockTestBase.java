@@ -2,7 +2,6 @@ package io.kindb.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -11,23 +10,6 @@ public abstract class RowLockTestBase extends TwoClientTestBase {
   public static final String LOCK_PROJECT = "SELECT id FROM projects WHERE id = 1 FOR ";
 
   public final SimulatedConnection thirdClient = cluster.connect(2);
-
-  public RowLockTestBase() {}
-
-  private RowLockTestBase(SimulatedCluster cluster) {
-    super(cluster);
-  }
-
-  /** Returns the same sessions and tables on a new cluster that stays in {@code clusterVersion}. */
-  public static RowLockTestBase createFixture(int clusterVersion) {
-    RowLockTestBase fixture =
-        new RowLockTestBase(SimulatedCluster.startInVersion(1, 3, 8, clusterVersion)) {};
-    if (clusterVersion == ClusterVersion.LATEST) {
-      fixture.cluster.waitUntilLatestVersionIsActive();
-    }
-    fixture.createTracker();
-    return fixture;
-  }
 
   @BeforeEach
   public void createTracker() {

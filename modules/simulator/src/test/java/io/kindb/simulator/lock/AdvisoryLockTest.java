@@ -110,9 +110,7 @@ class AdvisoryLockTest {
     "LOCK TABLE t, UPDATE t SET id = 2"
   })
   void deadlockWithAWaitForASchemaChangeFailsItsBlock(String change, String blockedSql) {
-    cluster
-        .getSimulation()
-        .runUntil(() -> cluster.getMachine(3).getProcess().getClusterVersion().getActive() >= 4);
+
     holder.query("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
     holder.query("SELECT pg_advisory_lock(7)");
     contender.query("BEGIN; SET lock_timeout = '20s'; " + change);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.Write;
 import io.kindb.simulator.cluster.RowLockTestBase;
-import io.kindb.testing.ExpectedFailure;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,20 +126,6 @@ class LostWaiterSnapshotTest extends RowLockTestBase {
     client.query("COMMIT");
 
     assertThat(format(simulation.await(update))).isIn("UPDATE 6", "40001");
-  }
-
-  @Test
-  @ExpectedFailure("A key update of release 0.2.0 cannot be told from a delete and an insert")
-  void waiterUpdatesARowThatRelease3HasMoved() {
-    RowLockTestBase fixture = createFixture(3);
-    fixture.client.query("CREATE TABLE jobs (id int PRIMARY KEY, state int)");
-    fixture.client.query("INSERT INTO jobs VALUES (1, 0)");
-    fixture.client.query("BEGIN; UPDATE jobs SET id = 2");
-    var update = fixture.startBlocked(fixture.otherClient, "UPDATE jobs SET state = 1");
-    fixture.simulation.addCallObserver((_, _, request, _) -> clearLineages(request));
-    fixture.client.query("COMMIT");
-
-    assertThat(format(fixture.awaitUnblocked(update))).isEqualTo("UPDATE 1");
   }
 
   @Test

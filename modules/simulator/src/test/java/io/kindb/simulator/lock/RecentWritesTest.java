@@ -21,8 +21,6 @@ class RecentWritesTest extends RowLockTestBase {
   /** Enough rows that every partition has one. */
   @BeforeEach
   void addRows() {
-    simulation.runUntil(
-        () -> cluster.getMachine(0).getProcess().getClusterVersion().getActive() >= 4);
     client.query("INSERT INTO projects SELECT id, id, 0 FROM generate_series(100, 163) id");
     client.query("CREATE TABLE users (id int PRIMARY KEY, code int UNIQUE)");
     client.query("INSERT INTO users SELECT id, id FROM generate_series(1, 1000) id");

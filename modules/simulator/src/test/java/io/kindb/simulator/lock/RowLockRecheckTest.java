@@ -276,34 +276,14 @@ class RowLockRecheckTest extends RowLockTestBase {
     assertThat(format(simulation.await(update))).isEqualTo("UPDATE 1");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void waiterBehindAMigrationUpdatesItsNewRow(int clusterVersion) {
-    RowLockTestBase fixture = createFixture(clusterVersion);
-    fixture.client.query(
+  @Test
+  void waiterBehindAMigrationUpdatesItsNewRow() {
+    client.query(
         "BEGIN; ALTER TABLE tasks ADD extra int; UPDATE tasks SET state = 1; INSERT INTO tasks VALUES (14)");
-    var update = fixture.startBlocked(fixture.otherClient, "UPDATE tasks SET state = 2");
-    fixture.client.query("COMMIT");
+    var update = startBlocked(otherClient, "UPDATE tasks SET state = 2");
+    client.query("COMMIT");
 
-    assertThat(format(fixture.simulation.await(update))).isEqualTo("UPDATE 4");
-  }
-
-  /** Only a lineage, which can collide, distinguishes the moved row from the inserted copy. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT 1",
-        "DELETE FROM projects WHERE id = 4; INSERT INTO projects VALUES (4, 30, 0)"
-      })
-  void waiterInFormatVersion3RefusesARowWithANewKey(String laterWrites) {
-    RowLockTestBase fixture = createFixture(3);
-    fixture.client.query("BEGIN; UPDATE projects SET id = 4 WHERE id = 3; " + laterWrites);
-    var update =
-        fixture.startBlocked(
-            fixture.otherClient, "UPDATE projects SET counter = 1 WHERE code = 30");
-    fixture.client.query("COMMIT");
-
-    assertThat(format(fixture.awaitUnblocked(update))).isEqualTo("40001");
+    assertThat(format(simulation.await(update))).isEqualTo("UPDATE 4");
   }
 
   @ParameterizedTest

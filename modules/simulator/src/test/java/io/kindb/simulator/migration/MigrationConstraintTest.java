@@ -273,10 +273,8 @@ class MigrationConstraintTest {
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
-  /** The event's date is 2 January in UTC. Jobs carry a time zone from cluster version 4 on. */
+  /** The event's date is 2 January in UTC. */
   private void createEvent() {
-    simulation.runUntil(
-        () -> cluster.getMachine(0).getProcess().getClusterVersion().getActive() >= 4);
     migration.query(
         """
         SET TimeZone = 'America/New_York';

@@ -75,8 +75,6 @@ class MigrationLockTest {
   void bufferedReferenceFailsIfTheMigrationRenumbersItsParent(String change) {
     migration.query(
         "ALTER TABLE tasks ADD FOREIGN KEY (project_id) REFERENCES projects ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED");
-    simulation.runUntil(
-        () -> cluster.getMachine(0).getProcess().getClusterVersion().getActive() >= 4);
     holder.query("BEGIN; INSERT INTO tasks VALUES (0, 2)");
     migration.query(
         change
@@ -131,7 +129,7 @@ class MigrationLockTest {
   }
 
   @Test
-  void holderThatDoesNotBlockTheMigrationOutlastsIt() {
+  void holderThatDoesNotBlockTheMigrationIsNoDeadlockVictim() {
     SimulatedConnection third = cluster.connect(2);
     holder.query("BEGIN; UPDATE tasks SET points = 2 WHERE id = 1");
     third.query("BEGIN; UPDATE projects SET name = 'b' WHERE id = 2");
@@ -140,10 +138,11 @@ class MigrationLockTest {
     Promise<SqlResult> update =
         migration.execute("UPDATE projects SET name = 'c' WHERE id = 2; COMMIT");
     simulation.runFor(5_000);
+    assertThat(commit.isDone()).isFalse();
     third.query("COMMIT");
 
     simulation.await(update).requireSuccess();
-    simulation.await(commit).requireSuccess();
+    assertThat(simulation.await(commit).getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
   @ParameterizedTest
@@ -183,7 +182,6 @@ class MigrationLockTest {
           LOCK TABLE tasks; CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks | SELECT 1
           """)
   void insertThatIsBufferedAtTheLockFailsIfTheTableIsRead(String copy, String ending) {
-    awaitTableEpochs();
     SimulatedConnection unrelated = cluster.connect(2);
     migration.query("ALTER TABLE tasks ALTER points SET DEFAULT 0");
     holder.query("BEGIN; INSERT INTO tasks (id, points) VALUES (0, 77)");
@@ -199,7 +197,6 @@ class MigrationLockTest {
   void bufferedDeleteFailsIfItsCascadeReachesACopiedTable() {
     migration.query(
         "ALTER TABLE tasks ADD FOREIGN KEY (project_id) REFERENCES projects ON DELETE SET NULL");
-    awaitTableEpochs();
     holder.query("BEGIN; DELETE FROM projects WHERE id = 1");
     migration.query(
         "BEGIN; LOCK TABLE tasks; ALTER TABLE tasks ADD origin_id int; UPDATE tasks SET origin_id = project_id; COMMIT");
@@ -229,7 +226,6 @@ class MigrationLockTest {
         "UPDATE tasks SET points = 2 WHERE id < 2"
       })
   void writeThatWaitsForALockedTableFindsAReinsertedRow(String write) {
-    awaitTableEpochs();
     migration.query("BEGIN; LOCK TABLE tasks; DELETE FROM tasks; INSERT INTO tasks VALUES (1)");
     Promise<SqlResult> blocked = holder.execute(write);
     simulation.runFor(1_000);
@@ -251,7 +247,9 @@ class MigrationLockTest {
     Promise<SqlResult> update = migration.execute("UPDATE tasks SET points = 2; COMMIT");
     simulation.runFor(500);
 
-    assertThat(holder.awaitResult(lookup + "; COMMIT").error()).isNull();
+    assertThat(holder.awaitResult(lookup).error()).isNull();
+    assertThat(update.isDone()).isFalse();
+    holder.query("ROLLBACK");
     simulation.await(update).requireSuccess();
   }
 
@@ -262,7 +260,6 @@ class MigrationLockTest {
         "BEGIN; UPDATE tasks SET points = 2 WHERE id = 1"
       })
   void writeThatWaitsForARowLockOfTheMigrationFindsAReinsertedRow(String write) {
-    awaitTableEpochs();
     migration.query(
         "BEGIN; ALTER TABLE tasks ADD score int; DELETE FROM tasks; INSERT INTO tasks VALUES (1)");
     Promise<SqlResult> blocked = holder.execute(write);
@@ -340,11 +337,5 @@ class MigrationLockTest {
 
     assertThat(holder.awaitResult("COMMIT").getSqlState())
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);
-  }
-
-  /** Until cluster version 4 is active, all tables share one epoch. */
-  private void awaitTableEpochs() {
-    simulation.runUntil(
-        () -> cluster.getMachine(0).getProcess().getClusterVersion().getActive() >= 4);
   }
 }

@@ -18,8 +18,6 @@ class SequenceNarrowingTest extends TwoSessionTestBase {
 
   @BeforeEach
   void drawLastSmallValue() {
-    simulation.runUntil(
-        () -> cluster.getMachine(0).getProcess().getClusterVersion().getActive() >= 4);
     client.executeQuery("CREATE SEQUENCE tickets AS int START 32767");
     other.executeQuery("SELECT nextval('tickets')");
   }

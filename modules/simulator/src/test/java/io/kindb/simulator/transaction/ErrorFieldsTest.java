@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import java.util.Collection;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,14 +20,6 @@ class ErrorFieldsTest {
       })
   void violationNamesTheSchemaOfItsTable(String statement) {
     assertThat(listErrorFields(SimulatedCluster.start(1, 3, 4), statement)).contains("tenant");
-  }
-
-  /** A node of version 3 cannot convert a job's error that has this field. */
-  @Test
-  void replicatedErrorOmitsTheSchemaInVersion3() {
-    assertThat(listErrorFields(SimulatedCluster.startInVersion(1, 3, 4, 3), VALIDATION))
-        .contains("t")
-        .doesNotContain("tenant");
   }
 
   private static Collection<String> listErrorFields(SimulatedCluster cluster, String statement) {

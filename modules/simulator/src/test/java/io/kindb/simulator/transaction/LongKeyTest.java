@@ -9,12 +9,10 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Bytes;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -36,10 +34,9 @@ class LongKeyTest {
   /** The most key bytes in one effect. */
   private long peakBatchBytes;
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, ClusterVersion.LATEST})
-  void staleEntriesFitTheHeapOfEachReplicaAndSurviveRestarts(int clusterVersion) {
-    startCluster(clusterVersion, 4);
+  @Test
+  void staleEntriesFitTheHeapOfEachReplicaAndSurviveRestarts() {
+    startCluster(4);
     createLinks("CASCADE", 1_200);
     addDefaultAndIndexes("id, url", 1);
     restartWithBudget(SMALL_BUDGET_BYTES);
@@ -49,9 +46,7 @@ class LongKeyTest {
     connection.query("DELETE FROM workspaces");
     simulation.runFor(10_000);
     assertStaleEntriesFit();
-    assertThat(connection.query("SELECT * FROM kindb.check"))
-        .allMatch(
-            finding -> clusterVersion == 3 && "unchecked_replicas".equals(finding.getFirst()));
+    assertThat(connection.query("SELECT * FROM kindb.check")).isEmpty();
     restartWithBudget(SMALL_BUDGET_BYTES);
     assertStaleEntriesFit();
     simulation.setCallDelay(_ -> 0);
@@ -66,27 +61,8 @@ class LongKeyTest {
   }
 
   @Test
-  @ExpectedFailure("version 3 has no way to keep stale entries outside the heap")
-  void version3StoresNoRelationThatItsReleaseWouldRetain() {
-    startCluster(3, 4);
-    createLinks("CASCADE", 1_200);
-    addDefaultAndIndexes("id, url", 1);
-    // These leaders, like one of 0.2.0, queue more than a small replica keeps in its heap.
-    restartWithBudget(16 * SMALL_BUDGET_BYTES);
-    simulation.setCallDelay(request -> isRemoval(request) ? 600_000 : 0);
-
-    connection.query("SET cascade_wait = 0");
-    connection.query("DELETE FROM workspaces");
-    simulation.runFor(10_000);
-    restartWithBudget(SMALL_BUDGET_BYTES);
-
-    assertThat(cluster.listStoredRelationIds()).allMatch(id -> id >= 0);
-    assertStaleEntriesFit();
-  }
-
-  @Test
   void queuedStepsPauseAtTheLimitOfStaleEntries() {
-    startCluster(ClusterVersion.LATEST, 4);
+    startCluster(4);
     createLinks("CASCADE", 3_000);
     connection.query("ALTER TABLE links ADD url text DEFAULT '%s'".formatted("x".repeat(200)));
     createIndexes("id, url", 12);
@@ -107,7 +83,7 @@ class LongKeyTest {
   @ParameterizedTest
   @ValueSource(strings = {"CASCADE", "SET NULL"})
   void stepsCountTheirIndexEntries(String action) {
-    startCluster(ClusterVersion.LATEST, 2);
+    startCluster(2);
     createLinks(action, 200);
     addDefaultAndIndexes("id, url, workspace_id", 8);
 
@@ -117,7 +93,7 @@ class LongKeyTest {
 
   @Test
   void cascadeReadsFewLongPrimaryKeysAtOnce() {
-    startCluster(ClusterVersion.LATEST, 1);
+    startCluster(1);
     createLinks("CASCADE", 800);
     addDefaultAndIndexes("", 0);
     connection.query("ALTER TABLE links DROP CONSTRAINT links_pkey, ADD PRIMARY KEY (id, url)");
@@ -146,7 +122,7 @@ class LongKeyTest {
         "DROP TABLE links"
       })
   void schemaChangesCountTheirKeys(String statement) {
-    startCluster(ClusterVersion.LATEST, 1);
+    startCluster(1);
     createLinks("CASCADE", 190);
     addDefaultAndIndexes("id, url", 4);
 
@@ -155,7 +131,7 @@ class LongKeyTest {
 
   @Test
   void batchesOfWideFillDoNotRefuseEachOther() {
-    startCluster(ClusterVersion.LATEST, 2);
+    startCluster(2);
     createLinks("CASCADE", 1_024);
     restartWithBudget(48 << 20);
 
@@ -170,7 +146,7 @@ class LongKeyTest {
 
   @Test
   void lockingReadCountsLongPrimaryKeys() {
-    startCluster(ClusterVersion.LATEST, 1);
+    startCluster(1);
     createLinks("CASCADE", 600);
     addDefaultAndIndexes("", 0);
     connection.query("ALTER TABLE links DROP CONSTRAINT links_pkey, ADD PRIMARY KEY (id, url)");
@@ -189,8 +165,8 @@ class LongKeyTest {
     assertThat(results).anyMatch(result -> result.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 
-  private void startCluster(int clusterVersion, int partitionCount) {
-    cluster = SimulatedCluster.startInVersion(1, NODE_COUNT, partitionCount, clusterVersion);
+  private void startCluster(int partitionCount) {
+    cluster = SimulatedCluster.startWithOneLoop(1, NODE_COUNT, partitionCount);
     simulation = cluster.getSimulation();
     connection = cluster.connect(0);
   }

@@ -50,9 +50,7 @@ final class RowConditions {
 
   /** Requires that {@code row} is unchanged in the columns of {@link Edges#listPathColumnIds}. */
   static Condition.RowLive createPathCondition(WriteScope scope, Row row, RowLockMode mode) {
-    if (scope.keys().getClusterVersion() < 4) {
-      return createParentCondition(row.key(), row.keyStamp(), mode);
-    }
+
     List<Integer> columnIds =
         Edges.listPathColumnIds(scope.schema().getTable(Keys.getRelationId(row.key())));
     return new Condition.RowLive(
@@ -115,7 +113,7 @@ final class RowConditions {
       row = scope.buffer().getMovedRow(removal);
       removal = scope.buffer().findRemoval(row);
     }
-    return base.isSameRow(row) || scope.keys().getClusterVersion() < 4
+    return base.isSameRow(row)
         ? null
         : new RowMove(
             base.creationStamp(), removal == null ? row.key() : null, row.creationStamp());

@@ -17,7 +17,6 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
-import io.kindb.catalog.TableLockHistory;
 import io.kindb.catalog.TableSchema;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.codec.RecordCodec;
@@ -76,8 +75,7 @@ final class SchemaAdoption {
     }
     for (Edge edge : edges) {
       if (edge.getDeleteBehavior().changesChildren()
-          && hasNewEpoch(
-              edge.getChild(), previous, scope.schema(), scope.keys().getLockHistory())) {
+          && hasNewEpoch(edge.getChild(), previous, scope.schema())) {
         throw createAlteredError(edge.getChild());
       }
     }
@@ -127,7 +125,7 @@ final class SchemaAdoption {
       Schema previous, List<RowWrite> writes, WriteScope scope) {
     for (TableSchema table : writes.stream().map(RowWrite::table).distinct().toList()) {
 
-      if (!isAltered(table, previous, scope.schema(), scope.keys().getLockHistory())) {
+      if (!isAltered(table, previous, scope.schema())) {
         continue;
       }
       if (!writes.stream()
@@ -176,7 +174,7 @@ final class SchemaAdoption {
     Schema schema = scope.schema();
     TableSchema current = schema.findTable(table.getId());
     if (current == null
-        || hasNewEpoch(table, previous, schema, scope.keys().getLockHistory())
+        || hasNewEpoch(table, previous, schema)
         || hasLostName(table, schema)
         || !listActions(current.getParentEdges())
             .containsAll(listActions(table.getParentEdges()))) {
@@ -264,12 +262,9 @@ final class SchemaAdoption {
    * Returns whether {@code table} of {@code previous} has another definition or epoch in {@code
    * schema}.
    */
-  static boolean isAltered(
-      TableSchema table, Schema previous, Schema schema, TableLockHistory lockHistory) {
+  static boolean isAltered(TableSchema table, Schema previous, Schema schema) {
     TableSchema current = schema.findTable(table.getId());
-    return current == null
-        || !isUnchanged(table, current)
-        || hasNewEpoch(table, previous, schema, lockHistory);
+    return current == null || !isUnchanged(table, current) || hasNewEpoch(table, previous, schema);
   }
 
   /**
@@ -326,13 +321,10 @@ final class SchemaAdoption {
             });
   }
 
-  static boolean hasNewEpoch(
-      TableSchema table, Schema previous, Schema schema, TableLockHistory lockHistory) {
+  static boolean hasNewEpoch(TableSchema table, Schema previous, Schema schema) {
     CopyMark previousMark = CopyMark.getMark(previous.getCatalog());
     CopyMark mark = CopyMark.getMark(schema.getCatalog());
-    return mark.getEpoch(table.getId()) != previousMark.getEpoch(table.getId())
-        || (mark.baseVersion() != previousMark.baseVersion()
-            && lockHistory.mayHaveBeenLocked(table.getId(), previous.getVersion()));
+    return mark.getEpoch(table.getId()) != previousMark.getEpoch(table.getId());
   }
 
   private static boolean hasLostName(TableSchema table, Schema schema) {

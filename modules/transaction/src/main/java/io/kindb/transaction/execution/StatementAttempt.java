@@ -446,8 +446,7 @@ final class StatementAttempt implements RowAccess {
         && rows.stream()
             .map(RowToLock::table)
             .distinct()
-            .anyMatch(
-                table -> SchemaAdoption.isAltered(table, schema, latest, keys.getLockHistory()));
+            .anyMatch(table -> SchemaAdoption.isAltered(table, schema, latest));
   }
 
   /** Returns whether the attempt's targets are recorded, and can be found again after a wait. */

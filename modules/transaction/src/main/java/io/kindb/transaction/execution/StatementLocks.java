@@ -426,11 +426,10 @@ final class StatementLocks {
 
   /**
    * Without a timestamp, the statement has only looked up this primary key. A row that has returned
-   * to it is recognized by its lineage, which a node of cluster version 3 does not keep.
+   * to it is recognized by its lineage.
    */
   private boolean mayHaveMoved(LockResult absent) {
-    return (snapshot.getTimestamp() != 0 || state.getGateway().clusterVersion().getActive() < 4)
-        && snapshot.getTimestamp() < absent.lastPossibleMove();
+    return snapshot.getTimestamp() != 0 && snapshot.getTimestamp() < absent.lastPossibleMove();
   }
 
   /** As in PostgreSQL, a portal skips the rows that its transaction has written since its start. */

@@ -2,12 +2,10 @@ package io.kindb.transaction.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.ElementState;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
-import io.kindb.catalog.TableLockHistory;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.lock.WaitCounts;
@@ -92,24 +90,10 @@ final class TargetSnapshot {
    * takes the snapshot only after that wait.
    */
   private boolean hasAwaitedMigration(Schema previous, Schema attemptSchema) {
-    if (!isVersion4Active()) {
-      // No leader reports such a holder, but the catalog shows the columns that it was adding.
-      return lockedTables.stream().anyMatch(table -> hasPublishedColumn(table, attemptSchema));
-    }
+
     return state.getLockWaitCounts().forMigrations() > earlierWaits.forMigrations()
         && lockedTables.stream()
-            .anyMatch(
-                table ->
-                    SchemaAdoption.isAltered(table, previous, attemptSchema, getLockHistory()));
-  }
-
-  /** Returns whether a column that is being added to {@code table} is public in {@code later}. */
-  private static boolean hasPublishedColumn(TableSchema table, Schema later) {
-    return table.getTable().columns().stream()
-        .anyMatch(
-            column ->
-                column.state() == ElementState.WRITE_ONLY
-                    && isVisible(later, table.getId(), column.id()));
+            .anyMatch(table -> SchemaAdoption.isAltered(table, previous, attemptSchema));
   }
 
   boolean isFixedAt(long attemptTimestamp) {
@@ -168,8 +152,7 @@ final class TargetSnapshot {
   /** Returns whether the holder of a table lock may have replaced the rows of {@code table}. */
   boolean hasReplacedRows(TableSchema table, Schema attemptSchema) {
     return requireNonNull(schema).findTable(table.getId()) == null
-        || SchemaAdoption.hasNewEpoch(
-            schema.getTable(table.getId()), schema, attemptSchema, getLockHistory());
+        || SchemaAdoption.hasNewEpoch(schema.getTable(table.getId()), schema, attemptSchema);
   }
 
   /** See {@link io.kindb.transaction.TargetFilter}. */
@@ -195,8 +178,7 @@ final class TargetSnapshot {
     if (isJoined && !rows.stream().allMatch(row -> isUnchanged(table, row, attemptSchema))) {
       throw createLostSnapshotError();
     }
-    // A node of cluster version 3 keeps no lineage.
-    return hasReplacedRows(table, attemptSchema) || !isVersion4Active()
+    return hasReplacedRows(table, attemptSchema)
         ? List.of()
         : listIndexes(rows, targets::excludesRow);
   }
@@ -254,13 +236,5 @@ final class TargetSnapshot {
 
   private boolean selectsTargets(long attemptTimestamp) {
     return !fixed || isFixedAt(attemptTimestamp);
-  }
-
-  private TableLockHistory getLockHistory() {
-    return state.getGateway().cluster().getSchemas().getLockHistory();
-  }
-
-  private boolean isVersion4Active() {
-    return state.getGateway().clusterVersion().getActive() >= 4;
   }
 }

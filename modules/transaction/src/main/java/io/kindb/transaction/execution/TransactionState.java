@@ -211,7 +211,7 @@ final class TransactionState {
    * earlier attempt found another row at that key.
    */
   @Nullable Row skipReplacement(Row row) {
-    if (!Arrays.equals(lookedUpKey, row.key()) || gateway.clusterVersion().getActive() < 4) {
+    if (!Arrays.equals(lookedUpKey, row.key())) {
       lookedUpKey = row.key();
       lookedUpCreationStamp = row.creationStamp();
     }
