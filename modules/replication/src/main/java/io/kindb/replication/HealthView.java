@@ -2,12 +2,15 @@ package io.kindb.replication;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.SortedMap;
-import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
- * What one node knows of its own health and that of its peers. It decides only where leaders should
- * be, so no safety property depends on it.
+ * What one node knows of its own health and that of its peers. It decides only which node does
+ * which work, so no safety property depends on it. See journal/design/health-signal.md.
  *
  * <p>{@code local} still lists a link that has just failed, and a peer does not yet list one that
  * has just recovered. So a node that stops or starts, which its peers notice at different times,
@@ -20,29 +23,85 @@ public record HealthView(
     int localNodeId,
     NodeHealth local,
     SortedMap<Integer, NodeHealth> peers,
-    List<Integer> missingNodeIds) {
-  private static final int UNABLE_TO_LEAD = -1;
+    List<Integer> missingNodeIds,
+    ReplicaProblems replicaProblems) {
+  private static final long BUSY_LOOP_DELAY_MICROS = 5_000;
+  private static final int BUSY_LOOP_PEER_RATIO = 2;
+  private static final long SLOW_LOOP_DELAY_MICROS = 10_000;
+  private static final int SLOW_LOOP_PEER_RATIO = 4;
 
-  /** Returns false if {@link #listBetterLeaders} is empty for every group. */
-  public boolean hasProblem() {
-    return local.isDegraded() || !missingNodeIds.isEmpty();
+  /** Exceeds the differences between the zones of one region. */
+  private static final int DISTANCE_MARGIN_MILLIS = 5;
+
+  /** Returns whether {@code roundTripMillis} is so much longer that work should avoid it. */
+  public static boolean isDistant(int roundTripMillis, int shortestRoundTripMillis) {
+    return roundTripMillis > 2L * shortestRoundTripMillis + DISTANCE_MARGIN_MILLIS;
   }
 
-  /** Returns the voters that are healthier than this node, or reach more of the healthy members. */
+  /** Returns false if {@link #listBetterLeaders} is empty for every group. */
+  public boolean mayHaveBetterLeaders() {
+    return local.isDegraded()
+        || !missingNodeIds.isEmpty()
+        || local.roundTripMillisByNodeId().values().stream()
+            .anyMatch(millis -> isDistant(millis, 0));
+  }
+
+  /** Returns {@link #listBestSuccessors} if their {@link LeaderRank} is above this node's. */
   public List<Integer> listBetterLeaders(Configuration configuration) {
-    if (!hasProblem()) {
+    if (!mayHaveBetterLeaders()) {
       return List.of();
     }
-    int localRank = computeRank(localNodeId, configuration);
-    return configuration.voters().stream()
-        .filter(local.linkedNodeIds()::contains)
-        .filter(nodeId -> computeRank(nodeId, configuration) > localRank)
+    LeaderRank localRank = computeRank(localNodeId, configuration);
+    return listBestSuccessors(configuration).stream()
+        .filter(nodeId -> computeRank(nodeId, configuration).compareTo(localRank) > 0)
         .toList();
+  }
+
+  /** Returns the other voters that this node reaches, and that have the highest rank of those. */
+  public List<Integer> listBestSuccessors(Configuration configuration) {
+    NavigableMap<LeaderRank, List<Integer>> nodeIdsByRank =
+        configuration.voters().stream()
+            .filter(local.linkedNodeIds()::contains)
+            .collect(
+                Collectors.groupingBy(
+                    nodeId -> computeRank(nodeId, configuration),
+                    TreeMap::new,
+                    Collectors.toList()));
+    return nodeIdsByRank.isEmpty() ? List.of() : nodeIdsByRank.lastEntry().getValue();
+  }
+
+  /** Returns whether this node may ask for further leaderships now. */
+  public boolean canServeMore() {
+    return !local.isWarmingUp() && !isLoopBusy();
+  }
+
+  /** Returns whether the loop delay shows that this node cannot serve more work now. */
+  public boolean isLoopBusy() {
+    return isLoopDelayAbove(BUSY_LOOP_DELAY_MICROS, BUSY_LOOP_PEER_RATIO);
+  }
+
+  /** Returns whether the loop delay shows that this node cannot serve the work that it has. */
+  public boolean isLoopOverloaded() {
+    return isLoopDelayAbove(SLOW_LOOP_DELAY_MICROS, SLOW_LOOP_PEER_RATIO);
+  }
+
+  /**
+   * Returns whether clients should use other nodes. A slowness that most peers share is no reason.
+   */
+  public boolean shouldDivertClients() {
+    return replicaProblems.hasDivergedReplica()
+        || (local.isDegraded() && areMostPeersHealthy(_ -> true));
   }
 
   /** Returns a phrase for each problem of this node. */
   public List<String> listProblems() {
     var problems = new ArrayList<String>();
+    if (local.isWarmingUp()) {
+      problems.add("warming up");
+    }
+    if (local.hasSlowLoop()) {
+      problems.add("slow event loop");
+    }
     if (local.hasSlowDisk()) {
       problems.add("slow disk");
     }
@@ -50,24 +109,33 @@ public record HealthView(
       problems.add("slow or lossy links");
     }
     missingNodeIds.forEach(nodeId -> problems.add("no direct link to node " + nodeId));
+    if (replicaProblems.hasLaggingReplica()) {
+      problems.add("replicas are catching up");
+    }
+    if (replicaProblems.hasDivergedReplica()) {
+      problems.add("diverged replicas");
+    }
     return problems;
   }
 
-  private int computeRank(int nodeId, Configuration configuration) {
-    NodeHealth health = getHealth(nodeId);
-    List<Integer> voters = configuration.voters();
-    if (!configuration.hasQuorum(
-        voterId -> voterId == nodeId || health.linkedNodeIds().contains(voterId))) {
-      return UNABLE_TO_LEAD;
-    }
-    int missingCount =
-        (int)
-            Stream.concat(voters.stream(), configuration.learners().stream())
-                .filter(memberId -> memberId != nodeId && !getHealth(memberId).isDegraded())
-                .filter(memberId -> !health.linkedNodeIds().contains(memberId))
-                .count();
-    int memberCount = voters.size() + configuration.learners().size();
-    return (health.isDegraded() ? 1 : 2) * memberCount - missingCount;
+  /** The comparison with the peers keeps a load that slows all nodes from degrading any. */
+  private boolean isLoopDelayAbove(long minDelayMicros, int peerRatio) {
+    long delayMicros = local.loopDelayMicros();
+    return delayMicros >= minDelayMicros
+        && areMostPeersHealthy(peer -> delayMicros >= peerRatio * peer.loopDelayMicros());
+  }
+
+  private boolean areMostPeersHealthy(Predicate<NodeHealth> furtherCondition) {
+    long healthyCount =
+        local.linkedNodeIds().stream()
+            .map(this::getHealth)
+            .filter(peer -> !peer.isDegraded() && furtherCondition.test(peer))
+            .count();
+    return 2 * healthyCount > local.linkedNodeIds().size();
+  }
+
+  private LeaderRank computeRank(int nodeId, Configuration configuration) {
+    return LeaderRank.computeRank(nodeId, configuration, this::getHealth);
   }
 
   private NodeHealth getHealth(int nodeId) {

@@ -1,6 +1,9 @@
 package io.kindb.replication;
 
+import io.kindb.runtime.Since;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
 
 /**
  * A node's assessment of itself, which its heartbeats carry.
@@ -8,11 +11,68 @@ import java.util.List;
  * @param hasSlowLinks whether round trips to most of its peers were slow lately, for example
  *     because it loses packets
  * @param linkedNodeIds the peers that it reaches directly
+ * @param hasSlowLoop whether an event loop has lately been much slower than those of most peers
+ * @param isWarmingUp whether it is compiling its code, and accepts no clients yet
+ * @param isCatchingUp whether one of its voting replicas lacks committed entries
+ * @param loopDelayMicros the mean time for which a task has lately waited on its slowest loop
+ * @param roundTripMillisByNodeId the last known round trip to each peer, without queueing
  */
-public record NodeHealth(boolean hasSlowDisk, boolean hasSlowLinks, List<Integer> linkedNodeIds) {
+public record NodeHealth(
+    boolean hasSlowDisk,
+    boolean hasSlowLinks,
+    List<Integer> linkedNodeIds,
+    @Since(5) boolean hasSlowLoop,
+    @Since(5) boolean isWarmingUp,
+    @Since(5) boolean isCatchingUp,
+    @Since(5) long loopDelayMicros,
+    @Since(5) SortedMap<Integer, Integer> roundTripMillisByNodeId) {
   public static final NodeHealth INITIAL = new NodeHealth(false, false, List.of());
 
+  private NodeHealth(boolean hasSlowDisk, boolean hasSlowLinks, List<Integer> linkedNodeIds) {
+    this(
+        hasSlowDisk,
+        hasSlowLinks,
+        linkedNodeIds,
+        false,
+        false,
+        false,
+        0,
+        Collections.emptySortedMap());
+  }
+
+  public NodeHealth withSlowLoop(boolean isSlow) {
+    return new NodeHealth(
+        hasSlowDisk,
+        hasSlowLinks,
+        linkedNodeIds,
+        isSlow,
+        isWarmingUp,
+        isCatchingUp,
+        loopDelayMicros,
+        roundTripMillisByNodeId);
+  }
+
+  public NodeHealth withLinkedNodeIds(List<Integer> nodeIds) {
+    return new NodeHealth(
+        hasSlowDisk,
+        hasSlowLinks,
+        nodeIds,
+        hasSlowLoop,
+        isWarmingUp,
+        isCatchingUp,
+        loopDelayMicros,
+        roundTripMillisByNodeId);
+  }
+
+  /**
+   * Returns what cluster version 4 can encode. A peer uses only {@link #isDegraded} of its flags.
+   */
+  public NodeHealth toVersion4() {
+    return new NodeHealth(hasSlowDisk, isDegraded(), linkedNodeIds);
+  }
+
+  /** Returns whether the node should pass its leaderships to others. */
   public boolean isDegraded() {
-    return hasSlowDisk || hasSlowLinks;
+    return hasSlowDisk || hasSlowLinks || hasSlowLoop || isWarmingUp;
   }
 }

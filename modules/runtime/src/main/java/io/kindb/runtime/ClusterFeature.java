@@ -6,6 +6,9 @@ package io.kindb.runtime;
  * order.
  */
 public enum ClusterFeature {
+  /** Heartbeats carry their sender's loop delay, round trips and progress of its start. */
+  HEALTH_MEASUREMENTS(5),
+
   /** The status of a cluster includes the warnings about its placement. */
   PLACEMENT_WARNINGS(5),
 

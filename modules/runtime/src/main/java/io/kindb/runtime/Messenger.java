@@ -1,5 +1,6 @@
 package io.kindb.runtime;
 
+import java.util.OptionalInt;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
@@ -55,6 +56,9 @@ public interface Messenger {
 
   /** Estimates how long a small message to {@code destinationNodeId} takes through a given peer. */
   long estimateDelayNanos(int viaNodeId, int destinationNodeId);
+
+  /** Returns the lowest recent round trip to {@code nodeId}, if its connection has measured one. */
+  OptionalInt findBaseRoundTripMillis(int nodeId);
 
   /** Calls {@code listener} with a peer's id when a connection to it is refused or closed. */
   void addDisconnectListener(IntConsumer listener);

@@ -1,5 +1,6 @@
 package io.kindb.runtime;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 
 /**
@@ -25,4 +26,12 @@ public interface Network {
 
   /** Sets the node ids of each partition's replicas. The arrays must not be modified afterwards. */
   void setReplicaSets(List<int[]> replicaSets);
+
+  /**
+   * Sets the peers that are slow at present, and so should get no work that another node can do.
+   * The set must not be modified afterwards.
+   */
+  void setAvoidedNodeIds(IntSet nodeIds);
+
+  boolean isNodeAvoided(int nodeId);
 }

@@ -57,9 +57,9 @@ public final class StatusCollector {
     this.engines = engines;
   }
 
-  /** Yields whether the node has no contact with any leader. Called on loop 0. */
-  public Promise<Boolean> checkIsolation() {
-    return control.checkIsolation();
+  /** Yields whether clients should use the started node. Called on loop 0. */
+  public Promise<Boolean> checkReadiness() {
+    return control.checkReadiness();
   }
 
   /** Called on {@code loop}. */

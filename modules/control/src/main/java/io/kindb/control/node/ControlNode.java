@@ -26,6 +26,7 @@ import io.kindb.control.scan.ScanWorker;
 import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.Gateway;
 import io.kindb.replication.CommittedState;
+import io.kindb.replication.HealthView;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
 import io.kindb.replication.node.ReplicationNode;
@@ -263,10 +264,11 @@ public final class ControlNode {
     runOnAgents(ReplicaAgent::stopRequestingLeadership);
   }
 
-  /** Yields whether the started node has no contact with any leader. Called on loop 0. */
-  public Promise<Boolean> checkIsolation() {
+  /** Yields whether clients should use the started node. Called on loop 0. */
+  public Promise<Boolean> checkReadiness() {
+    HealthView health = requireNonNull(replication).getHost(controlLoop).getHealthView();
     return collectReport(new NodeReport.Request(/* includePartitions= */ false))
-        .map(NodeReport::isIsolated);
+        .map(report -> !report.isIsolated() && !health.shouldDivertClients());
   }
 
   private Promise<NodeReport> collectReport(NodeReport.Request request) {

@@ -11,7 +11,6 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Topic;
 import io.kindb.runtime.codec.RecordCodec;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,11 +33,12 @@ final class ReplicaAgent {
   private static final long IDLE_INTERVAL_MILLIS = 1_000;
   private static final long BUSY_INTERVAL_MILLIS = 200;
 
-  /** A transfer pauses its group briefly, so only this many are requested at a time. */
-  private static final int MAX_LEADERSHIP_REQUEST_COUNT = 32;
+  /**
+   * A loop asks for its leaderships in this many steps, each only while it keeps up with its work.
+   */
+  private static final int LEADERSHIP_STEP_COUNT = 40;
 
   private static final long MAX_APPLY_LAG = 64;
-  static final long WARM_UP_MILLIS = 15_000;
 
   /** Asks a group's leader to transfer the leadership to the sender. The shard is the group id. */
   record LeadershipRequest(int groupId) {}
@@ -50,8 +50,10 @@ final class ReplicaAgent {
   private final ImageWatcher watcher;
   private final MetadataClient client;
   private final Map<Integer, Long> moveCountsInProgress = new HashMap<>();
-  private final long startMillis;
   private boolean shuttingDown;
+
+  /** The requests that earlier steps have left over, in units of 1 / LEADERSHIP_STEP_COUNT. */
+  private int requestCredit;
 
   ReplicaAgent(
       EventLoop loop,
@@ -66,13 +68,14 @@ final class ReplicaAgent {
     this.store = store;
     this.watcher = watcher;
     this.client = client;
-    startMillis = loop.getMonotonicMillis();
   }
 
   /**
    * Creates the replicas that this loop has had since the cluster's founding, and starts checking.
    */
   void start(int loopCount) {
+    // Staggers the loops that have fewer groups than steps.
+    requestCredit = LEADERSHIP_STEP_COUNT * loop.getIndex() / loopCount;
     List<List<Integer>> foundingVoters = store.getImage().foundingVoters();
     for (int groupId = loop.getIndex(); groupId < foundingVoters.size(); groupId += loopCount) {
       List<Integer> voters = foundingVoters.get(groupId);
@@ -109,10 +112,12 @@ final class ReplicaAgent {
   /** Returns whether any group is moving or about to change its leader. */
   private boolean checkReplicas() {
     boolean moving = false;
+    int preferredGroupCount = 0;
     var unledGroups = new ArrayList<GroupStatus>();
     for (GroupStatus status : host.listReplicas()) {
       Assignment assignment = getAssignment(status.groupId());
       moving |= assignment.isMoving();
+      preferredGroupCount += assignment.getPreferredLeaderNodeId() == nodeId ? 1 : 0;
       if (status.role() == GroupStatus.Role.LEADER) {
         if (assignment.isMoving() || !isInPlace(status, assignment)) {
           reconfigureGroup(status.groupId(), assignment);
@@ -125,7 +130,7 @@ final class ReplicaAgent {
     }
     Collections.shuffle(unledGroups, loop.getRandom());
     unledGroups.stream()
-        .limit(MAX_LEADERSHIP_REQUEST_COUNT)
+        .limit(unledGroups.isEmpty() ? 0 : takeRequestQuota(preferredGroupCount))
         .forEach(
             status ->
                 loop.getMessenger()
@@ -135,6 +140,13 @@ final class ReplicaAgent {
                         status.groupId(),
                         new LeadershipRequest(status.groupId())));
     return moving || !unledGroups.isEmpty();
+  }
+
+  /** Returns how many leaderships this step may request. */
+  private int takeRequestQuota(int preferredGroupCount) {
+    int credit = requestCredit + (host.getHealthView().canServeMore() ? preferredGroupCount : 0);
+    requestCredit = credit % LEADERSHIP_STEP_COUNT;
+    return credit / LEADERSHIP_STEP_COUNT;
   }
 
   private static boolean isInPlace(GroupStatus status, Assignment assignment) {
@@ -151,17 +163,7 @@ final class ReplicaAgent {
         && status.leaderNodeId() != Network.NO_NODE
         && status.lastLogIndex() - status.appliedIndex() <= MAX_APPLY_LAG
         && isInPlace(status, assignment)
-        && isWarmEnoughToLead(status.groupId())
         && host.getHealthView().listBetterLeaders(status.configuration()).isEmpty();
-  }
-
-  /**
-   * A new process takes its leaderships evenly over the warm-up time. Only traffic makes the JVM
-   * compile a leader's code, so waiting without any leadership would not warm it.
-   */
-  private boolean isWarmEnoughToLead(int groupId) {
-    return loop.getMonotonicMillis() - startMillis
-        >= Math.floorMod(HashCommon.mix(groupId), WARM_UP_MILLIS);
   }
 
   private void handOverLeadership(int groupId, int requesterNodeId) {

@@ -139,7 +139,7 @@ class RebalancingTest {
     cluster.simulation.runFor(20_000);
     assertThat(cluster.listPartitions()).allMatch(partition -> partition.state().equals("ready"));
     cluster.restartNode(node);
-    cluster.simulation.runFor(ReplicaAgent.WARM_UP_MILLIS + 5_000);
+    cluster.simulation.runFor(10_000);
     assertThat(cluster.listPartitions()).isEqualTo(before);
   }
 

@@ -44,6 +44,13 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   private final StateMachine stateMachine;
   private long appliedIndex;
   private long followedTerm;
+
+  /** The commit index in the last append, or the maximum from a restart until the first one. */
+  private long leaderCommitIndex;
+
+  /** {@link #leaderCommitIndex} at the last {@link #checkLag}. */
+  private long checkedCommitIndex;
+
   private SortedSet<Integer> retainedNodeIds = new TreeSet<>();
   private @Nullable Configuration retainedCommitted;
   private @Nullable Configuration retainedLatest;
@@ -60,6 +67,8 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
     this.slot = slot;
     RaftGroup.InitialState initial = recovered.createInitialState(services.isRestored);
     log = initial.log();
+    boolean isNewGroup = log.getLastIndex() == log.getCommittedConfiguration().index();
+    leaderCommitIndex = isNewGroup ? 0 : Long.MAX_VALUE;
     var effects = new ReplicaEffects(services, this, slot.journal, slot.groupId);
     raft = new RaftGroup(slot.groupId, services.localNodeId, effects, initial);
     if (services.isDraining) {
@@ -218,7 +227,21 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
     return requests.setTarget(targetVersion, voters, preferredLeaderNodeId);
   }
 
+  /** Returns whether this is a voter that may lack an entry that was committed at the last call. */
+  boolean checkLag() {
+    if (raft.getLeader() != null) {
+      leaderCommitIndex = log.getCommitIndex();
+    }
+    long requiredIndex = Math.min(checkedCommitIndex, leaderCommitIndex);
+    checkedCommitIndex = leaderCommitIndex;
+    return (log.getCommitIndex() < requiredIndex || raft.isRestoreIncomplete())
+        && log.getLatestConfiguration().isVoter(services.localNodeId);
+  }
+
   void handleMessage(int sourceNodeId, RaftMessage message) {
+    if (message instanceof RaftMessage.Append append) {
+      leaderCommitIndex = append.commitIndex();
+    }
     raft.handleMessage(sourceNodeId, message);
     processChanges();
   }

@@ -4,6 +4,7 @@ import io.kindb.replication.GroupStatus;
 import io.kindb.replication.HealthView;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.ReplicaHost;
+import io.kindb.replication.ReplicaProblems;
 import io.kindb.replication.peer.PeerMonitor;
 import io.kindb.replication.raft.Leader;
 import io.kindb.replication.snapshot.SnapshotReceiver;
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoopHost implements ReplicaHost {
   private static final long HEALTH_CHECK_INTERVAL_MILLIS = 500;
+
+  /** A busy loop may be about to count as slow, and must then pass on its leaderships at once. */
+  private static final long BUSY_HEALTH_CHECK_INTERVAL_MILLIS = 200;
+
   private static final long HANDOVER_POLL_MILLIS = 10;
   private static final long RESTORE_POLL_MILLIS = 500;
   private static final long MEMBERSHIP_QUERY_INTERVAL_MILLIS = 250;
@@ -57,7 +62,7 @@ public final class LoopHost implements ReplicaHost {
             services.node.options().maxConcurrentSnapshots(),
             slots)
         .start();
-    loop.schedule(HEALTH_CHECK_INTERVAL_MILLIS, this::leaveLeadershipsIfDegraded);
+    loop.schedule(HEALTH_CHECK_INTERVAL_MILLIS, this::checkHealth);
   }
 
   /** Closes all replicas for good, because the store is invalid. */
@@ -172,18 +177,30 @@ public final class LoopHost implements ReplicaHost {
         || slots.listReplicas().stream().anyMatch(r -> r.getRaft().isRestoreIncomplete());
   }
 
-  /** Passes each leadership to a voter that would serve it better, if this node has a problem. */
-  private void leaveLeadershipsIfDegraded() {
+  /**
+   * Reports the replicas' problems, and passes each leadership to a voter that would serve it
+   * better.
+   */
+  private void checkHealth() {
     HealthView health = getHealthView();
-    if (health.hasProblem()) {
-      for (GroupStatus status : listReplicas()) {
-        GroupReplica replica = findReplica(status.groupId());
-        if (replica != null && status.role() == GroupStatus.Role.LEADER) {
-          transferToAny(replica, health.listBetterLeaders(status.configuration()));
-        }
+    boolean mayHaveBetterLeaders = health.mayHaveBetterLeaders();
+    boolean hasLaggingReplica = false;
+    boolean hasDivergedReplica = false;
+    for (GroupReplica replica : slots.listReplicas()) {
+      if (replica.getRaft().isDiverged()) {
+        hasDivergedReplica = true;
+      } else {
+        hasLaggingReplica |= replica.checkLag();
+      }
+      if (mayHaveBetterLeaders && replica.getRaft().getLeader() != null) {
+        transferToAny(
+            replica, health.listBetterLeaders(replica.getLog().getCommittedConfiguration()));
       }
     }
-    loop.schedule(HEALTH_CHECK_INTERVAL_MILLIS, this::leaveLeadershipsIfDegraded);
+    services.links.setReplicaProblems(new ReplicaProblems(hasLaggingReplica, hasDivergedReplica));
+    loop.schedule(
+        health.isLoopBusy() ? BUSY_HEALTH_CHECK_INTERVAL_MILLIS : HEALTH_CHECK_INTERVAL_MILLIS,
+        this::checkHealth);
   }
 
   /** Returns whether this loop still leads a group that another voter could take over. */
@@ -193,6 +210,9 @@ public final class LoopHost implements ReplicaHost {
       List<Integer> voters = replica.getLog().getLatestConfiguration().voters();
       if (replica.getRaft().getLeader() != null && voters.stream().anyMatch(services.links::isUp)) {
         isLeading = true;
+        transferToAny(
+            replica, getHealthView().listBestSuccessors(replica.getLog().getLatestConfiguration()));
+        // Has no effect if that transfer has started.
         transferToAny(replica, voters);
       }
     }

@@ -158,6 +158,11 @@ public final class ReplicationNode implements AutoCloseable {
     return identity.recordRestoreReport();
   }
 
+  /** While the node warms up, it is a follower that others avoid. Called on loop 0. */
+  public void setWarmingUp(boolean isWarmingUp) {
+    monitor.setWarmingUp(isWarmingUp);
+  }
+
   public ReplicaHost getHost(EventLoop loop) {
     return hosts.get(loop.getIndex());
   }

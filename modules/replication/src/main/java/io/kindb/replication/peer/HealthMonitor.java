@@ -2,11 +2,17 @@ package io.kindb.replication.peer;
 
 import io.kindb.replication.HealthView;
 import io.kindb.replication.NodeHealth;
+import io.kindb.replication.ReplicaProblems;
 import io.kindb.replication.wal.WriteAheadLog;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.Messenger;
+import io.kindb.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,9 +30,14 @@ final class HealthMonitor {
   /** A problem is reported for this long after its last sign, so that leaders do not oscillate. */
   private static final int RECOVERY_TICKS = 150;
 
+  private final NodeRuntime runtime;
   private final int localNodeId;
   private final WriteAheadLog wal;
   private final long intervalMillis;
+  private final SlowLoopDetector slowLoopDetector = new SlowLoopDetector();
+  private final Map<Integer, ReplicaProblems> replicaProblemsByLoopIndex =
+      new ConcurrentSkipListMap<>();
+  private boolean isWarmingUp;
   private int stalledTickBits;
   private int linkCount;
   private int lateLinkCount;
@@ -37,16 +48,28 @@ final class HealthMonitor {
   private NodeHealth reportedHealth = NodeHealth.INITIAL;
   private volatile HealthView view;
 
-  HealthMonitor(int localNodeId, WriteAheadLog wal, long intervalMillis) {
-    this.localNodeId = localNodeId;
+  HealthMonitor(NodeRuntime runtime, WriteAheadLog wal, long intervalMillis) {
+    this.runtime = runtime;
+    localNodeId = runtime.getNetwork().getLocalNodeId();
     this.wal = wal;
     this.intervalMillis = intervalMillis;
-    view = new HealthView(localNodeId, NodeHealth.INITIAL, new TreeMap<>(), List.of());
+    view =
+        new HealthView(
+            localNodeId, NodeHealth.INITIAL, new TreeMap<>(), List.of(), ReplicaProblems.NONE);
   }
 
   /** Thread-safe. */
   HealthView getView() {
     return view;
+  }
+
+  /** Thread-safe. */
+  void setReplicaProblems(int loopIndex, ReplicaProblems problems) {
+    replicaProblemsByLoopIndex.put(loopIndex, problems);
+  }
+
+  void setWarmingUp(boolean newIsWarmingUp) {
+    isWarmingUp = newIsWarmingUp;
   }
 
   /** Returns what heartbeats state. */
@@ -61,7 +84,8 @@ final class HealthMonitor {
   }
 
   /** {@code timerDelayMillis} is the time by which the event loop ran this tick late. */
-  void countTick(long tick, long timerDelayMillis, SortedMap<Integer, PeerState> peers) {
+  void countTick(
+      long tick, long timerDelayMillis, long loopDelayMicros, SortedMap<Integer, PeerState> peers) {
     stalledTickBits = (stalledTickBits << 1) | (2 * timerDelayMillis >= intervalMillis ? 1 : 0);
     lateLinkCount = 0;
     var steadyNodeIds = new ArrayList<Integer>();
@@ -90,15 +114,47 @@ final class HealthMonitor {
     if (sampleDisk()) {
       diskRecoveryTick = tick + RECOVERY_TICKS;
     }
-    boolean hasSlowDisk = tick < diskRecoveryTick;
-    boolean hasSlowLinks = tick < linkRecoveryTick;
-    reportedHealth = new NodeHealth(hasSlowDisk, hasSlowLinks, steadyNodeIds);
+    ReplicaProblems replicaProblems =
+        replicaProblemsByLoopIndex.values().stream()
+            .reduce(ReplicaProblems.NONE, ReplicaProblems::mergeProblems);
+    // A delay or a round trip means nothing until the peers report theirs too.
+    boolean arePeersComparable =
+        runtime.getClusterVersion().isActive(ClusterFeature.HEALTH_MEASUREMENTS);
+    var measured =
+        new NodeHealth(
+            tick < diskRecoveryTick,
+            tick < linkRecoveryTick,
+            linkedNodeIds,
+            /* hasSlowLoop= */ false,
+            isWarmingUp,
+            replicaProblems.hasLaggingReplica(),
+            arePeersComparable ? loopDelayMicros : 0,
+            arePeersComparable ? measureRoundTrips(peers) : new TreeMap<>());
+    List<Integer> missingNodeIds = listMissingNodeIds(peers);
+    slowLoopDetector.updateState(
+        runtime.getEventLoop(0).getMonotonicMillis(),
+        new HealthView(localNodeId, measured, healthByNodeId, missingNodeIds, replicaProblems));
+    NodeHealth local = measured.withSlowLoop(slowLoopDetector.isSlow());
+    NodeHealth reported = local.withLinkedNodeIds(steadyNodeIds);
+    reportedHealth = arePeersComparable ? reported : reported.toVersion4();
     publishView(
-        new HealthView(
-            localNodeId,
-            new NodeHealth(hasSlowDisk, hasSlowLinks, linkedNodeIds),
-            healthByNodeId,
-            listMissingNodeIds(peers)));
+        new HealthView(localNodeId, local, healthByNodeId, missingNodeIds, replicaProblems));
+  }
+
+  private SortedMap<Integer, Integer> measureRoundTrips(SortedMap<Integer, PeerState> peers) {
+    Messenger messenger = runtime.getEventLoop(0).getMessenger();
+    var millisByNodeId = new TreeMap<Integer, Integer>();
+    peers.forEach(
+        (nodeId, peer) -> {
+          LinkHealth link = peer.linkHealth;
+          if (link.isSteadilyUp()) {
+            messenger.findBaseRoundTripMillis(nodeId).ifPresent(link::recordRoundTrip);
+          }
+          if (link.getRoundTripMillis() != LinkHealth.UNKNOWN_ROUND_TRIP) {
+            millisByNodeId.put(nodeId, link.getRoundTripMillis());
+          }
+        });
+    return millisByNodeId;
   }
 
   /**

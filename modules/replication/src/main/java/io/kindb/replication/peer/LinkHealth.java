@@ -5,7 +5,10 @@ import io.kindb.replication.NodeHealth;
 /** The recent quality of the link to one peer, counted in heartbeat intervals. */
 final class LinkHealth {
   /** An echo is normally up to two ticks old, because each side waits for its next heartbeat. */
-  private static final int LATE_ECHO_TICKS = 4;
+  private static final int LATE_ECHO_TICKS = 3;
+
+  /** With a longer round trip, a timely echo can be one tick older. */
+  private static final int MAX_SHORT_ROUND_TRIP_MILLIS = 20;
 
   /** Of the last 32. One retransmission timeout of TCP makes fewer ticks late. */
   private static final int SLOW_LINK_LATE_TICKS = 3;
@@ -15,6 +18,8 @@ final class LinkHealth {
 
   /** Selects the ticks during which a stall or a late echo can still delay other echoes. */
   static final int RECENT_TICKS_MASK = 0b11111;
+
+  static final int UNKNOWN_ROUND_TRIP = -1;
 
   private NodeHealth peerHealth = NodeHealth.INITIAL;
   private long receivedTick;
@@ -28,7 +33,9 @@ final class LinkHealth {
   private int pendingTickBits;
 
   private boolean isUp;
+  private boolean hasFailed;
   private int unchangedTicks;
+  private int roundTripMillis = UNKNOWN_ROUND_TRIP;
 
   void handleHeartbeat(Heartbeat heartbeat) {
     peerHealth = heartbeat.health();
@@ -40,11 +47,32 @@ final class LinkHealth {
 
   void countTick(long tick, boolean isNowUp, boolean hasLocalStall) {
     unchangedTicks = isNowUp == isUp ? Math.min(unchangedTicks + 1, SETTLING_TICKS) : 0;
-    boolean isLate = isUp && isNowUp && tick - echoedTick >= LATE_ECHO_TICKS;
+    int lateEchoTicks = LATE_ECHO_TICKS + (roundTripMillis > MAX_SHORT_ROUND_TRIP_MILLIS ? 1 : 0);
+    boolean isLate = isUp && isNowUp && tick - echoedTick >= lateEchoTicks;
     lateTickBits = (lateTickBits << 1) | (isLate ? 1 : 0);
     pendingTickBits = isNowUp ? (pendingTickBits << 1) | (isLate && !hasLocalStall ? 1 : 0) : 0;
     unexplainedTickBits <<= 1;
+    hasFailed |= isUp && !isNowUp;
     isUp = isNowUp;
+  }
+
+  /** Ignores small changes, so that a round trip near a threshold does not keep moving leaders. */
+  void recordRoundTrip(int measuredMillis) {
+    if (roundTripMillis == UNKNOWN_ROUND_TRIP
+        || Math.abs(measuredMillis - roundTripMillis) > 1 + roundTripMillis / 4) {
+      roundTripMillis = measuredMillis;
+    }
+  }
+
+  int getRoundTripMillis() {
+    return roundTripMillis;
+  }
+
+  /**
+   * Returns whether work that another peer can do should go there. A repaired link has a backlog.
+   */
+  boolean shouldAvoidPeer() {
+    return (hasFailed && !isSteadilyUp()) || peerHealth.isDegraded() || peerHealth.isCatchingUp();
   }
 
   NodeHealth getPeerHealth() {

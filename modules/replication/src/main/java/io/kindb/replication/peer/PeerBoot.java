@@ -8,7 +8,10 @@ import java.util.concurrent.atomic.AtomicLong;
 final class PeerBoot {
   final long bootId;
   final int loopCount;
-  volatile boolean isDegraded;
+
+  /** Whether the round trip to it is much longer than that to the nearest peer. */
+  volatile boolean isDistant;
+
   private final AtomicLong walPosition;
   private volatile boolean hasReceived;
 

@@ -1,6 +1,7 @@
 package io.kindb.replication.peer;
 
 import io.kindb.replication.HealthView;
+import io.kindb.replication.ReplicaProblems;
 import io.kindb.replication.raft.RaftMessage;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
@@ -27,6 +28,10 @@ public final class PeerLinks {
   }
 
   private static final long SLOW_PEER_PENALTY_MILLIS = 1_000;
+
+  // Each exceeds the sum of all lower costs.
+  private static final long AVOIDED_PEER_COST = 1L << 61;
+  private static final long DELAYED_PEER_COST = 1L << 60;
 
   private final EventLoop loop;
   private final PeerMonitor monitor;
@@ -70,6 +75,11 @@ public final class PeerLinks {
     return monitor.getHealthView();
   }
 
+  /** Sets this loop's part of {@link HealthView#replicaProblems}. */
+  public void setReplicaProblems(ReplicaProblems problems) {
+    monitor.setReplicaProblems(loop.getIndex(), problems);
+  }
+
   public boolean isUp(int nodeId) {
     return liveLinks.containsKey(nodeId);
   }
@@ -107,7 +117,7 @@ public final class PeerLinks {
   }
 
   /**
-   * Prefers a peer that is healthy and has not been slow lately, then one that gets a packet
+   * Prefers a peer that is healthy, near and has not been slow lately, then one that gets a packet
    * anyway.
    */
   public long getPeerCost(int nodeId) {
@@ -115,10 +125,11 @@ public final class PeerLinks {
     if (link == null) {
       return Long.MAX_VALUE;
     }
-    if (link.boot.isDegraded) {
-      return Long.MAX_VALUE - 1;
-    }
-    return link.slowAtMillis != 0 ? Math.abs(link.slowAtMillis) + 2 : link.isFlushRequested ? 0 : 1;
+    return getHealthCost(nodeId)
+        + (link.boot.isDistant ? DELAYED_PEER_COST : 0)
+        + (link.slowAtMillis != 0
+            ? Math.abs(link.slowAtMillis) + 2
+            : link.isFlushRequested ? 0 : 1);
   }
 
   /**
@@ -131,9 +142,11 @@ public final class PeerLinks {
       return Long.MAX_VALUE;
     }
     long delayNanos = loop.getMessenger().estimateDelayNanos(nodeId, readerNodeId);
-    return link.boot.isDegraded || link.slowAtMillis != 0
-        ? Long.MAX_VALUE / 2 + delayNanos
-        : delayNanos;
+    return getHealthCost(nodeId) + (link.slowAtMillis != 0 ? DELAYED_PEER_COST : 0) + delayNanos;
+  }
+
+  private long getHealthCost(int nodeId) {
+    return monitor.isNodeAvoided(nodeId) ? AVOIDED_PEER_COST : 0;
   }
 
   public boolean areFramesCostly() {

@@ -4,17 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.replication.HealthView;
 import io.kindb.replication.InvalidStoreException;
+import io.kindb.replication.ReplicaProblems;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.store.RecoveredStore;
 import io.kindb.replication.store.StoreIdentity;
 import io.kindb.replication.wal.WriteAheadLog;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +36,7 @@ public final class PeerMonitor {
   private static final int RETENTION_TICKS = 50;
 
   private final EventLoop loop;
+  private final Network network;
   private final int loopCount;
   private final long intervalMillis;
   private final int timeoutTicks;
@@ -45,7 +50,7 @@ public final class PeerMonitor {
   private final SortedMap<Integer, PeerState> peers = new TreeMap<>();
   private long heartbeatSequence;
   private long tickCount;
-  private long nextTickMillis;
+  private long nextTickNanos;
   private boolean isRunning;
   private boolean hasStalledLoop;
 
@@ -56,12 +61,13 @@ public final class PeerMonitor {
       RecoveredStore store,
       Consumer<InvalidStoreException> invalidStoreListener) {
     loop = runtime.getEventLoop(0);
+    network = runtime.getNetwork();
     loopCount = runtime.getEventLoops().size();
     intervalMillis = options.heartbeatIntervalMillis();
     timeoutTicks = (int) Math.ceilDiv(options.failureTimeoutMillis(), intervalMillis);
     watchdog = new LoopWatchdog(runtime.getEventLoops(), 2 * timeoutTicks);
     wal = store.wal();
-    healthMonitor = new HealthMonitor(runtime.getNetwork().getLocalNodeId(), wal, intervalMillis);
+    healthMonitor = new HealthMonitor(runtime, wal, intervalMillis);
     identity = store.identity();
     this.invalidStoreListener = invalidStoreListener;
     markFile = new PeerMarkFile(runtime.getDisk());
@@ -80,7 +86,7 @@ public final class PeerMonitor {
     isRunning = true;
     loop.getMessenger().subscribe(Heartbeat.TOPIC, this::handleHeartbeat);
     loop.getMessenger().addDisconnectListener(this::handleDisconnect);
-    nextTickMillis = loop.getMonotonicMillis();
+    nextTickNanos = loop.getMonotonicNanos();
     tick();
   }
 
@@ -90,9 +96,24 @@ public final class PeerMonitor {
     isRunning = false;
   }
 
+  /** Sets {@link io.kindb.replication.NodeHealth#isWarmingUp}. */
+  public void setWarmingUp(boolean isWarmingUp) {
+    healthMonitor.setWarmingUp(isWarmingUp);
+  }
+
+  /** Thread-safe. */
+  void setReplicaProblems(int loopIndex, ReplicaProblems problems) {
+    healthMonitor.setReplicaProblems(loopIndex, problems);
+  }
+
   /** Thread-safe. */
   HealthView getHealthView() {
     return healthMonitor.getView();
+  }
+
+  /** Thread-safe. */
+  boolean isNodeAvoided(int nodeId) {
+    return network.isNodeAvoided(nodeId);
   }
 
   /** Returns this node's current mark. Thread-safe. */
@@ -154,8 +175,14 @@ public final class PeerMonitor {
     if (!isRunning) {
       return;
     }
-    checkLoops();
-    healthMonitor.countTick(++tickCount, loop.getMonotonicMillis() - nextTickMillis, peers);
+    long timerDelayNanos = loop.getMonotonicNanos() - nextTickNanos;
+    checkLoops(timerDelayNanos);
+    healthMonitor.countTick(
+        ++tickCount,
+        TimeUnit.NANOSECONDS.toMillis(timerDelayNanos),
+        watchdog.getLoopDelayMicros(),
+        peers);
+    publishPeerPreferences();
     for (int nodeId : List.copyOf(peers.keySet())) {
       tickPeer(nodeId, requireNonNull(peers.get(nodeId)));
     }
@@ -164,12 +191,33 @@ public final class PeerMonitor {
       peers.forEach((nodeId, peer) -> marks.put(nodeId, peer.getRecordedMark()));
       markFile.saveMarks(loop, marks);
     }
-    nextTickMillis = loop.getMonotonicMillis() + intervalMillis;
+    nextTickNanos = loop.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(intervalMillis);
     loop.schedule(intervalMillis, this::tick);
   }
 
-  private void checkLoops() {
-    int loopIndex = watchdog.findStalledLoopIndex();
+  /** Tells the loops which peers should neither relay calls nor confirm reads if others can. */
+  private void publishPeerPreferences() {
+    int shortestMillis =
+        getHealthView().local().roundTripMillisByNodeId().values().stream()
+            .min(Integer::compare)
+            .orElse(0);
+    var avoidedNodeIds = new IntOpenHashSet();
+    peers.forEach(
+        (nodeId, peer) -> {
+          LinkHealth link = peer.linkHealth;
+          if (link.shouldAvoidPeer()) {
+            avoidedNodeIds.add(nodeId.intValue());
+          }
+          PeerBoot boot = peer.getLiveBoot();
+          if (boot != null) {
+            boot.isDistant = HealthView.isDistant(link.getRoundTripMillis(), shortestMillis);
+          }
+        });
+    network.setAvoidedNodeIds(avoidedNodeIds);
+  }
+
+  private void checkLoops(long timerDelayNanos) {
+    int loopIndex = watchdog.findStalledLoopIndex(timerDelayNanos);
     if (loopIndex != LoopWatchdog.NO_LOOP && !hasStalledLoop) {
       LOGGER.error("loopIndex={} is stalled; all links are down until it runs again", loopIndex);
       peers.keySet().forEach(this::handleDisconnect);

@@ -76,7 +76,6 @@ final class PeerState {
     if (heartbeat.sequence() > lastSequence) {
       lastSequence = heartbeat.sequence();
       linkHealth.handleHeartbeat(heartbeat);
-      boot.isDegraded = heartbeat.health().isDegraded();
       boot.recordMessage(heartbeat.senderMark().walPosition());
       isAnswerDue |= !isHearing || (isHeard && !heartbeat.isHearing());
       isHearing = true;

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,6 +28,7 @@ public final class AddressBook implements Network {
   private final Map<Integer, NodeAddress> announcedAddressesByNodeId = new ConcurrentHashMap<>();
 
   private volatile Identity identity = new Identity(0, NO_NODE);
+  private volatile IntSet avoidedNodeIds = new IntOpenHashSet();
 
   /** Built on first use, since most changes of the placement are superseded before any. */
   private volatile Supplier<PeerGraph> peerGraph = createLazyGraph(List.of());
@@ -77,6 +80,16 @@ public final class AddressBook implements Network {
   @Override
   public void setReplicaSets(List<int[]> replicaSets) {
     peerGraph = createLazyGraph(replicaSets);
+  }
+
+  @Override
+  public void setAvoidedNodeIds(IntSet nodeIds) {
+    avoidedNodeIds = nodeIds;
+  }
+
+  @Override
+  public boolean isNodeAvoided(int nodeId) {
+    return avoidedNodeIds.contains(nodeId);
   }
 
   PeerGraph getPeerGraph() {

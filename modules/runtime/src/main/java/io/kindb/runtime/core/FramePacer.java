@@ -174,7 +174,11 @@ final class FramePacer {
       windowPeerNodeIds.add(peerNodeId);
       windowMessageCount += messageCount;
       windowFrameCount++;
-      windowQueueDelayNanos += meter.getQueueDelayNanos();
+      // The queue of a slow peer says nothing about the cost of frames to the others.
+      windowQueueDelayNanos +=
+          context.getNetwork().isNodeAvoided(peerNodeId)
+              ? Math.min(meter.getQueueDelayNanos(), queueDelayNanos)
+              : meter.getQueueDelayNanos();
       if (Math.abs(nowNanos - windowStartNanos) >= WINDOW_NANOS) {
         finishWindow(nowNanos);
       }

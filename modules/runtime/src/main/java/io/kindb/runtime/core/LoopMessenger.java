@@ -21,6 +21,7 @@ import io.kindb.runtime.core.Envelope.Kind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -154,6 +155,11 @@ public final class LoopMessenger implements Messenger {
   @Override
   public long getQueueDelayNanos() {
     return framePacer.getQueueDelayNanos();
+  }
+
+  @Override
+  public OptionalInt findBaseRoundTripMillis(int nodeId) {
+    return connectionPool.getConnection(nodeId).getMeter().findBaseRoundTripMillis();
   }
 
   /** Takes over an incoming link that {@link AddressBook#admitPeer} has admitted. */

@@ -50,6 +50,7 @@ final class Overlay {
     for (int relayNodeId : getCandidates(nodeId).nodeIds) {
       Connection connection = messenger.getConnectionPool().getConnection(relayNodeId);
       if (isActive(connection, nowNanos)
+          && !messenger.getContext().getNetwork().isNodeAvoided(relayNodeId)
           && connection.getMeter().getBaseRoundTripNanos() <= maxRoundTripNanos) {
         long delayNanos = connection.estimateRoundTripNanos(nowNanos);
         if (delayNanos < bestDelayNanos) {

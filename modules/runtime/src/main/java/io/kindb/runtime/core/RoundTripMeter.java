@@ -3,6 +3,7 @@ package io.kindb.runtime.core;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
+import java.util.OptionalInt;
 
 /**
  * Measures the queueing delay of one connection: its round-trip time above the lowest recent one.
@@ -41,6 +42,12 @@ final class RoundTripMeter {
 
   long getBaseRoundTripNanos() {
     return baseRoundTripNanos;
+  }
+
+  OptionalInt findBaseRoundTripMillis() {
+    return baseRoundTripNanos > MAX_ECHO_AGE_NANOS
+        ? OptionalInt.empty()
+        : OptionalInt.of((int) (baseRoundTripNanos / 1_000_000));
   }
 
   /** Returns the recent mean, or a second if none has been measured. */

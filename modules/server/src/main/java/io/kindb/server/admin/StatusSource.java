@@ -100,14 +100,16 @@ public final class StatusSource {
     return readiness.getAsBoolean();
   }
 
-  /** Returns whether the node accepts SQL, stays in the cluster, and has contact with a leader. */
+  /**
+   * Returns whether the node accepts SQL, stays in the cluster, and is healthy enough for clients.
+   */
   boolean canServe() {
     return isReady()
         && !decommissionCheck.getAsBoolean()
-        && !awaitResult(
-                LoopFutures.startOperation(runtime.getEventLoop(0), collector::checkIsolation),
+        && awaitResult(
+                LoopFutures.startOperation(runtime.getEventLoop(0), collector::checkReadiness),
                 System.nanoTime())
-            .orElse(true);
+            .orElse(false);
   }
 
   int getNodeId() {

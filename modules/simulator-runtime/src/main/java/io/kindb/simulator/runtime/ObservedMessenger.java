@@ -6,6 +6,7 @@ import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Topic;
+import java.util.OptionalInt;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
@@ -65,6 +66,11 @@ record ObservedMessenger(
   @Override
   public long estimateDelayNanos(int viaNodeId, int destinationNodeId) {
     return delegate.estimateDelayNanos(viaNodeId, destinationNodeId);
+  }
+
+  @Override
+  public OptionalInt findBaseRoundTripMillis(int nodeId) {
+    return delegate.findBaseRoundTripMillis(nodeId);
   }
 
   @Override

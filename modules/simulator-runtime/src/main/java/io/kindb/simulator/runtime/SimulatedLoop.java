@@ -84,7 +84,7 @@ final class SimulatedLoop extends AbstractEventLoop {
     if (!iterationPending) {
       iterationPending = true;
       simulation.scheduleAt(
-          Math.max(busyUntilNanos, simulation.getNowNanos()),
+          Math.max(busyUntilNanos, simulation.getNowNanos()) + process.getNode().drawCpuWaitNanos(),
           () -> process.runWhenActive(this::runIteration));
     }
   }
@@ -95,7 +95,10 @@ final class SimulatedLoop extends AbstractEventLoop {
       return;
     }
     inputs.add(input);
-    if (iterationPending || process.isPaused() || simulation.getNowNanos() < busyUntilNanos) {
+    if (iterationPending
+        || process.isPaused()
+        || process.getNode().isCpuStarved()
+        || simulation.getNowNanos() < busyUntilNanos) {
       requestIteration();
     } else {
       iterationPending = true;

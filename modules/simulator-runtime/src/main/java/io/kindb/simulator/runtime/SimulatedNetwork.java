@@ -21,6 +21,7 @@ public final class SimulatedNetwork {
   private NetworkConditions conditions = NetworkConditions.RELIABLE;
   private final Map<Integer, Long> idleTimeNanosByNodeIndex = new HashMap<>();
   private final Map<Integer, Double> retransmissionProbabilitiesByNodeIndex = new HashMap<>();
+  private final Map<Integer, Long> distanceNanosByNodeIndex = new HashMap<>();
   private long frameCostNanos;
   private long nanosPerByte;
   private long frameCount;
@@ -47,6 +48,11 @@ public final class SimulatedNetwork {
   /** Makes {@code source} lose packets, each of which delays its connection as it does in TCP. */
   public void setRetransmissionProbability(SimulatedNode source, double probability) {
     retransmissionProbabilitiesByNodeIndex.put(source.getIndex(), probability);
+  }
+
+  /** Places {@code node} on a line, where others are at 0. A frame takes the difference longer. */
+  public void setDistanceMicros(SimulatedNode node, long distanceMicros) {
+    distanceNanosByNodeIndex.put(node.getIndex(), 1_000 * distanceMicros);
   }
 
   /** Drops every frame from {@code source} to {@code destination}, in this direction only. */
@@ -114,8 +120,12 @@ public final class SimulatedNetwork {
         retransmissionProbabilitiesByNodeIndex.getOrDefault(source.getIndex(), 0.0))) {
       queueDelayNanos += RETRANSMISSION_TIMEOUT_NANOS;
     }
+    long distanceNanos =
+        Math.abs(
+            distanceNanosByNodeIndex.getOrDefault(source.getIndex(), 0L)
+                - distanceNanosByNodeIndex.getOrDefault(destination.getIndex(), 0L));
     long arrivalNanos =
-        Math.max(previousArrivalNanos, drawArrivalNanos() + queueDelayNanos)
+        Math.max(previousArrivalNanos, drawArrivalNanos() + distanceNanos + queueDelayNanos)
             + nanosPerByte * frame.length;
     if (drawOutcome(conditions.duplicateProbability())) {
       simulation.scheduleAt(

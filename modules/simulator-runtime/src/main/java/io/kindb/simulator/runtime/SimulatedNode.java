@@ -45,6 +45,7 @@ public final class SimulatedNode {
   private long clockOffsetMicros;
   private long maxBlockingLatencyMicros = 1_000;
   private int storageMissPercent;
+  private long maxCpuWaitMicros;
   private @Nullable SimulatedProcess process;
 
   SimulatedNode(Simulation simulation, int index, int loopCount, SplittableRandom random) {
@@ -157,6 +158,14 @@ public final class SimulatedNode {
     maxBlockingLatencyMicros = latencyMicros;
   }
 
+  /**
+   * Makes each iteration of an event loop wait for a CPU, between half of {@code waitMicros} and
+   * all of it.
+   */
+  public void setMaxCpuWaitMicros(long waitMicros) {
+    maxCpuWaitMicros = waitMicros;
+  }
+
   /** Sets the share of keys that must be loaded from the disk unless the memory tier has them. */
   public void setStorageMissPercent(int percent) {
     storageMissPercent = percent;
@@ -189,6 +198,14 @@ public final class SimulatedNode {
 
   long getWallClockMicros() {
     return START_EPOCH_MICROS + simulation.getNowNanos() / 1_000 + clockOffsetMicros;
+  }
+
+  boolean isCpuStarved() {
+    return maxCpuWaitMicros > 0;
+  }
+
+  long drawCpuWaitNanos() {
+    return isCpuStarved() ? 1_000 * random.nextLong(maxCpuWaitMicros / 2, maxCpuWaitMicros) : 0;
   }
 
   long drawBlockingLatencyNanos() {

@@ -10,6 +10,7 @@ import io.kindb.runtime.Relayable;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.UnreachableException;
 import io.kindb.runtime.codec.RecordCodec;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -74,6 +75,16 @@ class RelayTest {
       warmLinks(nodeId, 1, 2, 3, 4);
     }
     assertThat(countHops(RELAYABLE)).isEqualTo(6);
+  }
+
+  @Test
+  void avoidedNodeRelaysNothing() {
+    startPacing();
+    for (int nodeId : List.of(1, 2)) {
+      getNode(nodeId).getProcess().getNetwork().setAvoidedNodeIds(IntSet.of(3, 4));
+    }
+
+    assertThat(countHops(RELAYABLE)).isEqualTo(2);
   }
 
   @Test

@@ -1,0 +1,40 @@
+# One health signal
+
+## The problem
+
+A node that had a tenth of its CPU time kept its 85 leaderships, limited the whole cluster to two thirds of the offered rate, and reported no problem.
+Killing it restored the full rate. The [existing detection](gray-failures.md) knew only disks and links, and deliberately excused a late echo if either end had stalled.
+
+## What to measure
+
+| Option | Verdict |
+|---|---|
+| The scheduler's wait time of the loop's thread | Not built. It is specific to Linux, and sees neither a hypervisor that withholds the CPU, nor uncompiled code |
+| The latency of statements | Not built. A healthy gateway is as slow as the leaders that it calls |
+| The time for which a task waits on the event loop | Chosen. The watchdog already posts a probe to each loop with every heartbeat, so it costs no timer |
+
+**A wrong guess.** I first took the median of 11 probes, so that a single pause could not count. The simulator agreed, because there a starved loop waits before every iteration.
+Linux often runs a thread that has slept at once. With nine busy processes on each CPU, the probes of a lightly loaded node were, in ms: 3 7 3 3 3 4 11 18 7 3 3 7 3 40 4 2 3 16.
+So once the node led nothing, it counted as healthy, and 30 s after the fault it had 31 leaderships again; the p99 of the other nodes' clients was 350 ms.
+The signal is now the mean of 14 probes, each limited to 40 ms.
+
+## No stampede, no flapping
+
+| Risk | Rule |
+|---|---|
+| All nodes are overloaded | A node is slow only if most of its live peers are four times faster, for 300 ms, which gives them time to report the same load |
+| The first node's work overloads the second | Only healthy peers count towards that majority, so a second of three nodes keeps its leaderships |
+| The node is fast only while it has no work | The problem ends at half the threshold at which it begins. Leaderships return in 40 steps, each only below that lower threshold. Each recurrence doubles the recovery time |
+| A load balancer removes every node | `/ready` fails only if most peers are not degraded |
+
+A node whose own clients overload it also counts as slow. That is intended, since its leaderships are the only work that it can pass on.
+A single hot partition can therefore degrade its replicas' nodes one after another, until no voter ranks higher.
+
+Catching up is part of the signal, but moves no leadership: one replica that waits for a snapshot would otherwise empty a node.
+The frame pacer ignores the queue of an avoided peer. It takes the mean over all frames, so one peer of twelve at 20 ms would have added 10 ms to the cost of every frame. That is computed, not measured.
+
+## A test that passed by its seed
+
+`lossyNodeIsDetectedAmongStalledPeers` failed after an unrelated change of a timer. On release 0.3.0 it passes for 12 of the seeds 1 to 30.
+An echo counted as late at four ticks, but is usually one tick old, so one retransmission timeout of 200 ms never counted, and the detector saw only double losses.
+On links of up to 20 ms the limit is now three ticks.
