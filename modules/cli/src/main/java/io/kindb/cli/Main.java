@@ -23,6 +23,7 @@ import picocli.CommandLine.Option;
       ConfigureCommand.class,
       DecommissionCommand.class,
       CheckCommand.class,
+      CheckRestartCommand.class,
       DumpCommand.class,
       RestoreCommand.class
     })
