@@ -44,6 +44,12 @@
       <version>2.45.0</version>
       <scope>runtime</scope>
     </dependency>
+    <!-- The client of the warm-up. -->
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>io.kindb</groupId>
       <artifactId>kindb-test-postgres</artifactId>

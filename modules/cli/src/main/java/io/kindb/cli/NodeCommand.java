@@ -15,6 +15,7 @@ import io.kindb.server.process.UsageException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,8 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Run one node in the foreground.", sortOptions = false)
 @SuppressWarnings("NullAway.Init")
 final class NodeCommand extends Subcommand {
+  private static final int MAX_WARM_UP_SECONDS = 600;
+
   @Option(
       names = "--data-dir",
       paramLabel = "D",
@@ -91,6 +94,13 @@ final class NodeCommand extends Subcommand {
   @Nullable String cpuList;
 
   @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description =
+          "Longest time for which the node compiles its code before it accepts clients, if other nodes are busy. 0 for none. Default: ${DEFAULT-VALUE}.")
+  int warmUpSeconds = 20;
+
+  @Option(
       names = "--tls",
       paramLabel = "MODE",
       description =
@@ -116,6 +126,7 @@ final class NodeCommand extends Subcommand {
   protected void execute() {
     checkRange("--port", port, 1, Arguments.MAX_PORT);
     checkRange("--loops", loopCount, 1, ResourceBudget.MAX_LOOP_COUNT);
+    checkRange("--warm-up", warmUpSeconds, 0, MAX_WARM_UP_SECONDS);
     InetAddress advertisedAddress = resolveHost("--advertise", advertisedHost);
     if (advertisedAddress.isAnyLocalAddress()) {
       throw new UsageException(
@@ -136,7 +147,8 @@ final class NodeCommand extends Subcommand {
             new ResourceBudget(memoryBytes, loopCount),
             selectThreadPlacement(),
             credentials,
-            new NodeTls(selectTlsMode(advertisedAddress, listenAddress), findTlsFiles())));
+            new NodeTls(selectTlsMode(advertisedAddress, listenAddress), findTlsFiles()),
+            Duration.ofSeconds(warmUpSeconds)));
   }
 
   private ThreadPlacement selectThreadPlacement() {

@@ -1,5 +1,7 @@
 package io.kindb.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.cascade.CascadeDriver;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
@@ -146,6 +148,20 @@ public final class Node implements AutoCloseable {
 
   public StatusCollector createStatusCollector() {
     return new StatusCollector(control, storage, gateways, partitionHosts, engines);
+  }
+
+  /** Yields the recent statements per second of a sample of the other nodes. On loop 0. */
+  public Promise<Double> measurePeerStatementRate() {
+    return engines
+        .getFirst()
+        .collector()
+        .collectSampleHistory(runtime.getNetwork().getLocalNodeId())
+        .map(history -> history.computeRecentRate(runtime.getWallClockMicros()));
+  }
+
+  /** While the started node warms up, it leads only what no other node can. On loop 0. */
+  public void setWarmingUp(boolean isWarmingUp) {
+    requireNonNull(replication).setWarmingUp(isWarmingUp);
   }
 
   /** Passes every leadership to another node, so that a shutdown causes no election. On loop 0. */

@@ -127,6 +127,10 @@ public final class LocalNode {
             (budget.memoryBytes() >> 20) + "M",
             "--loops",
             Integer.toString(budget.loopCount()),
+            // A warm-up would take the processors of the other nodes, and ports outside their
+            // range.
+            "--warm-up",
+            "0",
             "--cpus",
             cpus.isEmpty()
                 ? "none"

@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class DataDirectory implements AutoCloseable {
   static final String REMOVED_FILE_NAME = "removed";
 
+  /** Holds the files of a {@link ScratchCluster}, which are no part of the store. */
+  static final String SCRATCH_DIRECTORY_NAME = "warm-up";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String FORMAT_FILE_NAME = "format";
   private static final String FORMAT_PREFIX = "KinDB data directory, version ";
@@ -79,7 +82,22 @@ final class DataDirectory implements AutoCloseable {
       throw new IllegalArgumentException(
           formatFile + " names a format that this version cannot read");
     }
+    deleteScratchDirectory(root);
     return directory;
+  }
+
+  static void deleteScratchDirectory(Path root) {
+    Path scratchDirectory = root.resolve(SCRATCH_DIRECTORY_NAME);
+    if (Files.exists(scratchDirectory)) {
+      try (Stream<Path> paths = Files.walk(scratchDirectory)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.delete(path);
+        }
+      } catch (IOException exception) {
+        throw new UncheckedIOException(
+            "cannot delete " + scratchDirectory + ": " + exception, exception);
+      }
+    }
   }
 
   private static boolean hasIdentity(Path root) {

@@ -124,7 +124,14 @@ public final class NodeProcess {
     try (var server = new Server(options, directory, this::haltOnFatalError)) {
       server.start();
       CompletableFuture<Node.Exit> exit = server.getExit();
-      CompletableFuture.anyOf(exit, shutdownRequest, server.getDrainRequest()).join();
+      CompletableFuture<?> end =
+          CompletableFuture.anyOf(exit, shutdownRequest, server.getDrainRequest());
+      CompletableFuture.anyOf(end, server.getStart()).join();
+      server.runWarmUp(end::isDone);
+      if (!end.isDone()) {
+        server.acceptSessions();
+      }
+      end.join();
       if (!exit.isDone()) {
         server.drain();
         CompletableFuture.anyOf(exit, shutdownRequest).join();

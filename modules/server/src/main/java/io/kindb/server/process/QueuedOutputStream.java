@@ -20,6 +20,8 @@ final class QueuedOutputStream extends OutputStream {
 
   private static final long DRAIN_TIMEOUT_SECONDS = 2;
 
+  private static final ThreadLocal<Boolean> IS_DISCARDING = new InheritableThreadLocal<>();
+
   private final PrintStream target;
   private final BlockingQueue<Runnable> writes = new LinkedBlockingQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -30,6 +32,13 @@ final class QueuedOutputStream extends OutputStream {
     Thread.ofPlatform().daemon().name("log-writer").start(this::runWrites);
   }
 
+  /**
+   * Drops the later output of the current thread, and of the threads that it starts, recursively.
+   */
+  static void discardOutputOfThreadTree() {
+    IS_DISCARDING.set(true);
+  }
+
   @Override
   public void write(int value) {
     write(new byte[] {(byte) value}, 0, 1);
@@ -37,6 +46,9 @@ final class QueuedOutputStream extends OutputStream {
 
   @Override
   public void write(byte[] source, int offset, int length) {
+    if (IS_DISCARDING.get() != null) {
+      return;
+    }
     if (queuedBytes.get() > MAX_QUEUED_BYTES) {
       droppedBytes.addAndGet(length);
       return;

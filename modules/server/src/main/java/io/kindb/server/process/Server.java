@@ -9,6 +9,7 @@ import io.kindb.pgwire.PgServerOptions;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.netty.ConnectionLimits;
 import io.kindb.runtime.netty.HeapMonitor;
@@ -29,6 +30,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,7 @@ final class Server implements AutoCloseable {
   private final ConnectionLimits connectionLimits = ConnectionLimits.readProcessLimits();
   private final CompletableFuture<Node.Exit> exit = new CompletableFuture<>();
   private final CompletableFuture<Unit> drainRequest = new CompletableFuture<>();
+  private final CompletableFuture<Unit> start = new CompletableFuture<>();
   private @Nullable PgServer sqlServer;
   private @Nullable AdminServer adminServer;
   private volatile boolean acceptingSessions;
@@ -133,7 +136,34 @@ final class Server implements AutoCloseable {
         options.listenAddress().getHostAddress(),
         options.advertisedAddress(),
         options.budget());
-    runtime.getEventLoop(0).execute(() -> node.start().onValue(_ -> acceptSessions()));
+    runtime
+        .getEventLoop(0)
+        .execute(() -> node.start().then(_ -> publishNodeId()).onValue(start::complete));
+  }
+
+  /** Completes when the node could serve SQL. It refuses clients until {@link #acceptSessions}. */
+  CompletableFuture<Unit> getStart() {
+    return start;
+  }
+
+  /** Blocks for the {@link WarmUp} of the started node, if it needs one. */
+  void runWarmUp(BooleanSupplier isCanceled) {
+    EventLoop loop = runtime.getEventLoop(0);
+    var warmUp =
+        new WarmUp(
+            options,
+            () -> LoopFutures.startOperation(loop, node::measurePeerStatementRate).join(),
+            isCanceled);
+    if (warmUp.isNeeded()) {
+      loop.execute(() -> node.setWarmingUp(true));
+      warmUp.runToEnd();
+      loop.execute(() -> node.setWarmingUp(false));
+    }
+  }
+
+  void acceptSessions() {
+    acceptingSessions = true;
+    LOGGER.info("nodeId={} accepts SQL", runtime.getNetwork().getLocalNodeId());
   }
 
   CompletableFuture<Node.Exit> getExit() {
@@ -237,19 +267,14 @@ final class Server implements AutoCloseable {
     return node.getSessionFactory(loop);
   }
 
-  private void acceptSessions() {
+  private Promise<Unit> publishNodeId() {
     int nodeId = runtime.getNetwork().getLocalNodeId();
-    runtime
+    return runtime
         .getEventLoop(0)
         .executeBlocking(
             () -> {
               directory.publishNodeId(nodeId);
               return Unit.VALUE;
-            })
-        .onValue(
-            _ -> {
-              acceptingSessions = true;
-              LOGGER.info("nodeId={} accepts SQL", nodeId);
             });
   }
 }

@@ -4,8 +4,13 @@ import io.kindb.control.ControlOptions;
 import io.kindb.runtime.NodeAddress;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 
-/** The configuration of a node process. */
+/**
+ * The configuration of a node process.
+ *
+ * @param warmUpTimeout the longest {@link WarmUp}; zero for none
+ */
 public record ServerOptions(
     Path dataDirectory,
     NodeAddress advertisedAddress,
@@ -14,7 +19,8 @@ public record ServerOptions(
     ResourceBudget budget,
     ThreadPlacement threadPlacement,
     Credentials credentials,
-    NodeTls tls) {
+    NodeTls tls,
+    Duration warmUpTimeout) {
   /** Throws a {@link UsageException} if the node would be exposed without secrets. */
   void checkExposure() {
     if (!listenAddress.isLoopbackAddress() && !credentials.isComplete()) {

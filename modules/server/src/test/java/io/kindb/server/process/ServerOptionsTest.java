@@ -8,6 +8,7 @@ import io.kindb.control.ControlOptions;
 import io.kindb.runtime.NodeAddress;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,7 @@ class ServerOptionsTest {
         new ResourceBudget(ResourceBudget.MIN_MEMORY_BYTES, 1),
         ThreadPlacement.NONE,
         credentials,
-        new NodeTls(NodeTls.Mode.OFF, null));
+        new NodeTls(NodeTls.Mode.OFF, null),
+        Duration.ZERO);
   }
 }

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 /** Asks every event loop of every node for its activity, and answers for one loop. */
 public final class ActivityCollector {
   private static final long TIMEOUT_MILLIS = 1_000;
+  private static final int SAMPLE_NODE_COUNT = 16;
   private static final Service<Request, Report> SERVICE =
       new Service<>(90, RecordCodec.create(Request.class), RecordCodec.create(Report.class));
 
@@ -63,7 +64,8 @@ public final class ActivityCollector {
 
   public Promise<SessionList> listSessions() {
     var sessions = new ArrayList<SessionStatus>();
-    return collectReports(new Request(true), report -> sessions.addAll(report.sessions))
+    return collectReports(
+            nodeIdLister.get(), new Request(true), report -> sessions.addAll(report.sessions))
         .map(
             unreachableNodeIds -> {
               sessions.sort(Comparator.comparingInt(SessionStatus::processId));
@@ -76,17 +78,33 @@ public final class ActivityCollector {
 
   /** Yields the sum over the nodes that answer. */
   public Promise<LatencyHistory> collectHistory() {
+    return collectHistory(nodeIdLister.get());
+  }
+
+  /** Yields the sum over the nodes whose ids follow {@code localNodeId} cyclically, at most 16. */
+  public Promise<LatencyHistory> collectSampleHistory(int localNodeId) {
+    return collectHistory(
+        nodeIdLister.get().stream()
+            .filter(nodeId -> nodeId != localNodeId)
+            .sorted(
+                Comparator.comparingLong(nodeId -> Integer.toUnsignedLong(nodeId - localNodeId)))
+            .limit(SAMPLE_NODE_COUNT)
+            .toList());
+  }
+
+  private Promise<LatencyHistory> collectHistory(Collection<Integer> nodeIds) {
     var total = new LatencyHistory();
     return collectReports(
-            new Request(false), report -> report.intervals.forEach(total::addInterval))
+            nodeIds, new Request(false), report -> report.intervals.forEach(total::addInterval))
         .map(_ -> total);
   }
 
   /** Yields the nodes of which some loop did not answer. */
-  private Promise<SortedSet<Integer>> collectReports(Request request, Consumer<Report> consumer) {
+  private Promise<SortedSet<Integer>> collectReports(
+      Collection<Integer> nodeIds, Request request, Consumer<Report> consumer) {
     SortedSet<Integer> unreachableNodeIds = new TreeSet<>();
     var queries = new ArrayList<Promise<Boolean>>();
-    for (int nodeId : nodeIdLister.get()) {
+    for (int nodeId : nodeIds) {
       queries.add(
           queryNode(nodeId, request, consumer)
               .recover(

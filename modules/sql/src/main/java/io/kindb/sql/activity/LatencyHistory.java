@@ -53,6 +53,16 @@ public final class LatencyHistory {
         .toList();
   }
 
+  /** Returns the statements per second of the last 5 to 10 s before {@code nowMicros}. */
+  public double computeRecentRate(long nowMicros) {
+    long firstNumber = nowMicros / INTERVAL_MICROS - 1;
+    long statementCount =
+        histograms.tailMap(firstNumber).values().stream()
+            .mapToLong(LatencyHistogram::getTotalCount)
+            .sum();
+    return statementCount * 1e6 / (nowMicros - firstNumber * INTERVAL_MICROS);
+  }
+
   private Sample summarizeInterval(long number) {
     LatencyHistogram histogram = histograms.getOrDefault(number, new LatencyHistogram());
     return new Sample(
