@@ -21,6 +21,7 @@ class TrafficMix:
         self.command = [KINDB, "bench", "mix", "--hosts", hosts, "--json", "--phases", *map(str, arguments)]
         self.phase_names = []
         self.process = None
+        self.reports = []
 
     def __enter__(self):
         pipe = subprocess.PIPE
@@ -44,9 +45,9 @@ class TrafficMix:
         output, errors = self.process.communicate()
         if self.process.returncode != 0:
             raise RuntimeError(f"the mix failed:\n{output[-2000:]}{errors[-2000:]}")
-        reports = json.loads(output)["trials"]
-        for name, report in zip(self.phase_names, reports):
+        self.reports = json.loads(output)["trials"]
+        for name, report in zip(self.phase_names, self.reports):
             if name:
                 print(f"Mix, {name}: {describe_traffic(report)}")
-        slowest_ms = max(report["cascades"]["max_ms"] for report in reports)
+        slowest_ms = max(report["cascades"]["max_ms"] for report in self.reports)
         print(f"Mix: no wrong answer; slowest cascade {slowest_ms:.0f} ms", flush=True)

@@ -19,6 +19,7 @@ public enum FailureKind {
   public static final String UNIQUE_VIOLATION = "23505";
   public static final String UNDEFINED_TABLE = "42P01";
   public static final String DUPLICATE_TABLE = "42P07";
+  public static final String ADMIN_SHUTDOWN = "57P01";
 
   public static FailureKind classifyException(SQLException exception) {
     return classifySqlState(exception.getSQLState());

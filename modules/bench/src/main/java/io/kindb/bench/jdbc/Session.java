@@ -37,9 +37,11 @@ public final class Session implements AutoCloseable {
   private final Duration readTimeout;
   private final Map<String, PreparedStatement> statementsBySql = new HashMap<>();
   private @Nullable Connection connection;
+  private final int initialHostIndex;
   private int hostIndex;
   private long retryCount;
   private long unknownOutcomeCount;
+  private long shutdownErrorCount;
 
   /** Creates a session for long statements, which has no read timeout. */
   public Session(Database database, int hostIndex) {
@@ -49,6 +51,7 @@ public final class Session implements AutoCloseable {
   public Session(Database database, int hostIndex, Duration readTimeout) {
     this.database = database;
     this.hostIndex = hostIndex;
+    this.initialHostIndex = hostIndex;
     this.readTimeout = readTimeout;
   }
 
@@ -65,6 +68,21 @@ public final class Session implements AutoCloseable {
       }
     }
     return connection;
+  }
+
+  /** Moves a connection that has failed over back to its first host, if that accepts it. */
+  public void returnToInitialHost() {
+    if ((hostIndex - initialHostIndex) % database.hosts().size() != 0) {
+      try {
+        Connection replacement = database.connect(initialHostIndex, readTimeout);
+        close();
+        connection = replacement;
+        hostIndex = initialHostIndex;
+      } catch (SQLException e) {
+        LoggerFactory.getLogger(Session.class)
+            .debug("hostIndex={} is still unavailable", initialHostIndex, e);
+      }
+    }
   }
 
   /** Returns a prepared statement that the session caches and closes. */
@@ -93,6 +111,7 @@ public final class Session implements AutoCloseable {
           throw e;
         }
         mayHaveCommitted |= kind != FailureKind.RETRYABLE;
+        shutdownErrorCount += FailureKind.ADMIN_SHUTDOWN.equals(e.getSQLState()) ? 1 : 0;
         prepareRetry(kind, failureCount);
       }
     }
@@ -167,6 +186,11 @@ public final class Session implements AutoCloseable {
   /** Returns how many attempts ended with SQLSTATE 40003 or a lost connection. */
   public long getUnknownOutcomeCount() {
     return unknownOutcomeCount;
+  }
+
+  /** Returns how many attempts of {@link #getUnknownOutcomeCount} ended with SQLSTATE 57P01. */
+  public long getShutdownErrorCount() {
+    return shutdownErrorCount;
   }
 
   /** Closes the connection. A later statement opens a new one. */

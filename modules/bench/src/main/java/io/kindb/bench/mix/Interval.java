@@ -38,6 +38,8 @@ public final class Interval {
     BACKGROUND_CASCADES,
     RETRIES,
     UNKNOWN_OUTCOMES,
+    /** The unknown outcomes with SQLSTATE 57P01, which a stopping node sends between statements. */
+    SHUTDOWN_ERRORS,
     /** Requests for which no workspace had a suitable row. */
     UNPLANNED_REQUESTS,
     /** Requests that were still queued when the run stopped. */
@@ -116,6 +118,7 @@ public final class Interval {
             getCount(Counter.BACKGROUND_CASCADES),
             getCount(Counter.RETRIES),
             getCount(Counter.UNKNOWN_OUTCOMES),
+            getCount(Counter.SHUTDOWN_ERRORS),
             getCount(Counter.UNPLANNED_REQUESTS),
             getCount(Counter.UNSENT_REQUESTS)),
         MixReport.CpuUse.computeFrom(

@@ -30,6 +30,7 @@ public record MixReport(
       long backgroundCascades,
       long retries,
       long unknownOutcomes,
+      long shutdownErrors,
       long unplannedRequests,
       long unsentRequests) {}
 

@@ -69,6 +69,7 @@ public final class Traffic implements AutoCloseable {
       } else {
         current.addToCounter(Interval.Counter.SENT_REQUESTS, stop == null ? 1 : 0);
         worker.runRequest(scheduledNanos, target, monitor);
+        worker.failBackIfDue();
       }
     }
   }

@@ -9,16 +9,22 @@ import io.kindb.bench.schema.Row;
 import io.kindb.bench.schema.Table;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** Runs the requests of one connection. Not thread-safe. */
 final class Worker {
+  /** As a pool does behind a load balancer, a connection returns to a host that has restarted. */
+  private static final long FAILBACK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final Session session;
   private final RequestPlanner planner;
   private final RequestExecutor executor;
   private final MixStatements statements;
   private final ViolationLog violations;
   private final RandomGenerator random;
+  private long nextFailbackNanos = System.nanoTime();
 
   Worker(
       Session session,
@@ -32,6 +38,15 @@ final class Worker {
     this.statements = statements;
     this.violations = violations;
     this.random = random;
+  }
+
+  /** Called between requests, so that none waits for the new connection. */
+  void failBackIfDue() {
+    if (System.nanoTime() - nextFailbackNanos >= 0) {
+      session.returnToInitialHost();
+      nextFailbackNanos =
+          System.nanoTime() + ThreadLocalRandom.current().nextLong(FAILBACK_INTERVAL_NANOS);
+    }
   }
 
   long claimNextTime(Schedule schedule) {
@@ -48,6 +63,7 @@ final class Worker {
     }
     long initialRetryCount = session.getRetryCount();
     long initialUnknownCount = session.getUnknownOutcomeCount();
+    long initialShutdownErrorCount = session.getShutdownErrorCount();
     try {
       switch (request.getOperation()) {
         case Operation.Read read -> {
@@ -75,6 +91,9 @@ final class Worker {
     interval.addToCounter(Interval.Counter.RETRIES, session.getRetryCount() - initialRetryCount);
     interval.addToCounter(
         Interval.Counter.UNKNOWN_OUTCOMES, session.getUnknownOutcomeCount() - initialUnknownCount);
+    interval.addToCounter(
+        Interval.Counter.SHUTDOWN_ERRORS,
+        session.getShutdownErrorCount() - initialShutdownErrorCount);
   }
 
   private void trackCascade(

@@ -1,0 +1,39 @@
+"""Reads the files of `kindb bench mix --timeline`."""
+
+import csv
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from pathlib import Path
+
+Histogram = Counter[float]
+Timeline = dict[int, dict[str, Histogram]]
+
+
+def read_histograms(paths: Iterable[str | Path]) -> Timeline:
+    """Returns the counts by upper bound, for each Unix second and request type."""
+    histograms: Timeline = defaultdict(lambda: defaultdict(Counter))
+    for path in paths:
+        with open(path, newline="") as file:
+            for row in csv.DictReader(file):
+                histograms[int(row["unix_second"])][row["type"]][float(row["upper_bound_ms"])] += int(row["count"])
+    return histograms
+
+
+def add_histograms(histograms: Timeline, seconds: Iterable[int]) -> dict[str, Histogram]:
+    """Returns one histogram for each type, and one named `all` for every type but `cascade`."""
+    totals: dict[str, Histogram] = defaultdict(Counter)
+    for second in seconds:
+        for request_type, histogram in histograms[second].items():
+            totals[request_type].update(histogram)
+            if request_type != "cascade":
+                totals["all"].update(histogram)
+    return totals
+
+
+def compute_percentile(histogram: Histogram, percent: float) -> float:
+    remaining_count = sum(histogram.values()) * percent / 100
+    for upper_bound in sorted(histogram):
+        remaining_count -= histogram[upper_bound]
+        if remaining_count <= 0:
+            return upper_bound
+    return float("nan")
