@@ -94,7 +94,8 @@ public final class MemoryRefusals {
           case SESSIONS -> "Close prepared statements, or reduce the driver's statement cache.";
           case CLIENT_INPUT, SYNTAX_TREES, PORTALS ->
               "Send the values in several statements, or use COPY.";
-          default -> "Add a LIMIT or a narrower WHERE clause, or select fewer columns.";
+          case EXPRESSIONS -> "Use shorter values.";
+default -> "Add a LIMIT or a narrower WHERE clause, or select fewer columns.";
         };
     return new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -129,7 +130,8 @@ public final class MemoryRefusals {
       case CLIENT_INPUT -> "large messages";
       case SYNTAX_TREES -> "syntax trees and plans";
       case PORTALS -> "parameters, portals and cursors";
-      case CLIENT_OUTPUT -> "unsent output";
+      case EXPRESSIONS -> "the temporary values of expressions";
+case CLIENT_OUTPUT -> "unsent output";
     };
   }
 }

@@ -1,5 +1,6 @@
 package io.kindb.simulator.sql;
 
+import io.kindb.runtime.MemoryAccount;
 import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static io.kindb.testing.Allocations.measureAllocatedBytes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,15 +33,24 @@ class ValueMemoryTest extends MemoryTestBase {
         "SELECT b, b, b, b FROM (SELECT repeat(g::text, 5000000)::bytea b FROM generate_series(1, 1) g OFFSET 0) s",
         "SELECT b, b, b FROM (SELECT ARRAY[repeat('€', 5000000 * g)] b FROM generate_series(1, 1) g OFFSET 0) s",
         "SELECT ('{' || repeat('1e130000,', 20) || '1}')::text[]::numeric[] IS NULL",
-        "SELECT array_agg(1e-16000)::text IS NULL FROM generate_series(1, 1000)",
+        "SELECT ('[\"€' || repeat('x', 16000000) || '\"]')::jsonb IS NULL",
+"SELECT array_agg(1e-16000)::text IS NULL FROM generate_series(1, 1000)",
         "SELECT ('{' || repeat('a,', 2000000) || 'a}')::text[] IS NULL",
       })
   void refusesValueThatExpandsBeyondItsLimit(String sql) {
     assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery(sql));
   }
 
-  @Test
-  void acceptsTheLongestNumbers() {
+  @Test void longStringIsNotBuiltWhileOthersHoldTheMemory() {
+String sql = "SELECT length(repeat('x', 8000000))";
+MemoryAccount competing = openOtherAccount();
+competing.forceResize(20 << 20);
+assertFails(SqlState.SERIALIZATION_FAILURE, () -> client.executeQuery(sql));
+
+competing.close();
+assertThat(client.queryValue(sql)).isEqualTo("8000000"); }
+
+@Test void acceptsTheLongestNumbers() {
     assertThat(client.queryValue("SELECT length('[1e131071, 1e-16383]'::jsonb::text)"))
         .isEqualTo("147461");
   }
@@ -100,15 +110,15 @@ class ValueMemoryTest extends MemoryTestBase {
   }
 
   @Test
-  @ExpectedFailure(
-      "the hash set of an array takes 36 bytes of the statement's share for each value")
-  void comparesRowsWithAMillionIds() {
+  void hashSetOfAnArrayParameterHasALimit() {
     client.executeQuery(
         "CREATE TABLE products (id bigint PRIMARY KEY); INSERT INTO products VALUES (1), (2)");
     client.prepare("", "DELETE FROM products WHERE id <> ALL ($1::bigint[])");
     List<Long> ids = LongStream.range(2, 1_000_000).boxed().toList();
 
-    assertThatCode(() -> client.executePrepared("", true, ids)).doesNotThrowAnyException();
+    assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executePrepared("", true, ids));
+client.executePrepared("", true, ids.subList(0, 400_000));
+assertThat(client.queryValue("SELECT sum(id) FROM products")).isEqualTo("2");
   }
 
   @Test

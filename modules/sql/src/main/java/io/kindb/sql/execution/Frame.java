@@ -234,6 +234,7 @@ public final class Frame extends FrameMemory {
     } finally {
       rowWork = enclosingWork;
       setOperandBytes(enclosingBytes);
+releaseTemporaryBytes();
       volatileResults = enclosingCalls;
     }
   }

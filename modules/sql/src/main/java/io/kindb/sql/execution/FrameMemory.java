@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.runtime.MemoryAccount;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.MemoryRefusals;
 import io.kindb.runtime.MemoryUse;
@@ -17,7 +18,8 @@ public abstract class FrameMemory extends SessionEvaluation {
 
   private final StatementExecution execution;
   private @Nullable HeldBatches heldBatches;
-  private long reservedBytes;
+  private @Nullable MemoryAccount temporaryValues;
+private long reservedBytes;
   private boolean closed;
 
   /** The size of the values that were computed for the current batch. */
@@ -138,7 +140,13 @@ public abstract class FrameMemory extends SessionEvaluation {
     }
   }
 
-  long getOperandBytes() {
+  @Override public void reserveTemporaryBytes(long byteCount) {
+if (temporaryValues == null) { temporaryValues = execution.getExpressionMemory(); }
+MemoryRefusals.resizeOrRefuse(temporaryValues, Math.max(byteCount, temporaryValues.getSizeBytes())); }
+
+void releaseTemporaryBytes() { if (temporaryValues != null) { temporaryValues.forceResize(0); } }
+
+long getOperandBytes() {
     return operandBytes;
   }
 

@@ -34,6 +34,7 @@ public final class StatementExecution {
   private @Nullable MemoryAccount sortMemory;
   private @Nullable MemoryAccount scanMemory;
   private @Nullable MemoryAccount catalogRowMemory;
+private @Nullable MemoryAccount expressionMemory;
   private @Nullable CandidateCache candidateCache;
   private Promise<Unit> lastLongCall = Promise.done();
   private @Nullable OperatorProfile profile;
@@ -123,16 +124,9 @@ public final class StatementExecution {
   /** Releases all memory. Work that is still in progress fails at its next step. */
   public void close() {
     closed = true;
-    if (sortMemory != null) {
-      sortMemory.close();
-    }
-    if (scanMemory != null) {
-      scanMemory.close();
-    }
-    if (catalogRowMemory != null) {
-      catalogRowMemory.close();
-    }
-  }
+    closeAccount(sortMemory); closeAccount(scanMemory); closeAccount(catalogRowMemory); closeAccount(expressionMemory); }
+
+private static void closeAccount(@Nullable MemoryAccount account) { if (account != null) { account.close(); } }
 
   ExecutionServices getServices() {
     return services;
@@ -287,7 +281,9 @@ public final class StatementExecution {
     return scanMemory;
   }
 
-  private MemoryAccount openAccount(MemoryUse use) {
+  MemoryAccount getExpressionMemory() { if (expressionMemory == null) { checkRunning(); expressionMemory = openAccount(MemoryUse.EXPRESSIONS); } return expressionMemory; }
+
+private MemoryAccount openAccount(MemoryUse use) {
     return invocation.session().getAccount().openAccount(use);
   }
 

@@ -62,7 +62,10 @@ final class OperationMemory {
     }
   }
 
-  long getTreeBytes() {
+  /** Counts the values that one execution passes to a shared template, until {@link #releaseTrees}. Throws if they are refused. */
+void reserveLiterals(int literalCount) { MemoryRefusals.addOrRefuse(treeMemory, BYTES_PER_NODE * literalCount); }
+
+long getTreeBytes() {
     return treeMemory.getSizeBytes();
   }
 

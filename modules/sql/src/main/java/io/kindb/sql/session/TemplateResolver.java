@@ -34,8 +34,9 @@ record TemplateResolver(
   }
 
   private PlanRun.ResolvedPlan resolveOriginal(NameScope scope, Supplier<Schema> schemaSupplier) {
-    return new PlanRun.ResolvedPlan(
-        cache.getQuery(sql).getFirst().getPlan(scope, schemaSupplier), new Object[0]);
+    CachedStatement original = cache.getQuery(sql).getFirst();
+state.getOperationMemory().reserveTree(original);
+return new PlanRun.ResolvedPlan(original.getPlan(scope, schemaSupplier), new Object[0]);
   }
 
   private @Nullable Object[] convertLiterals(List<SqlType> types) {
