@@ -1,6 +1,6 @@
 # Batch statements that waited for a lock ended a node
 
-**Found by** an independent model tester (clients and connectors). **Partly open.**
+**Found by** an independent model tester (clients and connectors).
 
 **Symptom.** 300 updates of 31 kB behind `LOCK TABLE` halted a 512 MB node with status 3, and 400 a 1 GB node.
 
@@ -16,9 +16,11 @@ skip the words of literals let an apostrophe in a comment hide the rest of a sta
 **Cost.** While 48 or more long statements run on a 512 MB node, also ones that are mostly text, others above 8 kB wait, also for unrelated tables. An application that holds the lock until such a statement
 has ended on another connection needs a `statement_timeout` or `lock_timeout` there.
 
-**Still open.** A session that may hold locks must not wait, since the holders of the memory may wait for it, and a refusal would fail work that fits. So it exceeds the share, as does one with
+**Open in 0.3.0.** A session that may hold locks must not wait, since the holders of the memory may wait for it, and a refusal would fail work that fits. So it exceeds the share, as does one with
 a `lock_timeout`. A cached tree, of a named or shorter statement, is not counted once it is evicted during its run.
 The next tester found the price of both corrections: the cap undercounts statements of 400 kB (`reservesALargeTreeInFull`), and text fills the share (`wordsOfALiteralReserveNoTree`).
 Resizing the reservation to the parser's token count, without a cap, was not tried.
 
 **Tests.** `SyntaxTreeMemoryTest`. Those two and `laterStatementOfABlockStaysWithinTheShare` are expected to fail.
+
+**Resolved after 0.3.0.** A tree now counts in full, by the parser's token count, and is refused instead of waiting. See [memory accounts](../design/memory-accounts.md).

@@ -95,7 +95,7 @@ public final class MemoryRefusals {
           case CLIENT_INPUT, SYNTAX_TREES, PORTALS ->
               "Send the values in several statements, or use COPY.";
           case EXPRESSIONS -> "Use shorter values.";
-default -> "Add a LIMIT or a narrower WHERE clause, or select fewer columns.";
+          default -> "Add a LIMIT or a narrower WHERE clause, or select fewer columns.";
         };
     return new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -131,7 +131,7 @@ default -> "Add a LIMIT or a narrower WHERE clause, or select fewer columns.";
       case SYNTAX_TREES -> "syntax trees and plans";
       case PORTALS -> "parameters, portals and cursors";
       case EXPRESSIONS -> "the temporary values of expressions";
-case CLIENT_OUTPUT -> "unsent output";
+      case CLIENT_OUTPUT -> "unsent output";
     };
   }
 }

@@ -20,8 +20,8 @@ public enum MemoryUse {
    */
   DUMPS(1.0 / 3),
   /** The copies of long strings that exist while the expressions of one row are evaluated. */
-EXPRESSIONS(MemoryBudget.ADMISSION_SHARE),
-/** The copies of system relations that a statement scans repeatedly. A refusal only slows it. */
+  EXPRESSIONS(MemoryBudget.ADMISSION_SHARE),
+  /** The copies of system relations that a statement scans repeatedly. A refusal only slows it. */
   CATALOG_ROWS(0.125),
   /** The rows that a statement sorts, hashes and buffers. */
   SORTS(0.125),

@@ -6,7 +6,6 @@ import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.MemoryBudget;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +43,7 @@ class DeleteBudgetTest {
             null);
 
     assertThat(budget.resizeShare(1, id, 150_000 * DeleteBudget.estimateBytes(root))).isNotNull();
-assertThat(budget.resizeShare(1, id, 100_000 * DeleteBudget.estimateBytes(root))).isNull();
+    assertThat(budget.resizeShare(1, id, 100_000 * DeleteBudget.estimateBytes(root))).isNull();
   }
 
   @Test
@@ -53,6 +52,6 @@ assertThat(budget.resizeShare(1, id, 100_000 * DeleteBudget.estimateBytes(root))
     long rowBytes = 8 * DeleteBudget.estimateBytes(new byte[240]);
 
     assertThat(budget.resizeShare(1, TransactionId.create(1, 1, 0), 15_000 * rowBytes)).isNotNull();
-assertThat(budget.resizeShare(1, TransactionId.create(1, 1, 0), 12_500 * rowBytes)).isNull();
+    assertThat(budget.resizeShare(1, TransactionId.create(1, 1, 0), 12_500 * rowBytes)).isNull();
   }
 }

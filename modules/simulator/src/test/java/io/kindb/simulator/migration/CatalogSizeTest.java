@@ -1,15 +1,14 @@
 package io.kindb.simulator.migration;
 
-import io.kindb.catalog.SqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.catalog.SqlState;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -109,7 +108,8 @@ class CatalogSizeTest {
     client.query("ALTER TABLE notes ADD body text DEFAULT repeat('x', 1000000)");
     client.query("ALTER TABLE pages ADD body text DEFAULT repeat('y', 1000000)");
 
-    assertThat(client.awaitResult("BEGIN; TRUNCATE notes, pages; COMMIT").getSqlState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    assertThat(client.awaitResult("BEGIN; TRUNCATE notes, pages; COMMIT").getSqlState())
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.kindb.simulator.sql;
 
 import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.sun.management.ThreadMXBean;
@@ -10,7 +9,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryAccount;
 import io.kindb.runtime.MemoryUse;
-import io.kindb.testing.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Optional;
@@ -187,7 +185,10 @@ class OperatorMemoryTest extends MemoryTestBase {
             .formatted(formatList("g + %d", 20));
 
     assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery(sql));
-assertThat(client.queryValue("SELECT sum(length(body)) FROM generate_series(1, 30) g, generate_series(1, 20) n, files WHERE id = g + n")).isEqualTo("60000000");
+    assertThat(
+            client.queryValue(
+                "SELECT sum(length(body)) FROM generate_series(1, 30) g, generate_series(1, 20) n, files WHERE id = g + n"))
+        .isEqualTo("60000000");
   }
 
   @Test

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.testing.ExpectedFailure;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -262,9 +261,10 @@ class SessionMemoryTest extends MemoryTestBase {
     client.executeQuery("INSERT INTO projects VALUES (1, 0, repeat('x', 100000))");
     String updates = "UPDATE projects SET task_count = task_count + 1 WHERE id = 1;".repeat(100);
 
-    assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery("BEGIN;" + updates + "COMMIT"));
-client.executeQuery("ROLLBACK");
-assertThat(client.queryValue("SELECT task_count FROM projects")).isEqualTo("0");
+    assertFails(
+        SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery("BEGIN;" + updates + "COMMIT"));
+    client.executeQuery("ROLLBACK");
+    assertThat(client.queryValue("SELECT task_count FROM projects")).isEqualTo("0");
   }
 
   @Test

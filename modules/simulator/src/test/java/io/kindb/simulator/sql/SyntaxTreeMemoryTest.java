@@ -68,12 +68,16 @@ class SyntaxTreeMemoryTest extends MemoryTestBase {
     pool.forEach(connection -> connection.session.close());
   }
 
-  @Test void countsTheLiteralsOfATemplateBesideItsTree() {
-String sql = "UPDATE tasks SET position = 1 WHERE id IN (%s)".formatted(formatList("%d", 1_000));
+  @Test
+  void countsTheLiteralsOfATemplateBesideItsTree() {
+    String sql =
+        "UPDATE tasks SET position = 1 WHERE id IN (%s)".formatted(formatList("%d", 1_000));
 
-assertThat(measureBlockedStatement(sql)).isGreaterThan(400_000); }
+    assertThat(measureBlockedStatement(sql)).isGreaterThan(400_000);
+  }
 
-@Test void countsTheElementsOfAnArrayLiteral() {
+  @Test
+  void countsTheElementsOfAnArrayLiteral() {
     String sql =
         "UPDATE tasks SET position = 1 WHERE position <> ALL ('{%s}')"
             .formatted(formatList("%d", 50_000));

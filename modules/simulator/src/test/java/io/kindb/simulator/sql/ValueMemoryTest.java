@@ -1,18 +1,16 @@
 package io.kindb.simulator.sql;
 
-import io.kindb.runtime.MemoryAccount;
 import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static io.kindb.testing.Allocations.measureAllocatedBytes;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.MemoryAccount;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
-import io.kindb.testing.ExpectedFailure;
 import java.lang.ref.WeakReference;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -34,23 +32,26 @@ class ValueMemoryTest extends MemoryTestBase {
         "SELECT b, b, b FROM (SELECT ARRAY[repeat('€', 5000000 * g)] b FROM generate_series(1, 1) g OFFSET 0) s",
         "SELECT ('{' || repeat('1e130000,', 20) || '1}')::text[]::numeric[] IS NULL",
         "SELECT ('[\"€' || repeat('x', 16000000) || '\"]')::jsonb IS NULL",
-"SELECT array_agg(1e-16000)::text IS NULL FROM generate_series(1, 1000)",
+        "SELECT array_agg(1e-16000)::text IS NULL FROM generate_series(1, 1000)",
         "SELECT ('{' || repeat('a,', 2000000) || 'a}')::text[] IS NULL",
       })
   void refusesValueThatExpandsBeyondItsLimit(String sql) {
     assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery(sql));
   }
 
-  @Test void longStringIsNotBuiltWhileOthersHoldTheMemory() {
-String sql = "SELECT length(repeat('x', 8000000))";
-MemoryAccount competing = openOtherAccount();
-competing.forceResize(20 << 20);
-assertFails(SqlState.SERIALIZATION_FAILURE, () -> client.executeQuery(sql));
+  @Test
+  void longStringIsNotBuiltWhileOthersHoldTheMemory() {
+    String sql = "SELECT length(repeat('x', 8000000))";
+    MemoryAccount competing = openOtherAccount();
+    competing.forceResize(20 << 20);
+    assertFails(SqlState.SERIALIZATION_FAILURE, () -> client.executeQuery(sql));
 
-competing.close();
-assertThat(client.queryValue(sql)).isEqualTo("8000000"); }
+    competing.close();
+    assertThat(client.queryValue(sql)).isEqualTo("8000000");
+  }
 
-@Test void acceptsTheLongestNumbers() {
+  @Test
+  void acceptsTheLongestNumbers() {
     assertThat(client.queryValue("SELECT length('[1e131071, 1e-16383]'::jsonb::text)"))
         .isEqualTo("147461");
   }
@@ -117,8 +118,8 @@ assertThat(client.queryValue(sql)).isEqualTo("8000000"); }
     List<Long> ids = LongStream.range(2, 1_000_000).boxed().toList();
 
     assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executePrepared("", true, ids));
-client.executePrepared("", true, ids.subList(0, 400_000));
-assertThat(client.queryValue("SELECT sum(id) FROM products")).isEqualTo("2");
+    client.executePrepared("", true, ids.subList(0, 400_000));
+    assertThat(client.queryValue("SELECT sum(id) FROM products")).isEqualTo("2");
   }
 
   @Test

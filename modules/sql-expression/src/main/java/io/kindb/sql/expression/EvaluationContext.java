@@ -81,8 +81,8 @@ public interface EvaluationContext {
   /** Reports computed operands that the evaluation retains or, if negative, no longer retains. */
   default void addOperandBytes(long byteCount) {}
 
-/** Reserves at least {@code byteCount} for the temporary values of the current row, or throws. */
-default void reserveTemporaryBytes(long byteCount) {}
+  /** Reserves at least {@code byteCount} for the temporary values of the current row, or throws. */
+  default void reserveTemporaryBytes(long byteCount) {}
 
   /** Returns the result of {@code call}, which runs once even if the evaluation is repeated. */
   default @Nullable Object completeVolatileCall(Supplier<@Nullable Object> call) {

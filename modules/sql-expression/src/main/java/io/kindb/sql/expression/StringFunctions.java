@@ -47,8 +47,7 @@ final class StringFunctions {
           return Strings.repeat(arguments.getText(0), arguments.getLong(1));
         });
     registry.addImmutable(
-        Signature.of("replace", TEXT, TEXT, TEXT, TEXT),
-        StringFunctions::replaceText);
+        Signature.of("replace", TEXT, TEXT, TEXT, TEXT), StringFunctions::replaceText);
     registry.addImmutable(
         Signature.of("translate", TEXT, TEXT, TEXT, TEXT), StringFunctions::translateCharacters);
     registry.addImmutable(
@@ -182,15 +181,17 @@ final class StringFunctions {
   /** Reports the work before it is done, so that constant folding never builds a long result. */
   private static void recordResultLength(Arguments arguments, long length) {
     arguments.getContext().recordWork(Math.clamp(length, 0, ValueLimits.MAX_LENGTH));
-ValueLimits.checkLength(length);
-ValueLimits.reserveText(length, arguments.getContext()); }
+    ValueLimits.checkLength(length);
+    ValueLimits.reserveText(length, arguments.getContext());
+  }
 
   private static String replaceText(Arguments arguments) {
-List<String> parts = Strings.split(arguments.getText(0), arguments.getText(1));
-recordResultLength(arguments, (parts.size() - 1L) * arguments.getText(2).length());
-return Strings.join(arguments.getText(2), parts); }
+    List<String> parts = Strings.split(arguments.getText(0), arguments.getText(1));
+    recordResultLength(arguments, (parts.size() - 1L) * arguments.getText(2).length());
+    return Strings.join(arguments.getText(2), parts);
+  }
 
-private static String joinArguments(Arguments arguments, String delimiter, int firstIndex) {
+  private static String joinArguments(Arguments arguments, String delimiter, int firstIndex) {
     return Strings.join(
         delimiter,
         IntStream.range(firstIndex, arguments.getCount())

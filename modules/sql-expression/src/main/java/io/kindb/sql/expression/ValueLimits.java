@@ -25,20 +25,29 @@ final class ValueLimits {
   private static final int WORK_PER_OPERAND = 16;
 
   /** The copies of a value that a function makes, with up to two bytes for each character. */
-private static final int TEMPORARY_BYTES_PER_CHARACTER = 5;
+  private static final int TEMPORARY_BYTES_PER_CHARACTER = 5;
 
-private static final int MIN_RESERVED_LENGTH = 256 << 10;
+  private static final int MIN_RESERVED_LENGTH = 256 << 10;
 
-private ValueLimits() {}
+  private ValueLimits() {}
 
-/** Reserves the memory for building or converting a string of {@code length} characters. */
-static void reserveText(long length, EvaluationContext context) {
-if (length >= MIN_RESERVED_LENGTH) { context.reserveTemporaryBytes(TEMPORARY_BYTES_PER_CHARACTER * length); } }
+  /** Reserves the memory for building or converting a string of {@code length} characters. */
+  static void reserveText(long length, EvaluationContext context) {
+    if (length >= MIN_RESERVED_LENGTH) {
+      context.reserveTemporaryBytes(TEMPORARY_BYTES_PER_CHARACTER * length);
+    }
+  }
 
-/** As {@link #recordValue}. Also reserves the copies of a computed string or of a document. */
-static void recordOperand(BoundExpression operand, @Nullable Object value, EvaluationContext context) {
-recordValue(value, context);
-if (value instanceof String text && text.length() >= MIN_RESERVED_LENGTH && (operand.createsValue() || operand.type().equals(SqlType.JSONB))) { reserveText(text.length(), context); } }
+  /** As {@link #recordValue}. Also reserves the copies of a computed string or of a document. */
+  static void recordOperand(
+      BoundExpression operand, @Nullable Object value, EvaluationContext context) {
+    recordValue(value, context);
+    if (value instanceof String text
+        && text.length() >= MIN_RESERVED_LENGTH
+        && (operand.createsValue() || operand.type().equals(SqlType.JSONB))) {
+      reserveText(text.length(), context);
+    }
+  }
 
   /** Throws 54000 unless a string may have {@code length} characters, or a bytea as many bytes. */
   static void checkLength(long length) {

@@ -234,7 +234,7 @@ public final class Frame extends FrameMemory {
     } finally {
       rowWork = enclosingWork;
       setOperandBytes(enclosingBytes);
-releaseTemporaryBytes();
+      releaseTemporaryBytes();
       volatileResults = enclosingCalls;
     }
   }

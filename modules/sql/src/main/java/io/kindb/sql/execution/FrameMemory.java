@@ -1,8 +1,8 @@
 package io.kindb.sql.execution;
 
-import io.kindb.runtime.MemoryAccount;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.MemoryRefusals;
+import io.kindb.runtime.MemoryAccount;
 import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import java.util.List;
@@ -19,7 +19,7 @@ public abstract class FrameMemory extends SessionEvaluation {
   private final StatementExecution execution;
   private @Nullable HeldBatches heldBatches;
   private @Nullable MemoryAccount temporaryValues;
-private long reservedBytes;
+  private long reservedBytes;
   private boolean closed;
 
   /** The size of the values that were computed for the current batch. */
@@ -140,13 +140,22 @@ private long reservedBytes;
     }
   }
 
-  @Override public void reserveTemporaryBytes(long byteCount) {
-if (temporaryValues == null) { temporaryValues = execution.getExpressionMemory(); }
-MemoryRefusals.resizeOrRefuse(temporaryValues, Math.max(byteCount, temporaryValues.getSizeBytes())); }
+  @Override
+  public void reserveTemporaryBytes(long byteCount) {
+    if (temporaryValues == null) {
+      temporaryValues = execution.getExpressionMemory();
+    }
+    MemoryRefusals.resizeOrRefuse(
+        temporaryValues, Math.max(byteCount, temporaryValues.getSizeBytes()));
+  }
 
-void releaseTemporaryBytes() { if (temporaryValues != null) { temporaryValues.forceResize(0); } }
+  void releaseTemporaryBytes() {
+    if (temporaryValues != null) {
+      temporaryValues.forceResize(0);
+    }
+  }
 
-long getOperandBytes() {
+  long getOperandBytes() {
     return operandBytes;
   }
 

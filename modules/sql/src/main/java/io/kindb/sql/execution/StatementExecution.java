@@ -34,7 +34,7 @@ public final class StatementExecution {
   private @Nullable MemoryAccount sortMemory;
   private @Nullable MemoryAccount scanMemory;
   private @Nullable MemoryAccount catalogRowMemory;
-private @Nullable MemoryAccount expressionMemory;
+  private @Nullable MemoryAccount expressionMemory;
   private @Nullable CandidateCache candidateCache;
   private Promise<Unit> lastLongCall = Promise.done();
   private @Nullable OperatorProfile profile;
@@ -124,9 +124,17 @@ private @Nullable MemoryAccount expressionMemory;
   /** Releases all memory. Work that is still in progress fails at its next step. */
   public void close() {
     closed = true;
-    closeAccount(sortMemory); closeAccount(scanMemory); closeAccount(catalogRowMemory); closeAccount(expressionMemory); }
+    closeAccount(sortMemory);
+    closeAccount(scanMemory);
+    closeAccount(catalogRowMemory);
+    closeAccount(expressionMemory);
+  }
 
-private static void closeAccount(@Nullable MemoryAccount account) { if (account != null) { account.close(); } }
+  private static void closeAccount(@Nullable MemoryAccount account) {
+    if (account != null) {
+      account.close();
+    }
+  }
 
   ExecutionServices getServices() {
     return services;
@@ -281,9 +289,15 @@ private static void closeAccount(@Nullable MemoryAccount account) { if (account 
     return scanMemory;
   }
 
-  MemoryAccount getExpressionMemory() { if (expressionMemory == null) { checkRunning(); expressionMemory = openAccount(MemoryUse.EXPRESSIONS); } return expressionMemory; }
+  MemoryAccount getExpressionMemory() {
+    if (expressionMemory == null) {
+      checkRunning();
+      expressionMemory = openAccount(MemoryUse.EXPRESSIONS);
+    }
+    return expressionMemory;
+  }
 
-private MemoryAccount openAccount(MemoryUse use) {
+  private MemoryAccount openAccount(MemoryUse use) {
     return invocation.session().getAccount().openAccount(use);
   }
 

@@ -62,10 +62,15 @@ final class OperationMemory {
     }
   }
 
-  /** Counts the values that one execution passes to a shared template, until {@link #releaseTrees}. Throws if they are refused. */
-void reserveLiterals(int literalCount) { MemoryRefusals.addOrRefuse(treeMemory, BYTES_PER_NODE * literalCount); }
+  /**
+   * Counts the values that one execution passes to a shared template, until {@link #releaseTrees}.
+   * Throws if they are refused.
+   */
+  void reserveLiterals(int literalCount) {
+    MemoryRefusals.addOrRefuse(treeMemory, BYTES_PER_NODE * literalCount);
+  }
 
-long getTreeBytes() {
+  long getTreeBytes() {
     return treeMemory.getSizeBytes();
   }
 

@@ -41,7 +41,7 @@ final class SimpleQueryRun {
     CachedStatement shared = template == null ? null : engine.getCache().findTemplate(template);
     if (template != null && shared != null) {
       state.getOperationMemory().reserveTree(shared);
-state.getOperationMemory().reserveLiterals(template.literals().size());
+      state.getOperationMemory().reserveLiterals(template.literals().size());
       var resolver = new TemplateResolver(sql, template, shared, engine.getCache(), state);
       return executeSimple(shared.getStatement(), resolver, true);
     }

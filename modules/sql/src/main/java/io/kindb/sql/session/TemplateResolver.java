@@ -35,8 +35,8 @@ record TemplateResolver(
 
   private PlanRun.ResolvedPlan resolveOriginal(NameScope scope, Supplier<Schema> schemaSupplier) {
     CachedStatement original = cache.getQuery(sql).getFirst();
-state.getOperationMemory().reserveTree(original);
-return new PlanRun.ResolvedPlan(original.getPlan(scope, schemaSupplier), new Object[0]);
+    state.getOperationMemory().reserveTree(original);
+    return new PlanRun.ResolvedPlan(original.getPlan(scope, schemaSupplier), new Object[0]);
   }
 
   private @Nullable Object[] convertLiterals(List<SqlType> types) {
