@@ -67,3 +67,5 @@ Two copies also fail for a row that their conditions exclude. Statements after a
 `fillsOfOneBlockReadTheSameValues` and `copiesOfOneBlockReadTheSameRows` cover the comparison.
 `fillsOfOneBlockReachTheSameRows`, `fillsOfTwoTablesSeeAllOrNoneOfATransaction`, `FillReplayTest` and `MigrationInterleavingTest.blockWithSeveralFillsHasASerialOrder` cover the replay.
 `fillsWithAJoinReachTheSameRows` and `fillAndCopyReadTheSameValues` are expected to fail.
+
+**Replaced.** [Implicit table locks](../design/migration-table-locks.md) have removed this mechanism and its open cases.

@@ -22,3 +22,5 @@ The block must be retried, or begin with `LOCK TABLE`.
 ## Test
 
 `CopyMigrationTest.copyOfARowThatIsBeingDeletedCanBeRetried`, `copyUnderADeferredKeyCanBeRetried` and `deleteByTheCopyingBlockViolatesADeferredKey`.
+
+**Replaced.** [Implicit table locks](../design/migration-table-locks.md) have removed this mechanism and its open cases.

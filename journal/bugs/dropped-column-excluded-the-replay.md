@@ -8,3 +8,5 @@
 - **Corrections:** An independent model tester showed that the first version read a later column as NULL, enforced a `NOT VALID` check, and omitted a check after an unused fill.
 - **Cost:** A concurrent row that violates such a check gives 40001.
 - **Test:** `FillReplayTest.replayEnforcesTheCheckOfADroppedColumn` and `droppedCheckAfterTheFillsAppliesAsItDid`.
+
+**Replaced.** [Implicit table locks](../design/migration-table-locks.md) have removed this mechanism and its open cases.

@@ -25,3 +25,5 @@ Test: `writeThatARolledBackValidationMissedReachesNoFill`.
 A write between two fills changes an input of only the first, and the replayed value violates a constraint or fails in an index expression. The fills' own values are serial, with the write after the block.
 `FillReplay.runAttempt` fails after three attempts, instead of omitting a replay that has changed no row. Always omitting it would commit a row that is inserted between two fills with only the second.
 Test: `constraintThatOnlyTheReplayViolatesDoesNotFailTheCommit`.
+
+**Replaced.** [Implicit table locks](../design/migration-table-locks.md) have removed this mechanism and its open cases.

@@ -36,3 +36,5 @@ Omitting the replay after `LOCK TABLE`, and after a unique key that was rolled b
 
 In `FillReplayTest`: `rowThatEntersAndLeavesAnIndexRangeAgreesWithTheOthers`, `writeThatAReadBeforeTheFirstDdlMissedReachesNoFill`, `fillWithAJoinAfterAConstraintAgreesWithTheFirstFill`, `statementAfterAConstraintDoesNotFailTheCommit`,
 and two cases of `writeThatCannotPrecedeTheBlockReachesNoFill`. `writeBetweenTwoFillsReachesBothBeforeALockOrConstraint` and `uniqueKeyOnAFilledColumnAcceptsInsertedRows` are expected to fail.
+
+**Replaced.** [Implicit table locks](../design/migration-table-locks.md) have removed this mechanism and its open cases.

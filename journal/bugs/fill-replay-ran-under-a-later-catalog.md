@@ -46,3 +46,5 @@ In `FillReplayTest`, these failed before the fix: `replayKeepsTheResultOfARefere
 
 On real processes, 328 random schedules with constraints, referential actions and savepoints were compared with the serial orders of PostgreSQL 15; 64 more, in which the writer waited, were not judged.
 15 had no serial order, and had none before the replay existed (4b9b93ef) either. Two that had committed then were refused.
+
+**Replaced.** [Implicit table locks](../design/migration-table-locks.md) have removed this mechanism and its open cases.

@@ -5,3 +5,5 @@
 - **Cause:** `Update.isAssigned` ignores that assignment, so the statement is an ordinary update, and its read discards the fill history.
 - **Not attempted:** The same predicate decides which updates are fills at all. Earlier extensions of the replay caused regressions.
 - **Test:** `FillReplayTest.writeBetweenTwoFillsReachesBothBeforeASelfAssignment`, an expected failure. It passes with `b + 0`.
+
+**Replaced.** [Implicit table locks](../design/migration-table-locks.md) have removed this mechanism and its open cases.

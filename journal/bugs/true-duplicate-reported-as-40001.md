@@ -21,3 +21,5 @@ A failed insert reads each of its unique keys once more, instead of scanning the
 ## Test
 
 `CopyMigrationTest.duplicateIsRetryableOnlyIfTheKeyIsNewerThanTheFirstRead`.
+
+**Replaced.** [Implicit table locks](../design/migration-table-locks.md) have removed this mechanism and its open cases.

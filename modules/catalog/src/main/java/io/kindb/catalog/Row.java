@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param creationStamp the stamp of the insert
  * @param columnStamps by column id, the stamp of a later change or 0; empty if there is none
  * @param values by column id
- * @param fillStamp the stamp of the transaction block whose column fill wrote this version, or 0
+ * @param backfillStamp the stamp of the transaction block whose column backfill wrote this version,
+ *     or 0
  */
 public record Row(
     byte[] key,
@@ -27,11 +28,11 @@ public record Row(
     long creationStamp,
     long[] columnStamps,
     @Nullable Object[] values,
-    long fillStamp) {
+    long backfillStamp) {
 
   static final long[] NO_STAMPS = {};
 
-  /** Creates a version that no column fill has written. */
+  /** Creates a version that no column backfill has written. */
   public Row(
       byte[] key,
       long version,

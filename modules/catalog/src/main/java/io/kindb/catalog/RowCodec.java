@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A row may have more or fewer columns than the catalog version that reads it. Its {@link
- * Row#fillStamp} is stored as the stamp of a column that no table has, so the next write drops it.
+ * Row#backfillStamp} is stored as the stamp of a column that no table has, so the next write drops
+ * it.
  */
 public final class RowCodec {
   /** The limit on a row's payload. */
@@ -27,7 +28,7 @@ public final class RowCodec {
 
   private static final int FORMAT_UNCHANGED_STAMPS = 1;
   private static final int FORMAT_CHANGED_STAMPS = 2;
-  private static final int FILL_STAMP_COLUMN_ID = 16_383;
+  private static final int BACKFILL_STAMP_COLUMN_ID = 16_383;
 
   private final DataType[] dataTypes;
   private final boolean[] dropped;
@@ -149,13 +150,13 @@ public final class RowCodec {
    * columns that were added since the row was stored.
    */
   public byte[] encodePayloadWithoutLimit(Row row) {
-    return encodeFilledPayload(row, 0);
+    return encodeBackfilledPayload(row, 0);
   }
 
-  /** As {@link #encodePayloadWithoutLimit}, with {@code fillStamp} unless that is 0. */
-  public byte[] encodeFilledPayload(Row row, long fillStamp) {
+  /** As {@link #encodePayloadWithoutLimit}, with {@code backfillStamp} unless that is 0. */
+  public byte[] encodeBackfilledPayload(Row row, long backfillStamp) {
     var writer = new ByteWriter(160);
-    writeStamps(writer, row, fillStamp);
+    writeStamps(writer, row, backfillStamp);
     writeValues(writer, row.values());
     return writer.toByteArray();
   }
@@ -172,14 +173,14 @@ public final class RowCodec {
     checkInvariant(format == FORMAT_CHANGED_STAMPS, "unknown row format=%d", format);
     long creationStamp = reader.readLong();
     long[] columnStamps = new long[dataTypes.length];
-    long fillStamp = 0;
+    long backfillStamp = 0;
     for (int count = reader.readVarInt(); count > 0; count--) {
       int columnId = reader.readVarInt();
       long stamp = reader.readLong();
       if (columnId < columnStamps.length) {
         columnStamps[columnId] = stamp;
-      } else if (columnId == FILL_STAMP_COLUMN_ID) {
-        fillStamp = stamp;
+      } else if (columnId == BACKFILL_STAMP_COLUMN_ID) {
+        backfillStamp = stamp;
       }
     }
     return new Row(
@@ -189,7 +190,7 @@ public final class RowCodec {
         creationStamp,
         columnStamps,
         readValues(reader, storedValue),
-        fillStamp);
+        backfillStamp);
   }
 
   /** Returns {@code values} as this version reads a stored row that has more or fewer columns. */
@@ -199,16 +200,16 @@ public final class RowCodec {
     return resized;
   }
 
-  private static void writeStamps(ByteWriter writer, Row row, long fillStamp) {
+  private static void writeStamps(ByteWriter writer, Row row, long backfillStamp) {
     writer.writeLong(row.keyStamp());
     long[] stamps = row.columnStamps();
-    if (stamps.length == 0 && fillStamp == 0) {
+    if (stamps.length == 0 && backfillStamp == 0) {
       writer.writeByte(FORMAT_UNCHANGED_STAMPS);
       return;
     }
     writer.writeByte(FORMAT_CHANGED_STAMPS);
     writer.writeLong(row.creationStamp());
-    int changedCount = fillStamp == 0 ? 0 : 1;
+    int changedCount = backfillStamp == 0 ? 0 : 1;
     for (long stamp : stamps) {
       changedCount += stamp == 0 ? 0 : 1;
     }
@@ -219,9 +220,9 @@ public final class RowCodec {
         writer.writeLong(stamps[columnId]);
       }
     }
-    if (fillStamp != 0) {
-      writer.writeVarInt(FILL_STAMP_COLUMN_ID);
-      writer.writeLong(fillStamp);
+    if (backfillStamp != 0) {
+      writer.writeVarInt(BACKFILL_STAMP_COLUMN_ID);
+      writer.writeLong(backfillStamp);
     }
   }
 

@@ -159,7 +159,7 @@ public final class TableSchema {
         row.creationStamp(),
         row.columnStamps(),
         values,
-        row.fillStamp());
+        row.backfillStamp());
   }
 
   /** Returns a new row. Its primary-key columns must not be null. */

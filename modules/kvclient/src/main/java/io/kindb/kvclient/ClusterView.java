@@ -3,6 +3,7 @@ package io.kindb.kvclient;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
+import java.util.Set;
 
 /** What a node knows about placement and the catalog. It may be stale. Thread-safe. */
 public interface ClusterView {
@@ -20,6 +21,11 @@ public interface ClusterView {
    * this node may be behind. It is called often, so concurrent calls must share one fetch.
    */
   void requestRefresh();
+
+  /** Returns the ids of the cluster's nodes, in ascending order. */
+  default Set<Integer> getMemberIds() {
+    return Set.of();
+  }
 
   /**
    * Returns whether cascades of format version 1 may be running. Their tombstones keep no entries

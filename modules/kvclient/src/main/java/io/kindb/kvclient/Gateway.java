@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public record Gateway(
     EventLoop loop,
+    int loopCount,
     HybridClock clock,
     ClusterVersion clusterVersion,
     Network network,
@@ -34,6 +35,7 @@ public record Gateway(
     var router = new PartitionRouter(loop, runtime.getNetwork(), cluster, followedTerms);
     return new Gateway(
         loop,
+        runtime.getEventLoops().size(),
         runtime.getClock(),
         runtime.getClusterVersion(),
         runtime.getNetwork(),

@@ -19,7 +19,10 @@ public enum ClusterFeature {
   REQUIRED_PEER_TLS(5),
 
   /** Every store has had a boot that created the marker of its WAL's end. */
-  WAL_END_MARKER(4);
+  WAL_END_MARKER(4),
+
+  /** A table lock first waits for the open transaction blocks of every node. */
+  WRITER_DRAIN(5);
 
   private final int version;
 

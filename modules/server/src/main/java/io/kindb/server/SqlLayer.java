@@ -29,7 +29,7 @@ import io.kindb.transaction.RowEvaluator;
 import io.kindb.transaction.audit.AuditWorker;
 import io.kindb.transaction.audit.Auditor;
 import io.kindb.transaction.audit.ClusterAuditor;
-import io.kindb.transaction.execution.ClusterDatabase;
+import io.kindb.transaction.database.ClusterDatabase;
 import io.kindb.transaction.execution.NodeResources;
 
 /** Builds each loop's SQL engine, on the resources that all loops of a node share. */

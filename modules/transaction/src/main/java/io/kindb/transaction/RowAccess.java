@@ -1,18 +1,19 @@
 package io.kindb.transaction;
 
+import io.kindb.catalog.DataType;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowPatch;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.read.Snapshot;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -82,15 +83,8 @@ public interface RowAccess {
   /** Updates a row that this attempt read and has not written. The primary key may change. */
   void updateRow(TableSchema table, Row row, @Nullable Object[] values);
 
-  /**
-   * Returns the fill that replaces {@link #lockRows} and {@link #updateRow} for an UPDATE of the
-   * columns whose ids satisfy {@code isAssigned}, or null if the statement does not qualify. Every
-   * UPDATE calls it before it reads its rows.
-   */
-  @Nullable ColumnFill beginFill(TableSchema table, IntPredicate isAssigned, boolean returnsRows);
-
-  /** Lets the commit evaluate the fill again. Must follow {@link #beginFill}, before any read. */
-  void setFillFormula(RowFormula formula);
+  /** As {@link #updateRow}, and gives the new version a {@link Row#backfillStamp}. */
+  void backfillRow(TableSchema table, Row row, @Nullable Object[] values, long backfillStamp);
 
   /** Deletes a row that this attempt read and has not written. */
   void deleteRow(TableSchema table, Row row);
@@ -197,12 +191,6 @@ public interface RowAccess {
    */
   void allowUncertainScans();
 
-  /** Reports the target of an INSERT, whether or not it gets a row. */
-  default void beginInsert(TableSchema table) {}
-
-  /** Reports the stored columns that the statement names or expands. */
-  default void setUsedColumns(Set<UnlockedReads.TableColumnId> columns) {}
-
   /** Revokes {@link #allowUncertainScans}, for a scan that will meet concurrent commits. */
   void forbidUncertainScans();
 
@@ -226,6 +214,9 @@ public interface RowAccess {
 
   /** Takes a snapshot at which no read restarts the attempt. */
   Promise<Unit> requireGlobalSnapshot();
+
+  /** As {@link #requireGlobalSnapshot}, and yields a copy, which the caller must close. */
+  Promise<Snapshot> copyGlobalSnapshot();
 
   /**
    * Completes when a partition has confirmed the attempt's catalog version (I13). It must precede

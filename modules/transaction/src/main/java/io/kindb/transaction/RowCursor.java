@@ -3,7 +3,6 @@ package io.kindb.transaction;
 import io.kindb.catalog.Row;
 import io.kindb.runtime.Promise;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** The rows of a scan, in pages. One fetch may be in progress at a time. */
 public interface RowCursor {
@@ -17,28 +16,6 @@ public interface RowCursor {
   default ValueCursor toValueCursor() {
     return ValueCursor.of(
         () -> fetchRows().map(rows -> rows.stream().map(Row::values).toList()), this::getHeldBytes);
-  }
-
-  /** Returns a cursor that also passes each fetched row to {@code observer}. */
-  default RowCursor observeRows(Consumer<Row> observer) {
-    RowCursor source = this;
-    return new RowCursor() {
-      @Override
-      public Promise<List<Row>> fetchRows() {
-        return source
-            .fetchRows()
-            .map(
-                rows -> {
-                  rows.forEach(observer);
-                  return rows;
-                });
-      }
-
-      @Override
-      public long getHeldBytes() {
-        return source.getHeldBytes();
-      }
-    };
   }
 
   /** Returns a cursor that reads from {@code cursor} once that is available. */

@@ -7,15 +7,15 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.CommitRequest;
+import io.kindb.kvclient.lock.TransactionLocks;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * 40001.
  *
  * <p>The <i>changed tables</i> are those that the transaction has named in DDL, and those whose
- * definition, or a foreign key at either end of which, it has changed. Only {@link #confirmOrphans}
- * may be called while a statement runs.
+ * definition, or a foreign key at either end of which, it has changed. They are <i>altered</i>
+ * unless they only use a changed enum. Only {@link #confirmOrphans} may be called while a statement
+ * runs.
  */
 public interface SchemaStaging {
   /** Returns the error of a transaction whose schema changes were reversed without its request. */
@@ -41,7 +42,7 @@ public interface SchemaStaging {
   @Nullable Schema findStagedSchema();
 
   /** Moves the transaction to the published {@code catalog}, on which its changes will build. */
-  void beginStaging(Catalog catalog);
+  void beginStaging(Catalog catalog, MigrationJob job);
 
   /**
    * Carries out the cascades of the buffered deletes that reach {@code changedTableIds}, under the
@@ -52,7 +53,7 @@ public interface SchemaStaging {
   /**
    * Makes later statements run under {@code catalog}, and converts the buffered rows to it.
    *
-   * @param baseIdsByTableId for each changed table that existed before the transaction, and for
+   * @param baseIdsByTableId for each altered table that existed before the transaction, and for
    *     each rewritten copy of it, the id that it had then
    */
   void setCatalog(
@@ -87,37 +88,26 @@ public interface SchemaStaging {
   Promise<Unit> checkWrittenRows(Cancellation cancellation);
 
   /**
-   * Runs the statements of {@code validation}, whose reads copy no data that the block may drop.
+   * Takes the table locks that a DDL statement needs. Fails with SQLSTATE 40001 if they come too
+   * late.
+   *
+   * @param alteredTableIds the altered tables after the statement
+   * @param isAdditive {@link MigrationJob#isAdditive} after the statement
    */
-  Promise<Unit> runValidation(Supplier<Promise<Unit>> validation);
+  Promise<Unit> lockForDdl(
+      Set<Integer> alteredTableIds, boolean isAdditive, StatementSettings settings);
+
+  /** Returns whether all altered tables must stay locked until the transaction ends. */
+  boolean locksAlteredTables();
 
   /**
-   * Returns the changed tables that the transaction has read, and so may have copied from, by their
-   * ids before it.
+   * Waits a bounded time for the open blocks of other sessions that a lock on {@code tableIds}
+   * would fail. New ones wait until the catalog has {@code lockVersion}.
    */
-  SortedMap<Integer, SourceChange> describeCopySources();
+  Promise<Unit> drainWriters(List<Integer> tableIds, long lockVersion, StatementSettings settings);
 
-  /**
-   * Gives the fills of an additive block the results of one snapshot, if they can be evaluated
-   * again. Precedes {@link #checkDerivations}, which then has nothing to compare. No statement may
-   * follow, and a failure must end the transaction.
-   */
-  Promise<Unit> replayFills(StatementSettings settings);
-
-  /** Must immediately precede the {@link #setCatalog} of a ROLLBACK TO. */
-  void prepareReversal();
-
-  /**
-   * Fails with SQLSTATE 40001 if two fills or two copies have used different values of one table.
-   */
-  Promise<Unit> checkDerivations(Cancellation cancellation);
-
-  /**
-   * Fails with SQLSTATE 40001 if another session has written one of {@link #describeCopySources}
-   * since the transaction read it. Called after {@link #setCommitCatalog}, while the table is
-   * locked.
-   */
-  Promise<Unit> checkCopySource(int tableId, Cancellation cancellation);
+  /** Returns the altered tables whose rows the transaction has accessed, by their ids before it. */
+  Set<Integer> listCopySourceIds();
 
   SortedSet<Integer> listWrittenTableIds();
 
@@ -127,7 +117,8 @@ public interface SchemaStaging {
    */
   Set<Integer> listRepointedTableIds();
 
-  boolean holdsRowLocks();
+  /** See {@link TransactionLocks#awaitSchemaChange}. */
+  <T> Promise<T> awaitSchemaChange(Function<Promise<Unit>, Promise<T>> wait);
 
   /** Returns whether later statements read a snapshot that has been taken already. */
   boolean hasRepeatableSnapshot();

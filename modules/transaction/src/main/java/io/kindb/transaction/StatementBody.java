@@ -1,5 +1,6 @@
 package io.kindb.transaction;
 
+import io.kindb.catalog.Schema;
 import io.kindb.runtime.Promise;
 
 /**
@@ -9,4 +10,14 @@ import io.kindb.runtime.Promise;
  */
 public interface StatementBody<T> {
   Promise<T> run(RowAccess rows);
+
+  /** Called before the statement starts, but only in a block that has changed the schema. */
+  default TableAccess describeAccess(Schema schema) {
+    return TableAccess.NONE;
+  }
+
+  /** Replaces {@link #run} for an UPDATE that may write its rows through {@code backfill}. */
+  default Promise<T> runBackfill(RowAccess rows, ColumnBackfill backfill) {
+    return run(rows);
+  }
 }

@@ -7,10 +7,8 @@ import java.util.Set;
  *
  * @param hasRelations whether it has such a relation, which may be a system relation
  * @param columns the columns of such stored tables that it names or expands
- * @param allColumns likewise, of all its stored tables
  */
-public record UnlockedReads(
-    boolean hasRelations, Set<TableColumnId> columns, Set<TableColumnId> allColumns) {
+public record UnlockedReads(boolean hasRelations, Set<TableColumnId> columns) {
   /** Identifies a column of a stored table. */
   public record TableColumnId(int tableId, int columnId) {}
 }

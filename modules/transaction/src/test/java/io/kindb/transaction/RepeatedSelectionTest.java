@@ -42,7 +42,7 @@ class RepeatedSelectionTest extends IntegrityTestBase {
   /** Updates the first row, and yields the indexes of the rows that the target filter skips. */
   private Promise<List<Integer>> filterTargets(RowAccess access) {
     TableSchema table = access.getSchema().findTable("items");
-    access.beginModification(new UnlockedReads(/* hasRelations= */ false, Set.of(), Set.of()));
+    access.beginModification(new UnlockedReads(/* hasRelations= */ false, Set.of()));
     TargetFilter filter = access.createTargetFilter(table, /* isJoined= */ false);
     return access
         .getRows(table, List.of(Statements.toValues(1), Statements.toValues(2)))

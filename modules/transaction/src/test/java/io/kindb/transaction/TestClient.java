@@ -17,7 +17,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.simulator.runtime.Simulation;
 import io.kindb.transaction.audit.AuditReport;
 import io.kindb.transaction.audit.Auditor;
-import io.kindb.transaction.execution.ClusterDatabase;
+import io.kindb.transaction.database.ClusterDatabase;
 import io.kindb.transaction.execution.NodeResources;
 import java.time.ZoneOffset;
 import java.util.ArrayList;

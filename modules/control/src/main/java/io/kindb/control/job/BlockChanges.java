@@ -21,13 +21,16 @@ import io.kindb.control.plan.StagedCatalog;
 import io.kindb.control.plan.StatementStage;
 import io.kindb.control.scan.BlockWorker;
 import io.kindb.kvclient.CommitRequest;
+import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.MigrationJob;
 import io.kindb.transaction.SchemaStaging;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,8 +42,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A statement first has the job publish its additions, so that all writers maintain them. Only
  * then does the transaction get the new catalog, and validate the tables that it has written.
  */
-final class BlockChanges implements StagedChanges {
-  private static final long LOCK_HOLDER_DDL_LOCK_TIMEOUT_MILLIS = 30_000;
+final class BlockChanges implements StagedChanges, MigrationJob {
 
   private final JobClient jobs;
   private final Transaction transaction;
@@ -75,8 +77,8 @@ final class BlockChanges implements StagedChanges {
           () -> stageChange(binder.apply(history.getLast().view()), settings, cancellation));
     }
     var first = new FirstChange(binder);
-    return jobs.startJob(
-            statement, first::planJob, settings, selectDdlLockTimeoutMillis(settings), cancellation)
+    return staging
+        .awaitSchemaChange(deadlock -> first.startJob(statement, settings, cancellation, deadlock))
         .recover(failure -> Promise.failed(convertStartFailure(failure)))
         .then(
             jobId -> jobId.isEmpty() ? Promise.done() : first.stageChange(settings, cancellation));
@@ -100,20 +102,44 @@ final class BlockChanges implements StagedChanges {
           ? Promise.done()
           : Promise.failed(SchemaStaging.createReversedError());
     }
-    StagedCatalog restored = history.get(savepoint).reserveIdsOf(history.getLast());
+    StagedCatalog restored =
+        retainTableLocks(history.get(savepoint).reserveIdsOf(history.getLast()));
     // After a failure the history is unchanged, so the next call plans the reversal again.
     return getJob()
-        .runBatch(
-            BatchPlan.planReversal(getJob().getPublished(), restored), settings, new Promise<>())
+        .runBatch(BatchPlan.planReversal(getJob().getPublished(), restored), settings)
         .map(
             _ -> {
               history.subList(savepoint, history.size()).clear();
               history.add(restored);
               lastIsSavepoint = true;
 
-              staging.prepareReversal();
               return setCatalog(restored.view());
             });
+  }
+
+  /** An implicit lock belongs to the DDL on its table, which may precede the savepoint. */
+  private StagedCatalog retainTableLocks(StagedCatalog restored) {
+    SchemaChange lock =
+        staging.locksAlteredTables() ? restored.createLock(restored.alteredTableIds()) : null;
+    return lock == null
+        ? restored
+        : new StatementStage(restored, lock).planStatement(Set.of(), renamer).staged();
+  }
+
+  @Override
+  public boolean isAdditive() {
+    return history.getLast().additive();
+  }
+
+  @Override
+  public Promise<Unit> lockTables(Set<Integer> tableIds, StatementSettings settings) {
+    SchemaChange lock = history.getLast().createLock(tableIds);
+    return lock == null ? Promise.done() : applyChange(lock, settings, new Promise<>());
+  }
+
+  @Override
+  public Catalog createBackfillCatalog() {
+    return history.getLast().createBackfillCatalog().withVersion(getJob().getPublished().version());
   }
 
   @Override
@@ -151,18 +177,15 @@ final class BlockChanges implements StagedChanges {
         : job.end().handle(_ -> Promise.done(), _ -> Promise.done());
   }
 
-  /**
-   * The block whose job is running may be waiting for a row that this one has locked. No deadlock
-   * search follows that wait, so a block that holds row locks gives up.
-   */
-  private long selectDdlLockTimeoutMillis(StatementSettings settings) {
-    long timeoutMillis = settings.lockSettings().lockTimeoutMillis();
-    return timeoutMillis == 0 && staging.holdsRowLocks()
-        ? LOCK_HOLDER_DDL_LOCK_TIMEOUT_MILLIS
-        : timeoutMillis;
+  private Promise<Unit> stageChange(
+      SchemaChange change, StatementSettings settings, Promise<Unit> cancellation) {
+    var stage = new StatementStage(history.getLast(), change);
+    return staging
+        .lockForDdl(stage.listAlteredTableIds(), stage.isAdditive(), settings)
+        .then(_ -> applyChange(change, settings, cancellation));
   }
 
-  private Promise<Unit> stageChange(
+  private Promise<Unit> applyChange(
       SchemaChange change, StatementSettings settings, Promise<Unit> cancellation) {
     var stage = new StatementStage(history.getLast(), change);
     return staging
@@ -180,6 +203,23 @@ final class BlockChanges implements StagedChanges {
       StatementStage stage, StatementSettings settings, Promise<Unit> cancellation) {
     StatementStage.Plan plan = stage.planStatement(staging.listWrittenTableIds(), renamer);
     checkSnapshotFits(plan);
+    return getJob()
+        .awaitCascades(plan.batch(), settings)
+        .then(_ -> drainWriters(plan, settings))
+        .then(_ -> runPlan(plan, settings, cancellation));
+  }
+
+  private Promise<Unit> drainWriters(StatementStage.Plan plan, StatementSettings settings) {
+    var tableIds = new ArrayList<>(plan.staged().listLockedTableIds());
+    tableIds.removeAll(history.getLast().listLockedTableIds());
+    long lockVersion = getJob().getPublished().version() + plan.batch().steps().size();
+    return tableIds.isEmpty()
+        ? Promise.done()
+        : staging.drainWriters(tableIds, lockVersion, settings);
+  }
+
+  private Promise<Unit> runPlan(
+      StatementStage.Plan plan, StatementSettings settings, Promise<Unit> cancellation) {
     Catalog previousView = history.getLast().view();
     if (!lastIsSavepoint) {
       history.removeLast();
@@ -187,13 +227,8 @@ final class BlockChanges implements StagedChanges {
     history.add(plan.staged());
     lastIsSavepoint = false;
     return getJob()
-        .runBatch(plan.batch(), settings, cancellation)
-        .then(_ -> staging.runValidation(() -> runLocalWorks(plan, previousView, settings)));
-  }
-
-  /** Any other block fails at its commit if another session has written a filled table. */
-  private Promise<Unit> replayFills(StatementSettings settings) {
-    return history.getLast().additive() ? staging.replayFills(settings) : Promise.done();
+        .startBatch(plan.batch(), settings.timeZone(), cancellation)
+        .then(_ -> runLocalWorks(plan, previousView, settings));
   }
 
   private Promise<Unit> runLocalWorks(
@@ -238,8 +273,6 @@ final class BlockChanges implements StagedChanges {
   private Promise<Unit> prepareCommit(BlockJob running, StatementSettings settings) {
     return staging
         .expandDeletes(history.getLast().changedTableIds(), settings.cancellation())
-        .then(_ -> replayFills(settings))
-        .then(_ -> staging.checkDerivations(settings.cancellation()))
         .then(_ -> CommitDecision.prepareCommit(jobs.gateway(), running.getId()))
         .then(decision -> runCommitStage(running, decision, settings));
   }
@@ -250,19 +283,16 @@ final class BlockChanges implements StagedChanges {
         new CommitStage(
             history.getLast(),
             staging.listWrittenTableIds(),
-            staging.describeCopySources(),
+            staging.listCopySourceIds(),
             staging.listRepointedTableIds());
     return running
-        .runBatch(stage.planBatch(), settings, new Promise<>())
-        .then(
-            _ -> {
+        .runBatch(stage.planBatch(), settings)
+        .map(
+            unit -> {
               staging.setCommitCatalog(
                   stage.createWriterCatalog().withVersion(running.getPublished().version()),
                   decision);
-              return Tasks.runForEach(
-                  stage.listCheckedSourceIds(),
-                  1,
-                  tableId -> staging.checkCopySource(tableId, settings.cancellation()));
+              return unit;
             });
   }
 
@@ -324,6 +354,26 @@ final class BlockChanges implements StagedChanges {
       this.binder = binder;
     }
 
+    /**
+     * {@code deadlock} completes if the block that has the DDL lock needs a row lock of this one.
+     */
+    Promise<Optional<Long>> startJob(
+        String statement,
+        StatementSettings settings,
+        Promise<Unit> cancellation,
+        Promise<Unit> deadlock) {
+      var abandoned = new Promise<Unit>();
+      cancellation.forwardTo(abandoned);
+      deadlock.forwardTo(abandoned);
+      return jobs.startJob(statement, this::planJob, settings, abandoned)
+          .recover(
+              failure ->
+                  Promise.failed(
+                      deadlock.isDone()
+                          ? new RetryException(RetryException.Reason.DEADLOCK).toSqlException()
+                          : failure));
+    }
+
     JobClient.PlannedJob planJob(Catalog catalog, JobHeader jobHeader) {
       header = jobHeader;
       base = catalog;
@@ -344,7 +394,7 @@ final class BlockChanges implements StagedChanges {
     Promise<Unit> stageChange(StatementSettings settings, Promise<Unit> cancellation) {
       var started = new BlockJob(jobs, requireNonNull(header), requireNonNull(base));
       try {
-        staging.beginStaging(base);
+        staging.beginStaging(base, BlockChanges.this);
       } catch (SqlException conflict) {
         started.end();
         return Promise.failed(conflict);

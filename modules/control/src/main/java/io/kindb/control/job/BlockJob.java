@@ -54,27 +54,30 @@ final class BlockJob {
     return published;
   }
 
-  /**
-   * Runs the steps of {@code plan}. If their outcome cannot be learned, the job is ended. The
-   * cancellation of {@code settings} ends only the preceding wait for cascades; {@code
-   * cancellation} also stops the steps.
-   */
-  Promise<Unit> runBatch(BatchPlan plan, StatementSettings settings, Promise<Unit> cancellation) {
-    if (hasEnded()) {
-      return Promise.failed(SchemaStaging.createReversedError());
-    }
+  /** Runs {@link #awaitCascades} and then {@link #startBatch}, which cannot be cancelled. */
+  Promise<Unit> runBatch(BatchPlan plan, StatementSettings settings) {
+    return awaitCascades(plan, settings)
+        .then(_ -> startBatch(plan, settings.timeZone(), new Promise<>()));
+  }
+
+  /** Waits for the cascades that {@code plan} affects, until {@code settings} is cancelled. */
+  Promise<Unit> awaitCascades(BatchPlan plan, StatementSettings settings) {
+    return hasEnded()
+        ? Promise.failed(SchemaStaging.createReversedError())
+        : new CascadeBarrier(jobs, settings.cancellation()::isCancelled)
+            .awaitCascadeBarrier(header, published, listSteps(plan))
+            .map(_ -> Unit.VALUE);
+  }
+
+  private static List<RolloutStep> listSteps(BatchPlan plan) {
+    return Stream.concat(plan.steps().stream(), plan.commitSteps().stream()).toList();
+  }
+
+  /** Runs the steps of {@code plan}. If their outcome cannot be learned, the job is ended. */
+  Promise<Unit> startBatch(BatchPlan plan, ZoneId timeZone, Promise<Unit> cancellation) {
     if (plan.isEmpty()) {
       return Promise.done();
     }
-    List<RolloutStep> steps =
-        Stream.concat(plan.steps().stream(), plan.commitSteps().stream()).toList();
-    return new CascadeBarrier(jobs, settings.cancellation()::isCancelled)
-        .awaitCascadeBarrier(header, published, steps)
-        .then(_ -> startBatch(plan, steps, settings.timeZone(), cancellation));
-  }
-
-  private Promise<Unit> startBatch(
-      BatchPlan plan, List<RolloutStep> steps, ZoneId timeZone, Promise<Unit> cancellation) {
     int number = ++batchNumber;
     var batch =
         new Batch(
@@ -85,7 +88,7 @@ final class BlockJob {
             plan.sequenceIds());
     return Promise.start(
             () -> {
-              jobs.getLimits().checkChange(published, steps, plan.rollback());
+              jobs.getLimits().checkChange(published, listSteps(plan), plan.rollback());
               return jobs.sendRequest(new MetadataRequest.StartBatch(jobId, batch));
             })
         .then(response -> awaitBatch(number, response, cancellation))

@@ -42,15 +42,15 @@ record JobClient(
    *
    * @param planner receives the cluster's catalog and the job's header, again if another statement
    *     was ordered first.
-   * @param settings names the session for deadlock searches, and the locks that it must still hold
-   * @param timeoutMillis limits the wait with SQLSTATE 55P03, unless it is 0
+   * @param settings names the session for deadlock searches, and the locks that it must still hold.
+   *     Its lock timeout limits the wait
    */
   Promise<Optional<Long>> startJob(
       String statement,
       BiFunction<Catalog, JobHeader, PlannedJob> planner,
       StatementSettings settings,
-      long timeoutMillis,
       Promise<Unit> cancellation) {
+    long timeoutMillis = settings.lockSettings().lockTimeoutMillis();
     var abandoned = new Promise<Unit>();
     cancellation.forwardTo(abandoned);
     EventLoop.Timer timer =

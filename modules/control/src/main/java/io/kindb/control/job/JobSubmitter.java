@@ -68,7 +68,6 @@ public final class JobSubmitter implements SchemaChanger {
                       steps);
                 },
                 settings,
-                settings.lockSettings().lockTimeoutMillis(),
                 cancellation)
             .then(jobId -> jobId.isEmpty() ? Promise.done() : followJob(jobId.get(), cancellation));
     return settings.commitGuard().trackOutcome(outcome);

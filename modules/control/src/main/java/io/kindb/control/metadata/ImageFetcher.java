@@ -63,6 +63,11 @@ public final class ImageFetcher implements ClusterView {
   }
 
   @Override
+  public Set<Integer> getMemberIds() {
+    return store.getTopology().members().keySet();
+  }
+
+  @Override
   public Promise<SchemaChangeOwner> fetchSchemaChangeOwner(
       EventLoop callerLoop, boolean revokesStartToken) {
     return new MetadataClient(callerLoop, this).fetchJobOwner(revokesStartToken);

@@ -25,7 +25,10 @@ final class AdditiveChanges {
         Elements.mapById(change.target().tables(), Table::id);
     NavigableMap<Integer, Sequence> targetSequences =
         Elements.mapById(change.target().sequences(), Sequence::id);
-    return staged.base().tables().stream()
+    return staged.view().tables().stream()
+            .noneMatch(
+                table -> convertsColumn(table, change) && isOrReplacesBaseTable(staged, table.id()))
+        && staged.base().tables().stream()
             .filter(table -> changedTableIds.contains(table.id()))
             .allMatch(
                 table ->
@@ -40,11 +43,19 @@ final class AdditiveChanges {
         || change.truncatedTableIds().contains(target.id())) {
       return false;
     }
-    RowConversion conversion = change.conversionsByTableId().get(target.id());
-    return (conversion == null
-            || !conversion.assignsAny(base.columns().stream().map(Column::id).toList()))
-        && base.columns().stream()
-            .allMatch(column -> keepsColumn(column, target.columns().get(column.id())));
+    return base.columns().stream()
+        .allMatch(column -> keepsColumn(column, target.columns().get(column.id())));
+  }
+
+  /** This includes a column that the block has added, since USING may read the others. */
+  private static boolean convertsColumn(Table table, SchemaChange change) {
+    RowConversion conversion = change.conversionsByTableId().get(table.id());
+    return conversion != null
+        && conversion.assignsAny(table.columns().stream().map(Column::id).toList());
+  }
+
+  private static boolean isOrReplacesBaseTable(StagedCatalog staged, int tableId) {
+    return tableId < staged.base().nextId() || staged.mapToBaseIds().containsKey(tableId);
   }
 
   private static boolean keepsColumn(Column base, Column target) {

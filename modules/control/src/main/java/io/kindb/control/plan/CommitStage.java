@@ -10,9 +10,7 @@ import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.Table;
-import io.kindb.transaction.SourceChange;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -29,10 +27,6 @@ import java.util.stream.Stream;
  * name or default and which it has written. Such a table is <i>locked</i> from before the decision
  * until the publication: nobody reads or writes it, and its foreign keys are suspended, so its
  * definition can change in one version.
- *
- * <p>A <i>copy source</i> is a table that the block has named in DDL and then read. It is locked
- * too, and checked for concurrent writes, unless those can be ordered after the block: its DDL is
- * additive, it has overwritten no copy source, and it has inserted nothing into this one.
  */
 public final class CommitStage {
   private final StagedCatalog staged;
@@ -40,7 +34,8 @@ public final class CommitStage {
 
   private final NavigableMap<Integer, Table> viewTables;
   private final NavigableMap<Integer, ForeignKey> viewKeys;
-  private final Set<Integer> checkedSourceIds;
+
+  /** The tables that the block has named in DDL, and whose rows it has then accessed. */
   private final Set<Integer> copySourceIds;
 
   /** The changed tables whose unchecked references may mean another row after the block. */
@@ -51,7 +46,7 @@ public final class CommitStage {
   public CommitStage(
       StagedCatalog staged,
       Set<Integer> writtenTableIds,
-      Map<Integer, SourceChange> changesBySourceId,
+      Set<Integer> copySourceIds,
       Set<Integer> repointedTableIds) {
     this.repointedTableIds = repointedTableIds;
     this.staged = staged;
@@ -59,19 +54,9 @@ public final class CommitStage {
 
     viewTables = Elements.mapById(staged.view().tables(), Table::id);
     viewKeys = Elements.mapById(staged.view().foreignKeys(), ForeignKey::id);
-    copySourceIds = changesBySourceId.keySet();
-    checkedSourceIds = new TreeSet<>(copySourceIds);
-    if (staged.additive() && !changesBySourceId.containsValue(SourceChange.OVERWRITES)) {
-      checkedSourceIds.removeIf(id -> changesBySourceId.get(id) == SourceChange.NONE);
-    }
-    lockedTableIds.addAll(checkedSourceIds);
+    this.copySourceIds = copySourceIds;
     lockedTableIds.addAll(repointedTableIds);
     selectLockedTables();
-  }
-
-  /** Returns the copy sources that no other session may have written since the block read them. */
-  public List<Integer> listCheckedSourceIds() {
-    return List.copyOf(checkedSourceIds);
   }
 
   /**
@@ -228,11 +213,9 @@ public final class CommitStage {
         .toList();
   }
 
-  /** Neither a lock nor the check covers the buffered writes of open transactions. */
+  /** A table lock does not cover the buffered writes of open transactions. */
   private List<Catalog> raiseEpochs(List<Catalog> catalogs) {
-    var tableIds = new TreeSet<>(checkedSourceIds);
-    tableIds.addAll(repointedTableIds);
-    // A referential action converts a table without making it a copy source.
+    var tableIds = new TreeSet<>(repointedTableIds);
     streamReadOnlyTableIds()
         .filter(id -> copySourceIds.contains(id) || writtenTableIds.contains(id))
         .forEach(tableIds::add);

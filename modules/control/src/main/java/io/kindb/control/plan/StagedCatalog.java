@@ -3,12 +3,17 @@ package io.kindb.control.plan;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.CopyMark;
+import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Table;
+import io.kindb.control.SchemaChange;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalogs of a transaction block between two of its statements.
@@ -26,6 +31,8 @@ import java.util.TreeMap;
  *     only in the block's write buffer.
  * @param changedTableIds the tables that DDL has named, and those whose definition, or a foreign
  *     key at either end of which, differs
+ * @param alteredTableIds the changed tables that PostgreSQL would have locked. That excludes those
+ *     which only use a changed enum.
  * @param copyIdsBySourceId for each rewritten table, the table that has taken over its rows
  * @param additive whether all statements so far are {@link AdditiveChanges}
  */
@@ -35,11 +42,12 @@ public record StagedCatalog(
     Catalog shared,
     Set<Integer> copiedTableIds,
     Set<Integer> changedTableIds,
+    Set<Integer> alteredTableIds,
     Map<Integer, Integer> copyIdsBySourceId,
     boolean additive) {
   /** Returns the catalogs of a block that has not changed {@code base}. */
   public static StagedCatalog create(Catalog base) {
-    return new StagedCatalog(base, base, base, Set.of(), Set.of(), Map.of(), true);
+    return new StagedCatalog(base, base, base, Set.of(), Set.of(), Set.of(), Map.of(), true);
   }
 
   /**
@@ -54,17 +62,18 @@ public record StagedCatalog(
         restored,
         copiedTableIds,
         changedTableIds,
+        alteredTableIds,
         copyIdsBySourceId,
         additive);
   }
 
   /**
-   * Returns the id of each changed table of the base, by that id and by those of its rewritten
+   * Returns the id of each altered table of the base, by that id and by those of its rewritten
    * copies.
    */
   public Map<Integer, Integer> mapToBaseIds() {
     var baseIdsByTableId = new TreeMap<Integer, Integer>();
-    for (int baseId : changedTableIds) {
+    for (int baseId : alteredTableIds) {
       if (baseId < base.nextId()) {
         for (Integer id = baseId; id != null; id = copyIdsBySourceId.get(id)) {
           baseIdsByTableId.put(id, baseId);
@@ -72,6 +81,34 @@ public record StagedCatalog(
       }
     }
     return baseIdsByTableId;
+  }
+
+  /** Returns the tables of the base that are under LOCK TABLE. */
+  public List<Integer> listLockedTableIds() {
+    return CopyMark.getMark(shared).exclusiveTableIds();
+  }
+
+  /** Returns the LOCK TABLE of the unlocked tables of the base among {@code tableIds}, or null. */
+  public @Nullable SchemaChange createLock(Set<Integer> tableIds) {
+    List<Integer> lockedIds = listLockedTableIds();
+    List<Integer> unlockedIds =
+        tableIds.stream()
+            .filter(id -> id < base.nextId() && !lockedIds.contains(id))
+            .map(this::resolveTableId)
+            .toList();
+    return unlockedIds.isEmpty()
+        ? null
+        : new SchemaChange(view, List.of(), Map.of(), unlockedIds, unlockedIds, unlockedIds);
+  }
+
+  /** Returns the shared catalog without read-only tables, for the block's own batches. */
+  public Catalog createBackfillCatalog() {
+    List<Table> tables =
+        shared.tables().stream()
+            .map(
+                table -> table.isVisible() ? Elements.withState(table, ElementState.PUBLIC) : table)
+            .toList();
+    return Elements.withContents(shared, shared.nextId(), tables, shared.foreignKeys());
   }
 
   /** Returns the id that the table has after the block's rewrites. */

@@ -99,9 +99,16 @@ public final class StatementStage {
 
   /** Returns {@link StagedCatalog#changedTableIds} after the statement. */
   public Set<Integer> listChangedTableIds() {
-    var tableIds = new TreeSet<>(previous.changedTableIds());
-    tableIds.addAll(schemaChange.namedTableIds());
+    Set<Integer> tableIds = listAlteredTableIds();
+    tableIds.addAll(previous.changedTableIds());
     delta.tables().forEach(table -> tableIds.add(table.id()));
+    return tableIds;
+  }
+
+  /** Returns {@link StagedCatalog#alteredTableIds} after the statement. */
+  public Set<Integer> listAlteredTableIds() {
+    var tableIds = new TreeSet<>(previous.alteredTableIds());
+    tableIds.addAll(schemaChange.namedTableIds());
     previous.view().tables().stream()
         .map(Table::id)
         .filter(id -> !viewTables.containsKey(id))
@@ -111,6 +118,12 @@ public final class StatementStage {
             delta.removedIds().stream().filter(previousKeys::containsKey).map(previousKeys::get))
         .forEach(key -> tableIds.addAll(List.of(key.childTableId(), key.parentTableId())));
     return tableIds;
+  }
+
+  /** Returns {@link StagedCatalog#additive} after the statement. */
+  public boolean isAdditive() {
+    return previous.additive()
+        && AdditiveChanges.isAdditive(previous, schemaChange, listChangedTableIds());
   }
 
   /** Returns the deferrable keys that are dropped, or get new ids with a replaced table. */
@@ -148,17 +161,17 @@ public final class StatementStage {
       }
     }
     Catalog shared = createShared(sharedTables.values(), sharedKeys.values());
-    Set<Integer> changedTableIds = listChangedTableIds();
+
     var staged =
         new StagedCatalog(
             previous.base(),
             change.view(),
             shared,
             copiedTableIds,
-            changedTableIds,
+            listChangedTableIds(),
+            listAlteredTableIds(),
             copyIdsBySourceId,
-            previous.additive()
-                && AdditiveChanges.isAdditive(previous, schemaChange, changedTableIds));
+            isAdditive());
     List<BatchPlan.Stage> stages =
         List.of(
             new BatchPlan.Stage(createDeleteOnlyCatalog(), List.of()),

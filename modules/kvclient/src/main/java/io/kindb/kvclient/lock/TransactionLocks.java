@@ -36,6 +36,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -84,7 +85,7 @@ public final class TransactionLocks implements LockRegistry.Member {
   private WaitCounts waitCounts = WaitCounts.NONE;
   private int processId;
   private @Nullable LockWait currentWait;
-  private boolean schemaWaitEnded;
+  private @Nullable Promise<Unit> schemaWaitDeadlock;
   private boolean closed;
 
   /** The caller must call {@link #close}. */
@@ -259,23 +260,25 @@ public final class TransactionLocks implements LockRegistry.Member {
   }
 
   /**
-   * Follows {@code wait}, a short wait for a schema change. Fails with SQLSTATE 40P01 if the block
-   * of that change reports meanwhile that it waits for this transaction.
+   * Runs {@code wait}, a wait for another session's schema change. Its argument completes if the
+   * block of that change reports meanwhile that it waits for this transaction.
    */
-  public Promise<Unit> awaitSchemaChange(Promise<Unit> wait) {
-    schemaWaitEnded = false;
-    return wait.then(
-        unit ->
-            schemaWaitEnded
-                ? Promise.failed(
-                    new RetryException(RetryException.Reason.DEADLOCK).toSqlException())
-                : Promise.of(unit));
+  public <T> Promise<T> awaitSchemaChange(Function<Promise<Unit>, Promise<T>> wait) {
+    var deadlock = new Promise<Unit>();
+    schemaWaitDeadlock = deadlock;
+    return Promise.start(() -> wait.apply(deadlock)).andFinally(() -> schemaWaitDeadlock = null);
+  }
+
+  public boolean awaitsSchemaChange() {
+    return schemaWaitDeadlock != null;
   }
 
   /** Has no effect outside {@link #awaitSchemaChange}. */
   @Override
   public void endSchemaWait() {
-    schemaWaitEnded = true;
+    if (schemaWaitDeadlock != null) {
+      schemaWaitDeadlock.complete(Unit.VALUE);
+    }
   }
 
   /** Releases all locks. An acquisition in progress fails. The result never fails. */

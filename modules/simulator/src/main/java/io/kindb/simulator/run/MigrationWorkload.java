@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The migration's rows and schema changes are all present or all absent, as its last answered
  * commit says. The blocks that roll back also cascade, truncate and drop, and no item may ever be
- * lost to that. No increment of an item is lost either, although the migration fills and rewrites
- * its table.
+ * lost to that. No increment of an item is lost either, although the migration backfills and
+ * rewrites its table, and replaces the incremented column.
  */
 final class MigrationWorkload implements Workload {
   private static final int ITEM_COUNT = 12;
@@ -44,6 +44,12 @@ final class MigrationWorkload implements Workload {
           "ALTER TABLE items ALTER amount TYPE bigint USING 0",
           "TRUNCATE items",
           "DROP TABLE items");
+
+  private static final List<String> REPLACE_AMOUNT_STATEMENTS =
+      List.of(
+          "ALTER TABLE items ADD new_amount bigint NOT NULL DEFAULT 0",
+          "UPDATE items SET new_amount = amount",
+          "ALTER TABLE items DROP amount; ALTER TABLE items RENAME new_amount TO amount");
 
   private final SimulatedCluster cluster;
   private final Choices choices;
@@ -138,6 +144,9 @@ final class MigrationWorkload implements Workload {
     var statements =
         new ArrayList<>(
             Boolean.TRUE.equals(applied) ? listRevertStatements() : listApplyStatements());
+    if (!Boolean.TRUE.equals(applied) && choices.drawChance(25)) {
+      statements.addAll(0, REPLACE_AMOUNT_STATEMENTS);
+    }
     if (choices.drawChance(25)) {
       statements.add(
           choices.drawIndex(statements.size() + 1),

@@ -146,15 +146,19 @@ class TableLockTest {
     assertThat(RowLockTestBase.format(simulation.await(commit))).isEqualTo(expectedResult);
   }
 
-  @Test
-  void deleteOfEmptyParentsRemovesNoAcknowledgedChild() {
+  /** The second delay exceeds the lock's wait for open writers. */
+  @ParameterizedTest
+  @CsvSource({"500, SUCCESSFUL_COMPLETION, 1", "6000, DEADLOCK_DETECTED, 0"})
+  void deleteOfEmptyParentsRemovesNoAcknowledgedChild(
+      long commitDelayMillis, SqlState expectedState, int expectedTaskCount) {
     other.query("BEGIN; INSERT INTO tasks VALUES (1, 1)");
     Promise<SqlResult> delete =
         locker.execute(
             "LOCK TABLE projects; DELETE FROM projects p WHERE NOT EXISTS (SELECT FROM tasks WHERE project_id = p.id)");
-    simulation.runFor(500);
+    simulation.runFor(commitDelayMillis);
 
-    assertThat(other.awaitResult("COMMIT").getSqlState()).isEqualTo(SqlState.DEADLOCK_DETECTED);
+    assertThat(other.awaitResult("COMMIT").getSqlState()).isEqualTo(expectedState);
     simulation.await(delete).requireSuccess();
+    assertThat(other.query("SELECT FROM tasks WHERE id = 1")).hasSize(expectedTaskCount);
   }
 }

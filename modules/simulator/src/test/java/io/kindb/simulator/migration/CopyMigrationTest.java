@@ -8,10 +8,9 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
-import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,185 +49,40 @@ class CopyMigrationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DELETE FROM tasks WHERE id = 1", "DELETE FROM projects WHERE id = 1"})
-  void concurrentDeleteIsNotUndoneByTheCopy(String delete) {
-    migration.query("BEGIN; %s; %s".formatted(CREATE_COPY, COPY_ROWS));
-    other.query(delete);
-    migration.query("DROP TABLE old");
-
-    assertCommitIsRefused();
-    assertThat(other.query("SELECT FROM tasks WHERE id = 1")).isEmpty();
-  }
-
-  @Test
-  void deleteOfARowThatAnUpdateReturnedIsDetected() {
-    migration.query(
-        "BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points RETURNING id, score");
-    other.query("DELETE FROM tasks WHERE id = 1");
-    migration.query("DROP TABLE tasks");
-
-    assertCommitIsRefused();
-  }
-
-  @Test
-  void duplicateThatAConcurrentInsertCausesCanBeRetried() {
-    migration.query("BEGIN; ALTER TABLE tasks ADD score int; DELETE FROM tasks WHERE id < 2");
-    other.query("INSERT INTO tasks VALUES (0)");
-
-    assertThat(migration.awaitResult("INSERT INTO tasks VALUES (0), (1)").getSqlState())
-        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
-  }
-
-  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =
           """
-          UPDATE roles SET level = 5 WHERE id = 2 | (1, 3)         | UNIQUE_VIOLATION
-          UPDATE roles SET level = 5              | (1, 3)         | UNIQUE_VIOLATION
-          UPDATE roles SET level = 5              | (3, 1)         | UNIQUE_VIOLATION
-          INSERT INTO roles VALUES (4, 4)         | (3, 3), (3, 3) | UNIQUE_VIOLATION
-          INSERT INTO roles VALUES (4, 4)         | (3, 4)         | SERIALIZATION_FAILURE
-          UPDATE roles SET code = 3 WHERE id = 2  | (3, 3)         | SERIALIZATION_FAILURE
+          ALTER TABLE tasks RENAME TO old; CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE, points int); INSERT INTO tasks SELECT id, project_id, points FROM old | CREATE TABLE copies (points int); INSERT INTO copies SELECT points FROM old; DROP TABLE old
+          ALTER TABLE tasks ADD is_copied bool; CREATE TABLE copies (points int); INSERT INTO copies SELECT points FROM tasks | UPDATE tasks SET is_copied = true
+          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points; SELECT count(*) FROM tasks | CREATE TABLE copies (points int); INSERT INTO copies SELECT score FROM tasks
+          CREATE TABLE copies (points int, id int REFERENCES tasks); INSERT INTO copies SELECT points FROM tasks WHERE id > 50 | INSERT INTO copies SELECT points FROM tasks WHERE id <= 50
+          ALTER TABLE tasks ADD IF NOT EXISTS body text; UPDATE tasks SET body = points WHERE points > 1 | CREATE TABLE copies (points int); INSERT INTO copies SELECT points FROM tasks
+          ALTER TABLE tasks ADD score int; SAVEPOINT s; LOCK TABLE tasks; SELECT * FROM tasks; ROLLBACK TO s | CREATE TABLE copies (points int); INSERT INTO copies SELECT points FROM tasks
           """)
-  void duplicateIsRetryableOnlyIfTheKeyIsNewerThanTheFirstRead(
-      String write, String values, SqlState expected) {
-    migration.query(
-        "CREATE TABLE roles (id int PRIMARY KEY, code int UNIQUE, level int); INSERT INTO roles VALUES (1, 1), (2, 2)");
-    migration.query("BEGIN; ALTER TABLE roles ADD rank int; UPDATE roles SET rank = level");
-    other.query(write);
-    migration.query("SAVEPOINT seed");
+  void writesDuringACopyFollowTheBlock(String beginning, String ending) {
+    migration.query("BEGIN; " + beginning);
+    List<Promise<SqlResult>> writes =
+        Stream.of(
+                "INSERT INTO tasks VALUES (0, 0, 1000)",
+                "UPDATE tasks SET points = 201 WHERE id = 2",
+                "DELETE FROM tasks WHERE id = 3",
+                "DELETE FROM projects WHERE id = 1")
+            .map(write -> cluster.connect(1).execute(write))
+            .toList();
+    simulation.runFor(1_000);
+    assertThat(writes).noneMatch(Promise::isDone);
+    migration.query(ending + "; COMMIT");
 
-    assertThat(migration.awaitResult("INSERT INTO roles VALUES " + values).getSqlState())
-        .isEqualTo(expected);
-    migration.query("ROLLBACK TO seed; COMMIT");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks",
-        "CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks; SAVEPOINT s",
-        "CREATE TABLE copies (id int); SELECT id FROM tasks; INSERT INTO copies VALUES (1)",
-        "UPDATE tasks SET is_copied = false; CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks",
-        "INSERT INTO projects SELECT id + 10 FROM tasks",
-        "CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks WHERE points IS NULL"
-      })
-  void rowThatTheCopyMissedIsNotMarkedAsCopied(String copy) {
-    String copyBlock = "BEGIN; ALTER TABLE tasks ADD is_copied bool; " + copy;
-    migration.query(copyBlock);
-    other.query("INSERT INTO tasks VALUES (0)");
-    migration.query("UPDATE tasks SET is_copied = true");
-
-    assertCommitIsRefused();
-    migration.query(copyBlock + "; UPDATE tasks SET is_copied = true; COMMIT");
+    writes.forEach(write -> simulation.await(write).requireSuccess());
+    assertThat(other.query("SELECT count(*), sum(points) FROM copies"))
+        .containsExactly(List.of(TASK_COUNT, TASK_COUNT));
+    assertThat(other.query("SELECT count(*), sum(points) FROM tasks"))
+        .containsExactly(List.of(90L, 1_289L));
   }
 
   @Test
-  void rowInsertedBetweenAFillAndTheCopyIsCopied() {
-    migration.query(
-        "BEGIN; ALTER TABLE tasks ADD is_copied bool; UPDATE tasks SET is_copied = false");
-    other.query("INSERT INTO tasks VALUES (0)");
-    migration.query(
-        "CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks; UPDATE tasks SET is_copied = true; COMMIT");
-
-    assertThat(other.query("SELECT count(*) FROM copies")).containsExactly(List.of(TASK_COUNT + 1));
-  }
-
-  @Test
-  void copyInBatchesCommitsBesideAnUpdate() {
-    migration.query(
-        "BEGIN; CREATE TABLE copies (id int PRIMARY KEY REFERENCES tasks); INSERT INTO copies SELECT id FROM tasks WHERE id <= 1");
-    other.query("UPDATE tasks SET points = 2 WHERE id = 2");
-    migration.query("INSERT INTO copies SELECT id FROM tasks WHERE id > 1; COMMIT");
-
-    assertThat(other.query("SELECT count(*) FROM copies")).containsExactly(List.of(TASK_COUNT));
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "INSERT INTO tasks VALUES (0), SERIALIZATION_FAILURE",
-    "DELETE FROM tasks WHERE id = 1, SERIALIZATION_FAILURE",
-    "UPDATE tasks SET points = 2 WHERE id = 1, SERIALIZATION_FAILURE",
-    "UPDATE tasks SET project_id = 2 WHERE id = 1, SUCCESSFUL_COMPLETION"
-  })
-  void copiesOfOneBlockReadTheSameRows(String write, SqlState expected) {
-    migration.query(
-        """
-        BEGIN; CREATE TABLE first (id int, points int, parent_id int REFERENCES tasks); CREATE TABLE second (id int, points int);
-        INSERT INTO first SELECT id, points FROM tasks""");
-    other.query(write);
-    migration.query("INSERT INTO second SELECT id, points FROM tasks");
-
-    assertThat(migration.awaitResult("COMMIT").getSqlState()).isEqualTo(expected);
-    if (expected == SqlState.SUCCESSFUL_COMPLETION) {
-      assertThat(other.query("SELECT id, points FROM first ORDER BY id"))
-          .hasSize((int) TASK_COUNT)
-          .isEqualTo(other.query("SELECT id, points FROM second ORDER BY id"))
-          .isEqualTo(other.query("SELECT id, points FROM tasks ORDER BY id"));
-    } else {
-      assertThat(other.query("SELECT relname FROM pg_class WHERE relname IN ('first', 'second')"))
-          .isEmpty();
-    }
-  }
-
-  @Test
-  void copyThatWasRolledBackIsNotCompared() {
-    migration.query(
-        """
-        BEGIN; CREATE TABLE first (id int REFERENCES tasks); CREATE TABLE second (id int);
-        INSERT INTO first SELECT id FROM tasks; SAVEPOINT s""");
-    other.query("INSERT INTO tasks VALUES (0)");
-    migration.query("INSERT INTO second SELECT id FROM tasks; ROLLBACK TO s");
-
-    assertThat(migration.awaitResult("COMMIT").error()).isNull();
-  }
-
-  @Test
-  void fillsOfOneBlockReachTheSameRows() {
-    migration.query(
-        "BEGIN; ALTER TABLE tasks ADD first int, ADD second int; UPDATE tasks SET first = points");
-    other.query("INSERT INTO tasks VALUES (0, 0, 1)");
-    migration.query("UPDATE tasks SET second = points; COMMIT");
-
-    assertThat(other.query("SELECT id FROM tasks WHERE first IS DISTINCT FROM second")).isEmpty();
-  }
-
-  @Test
-  void fillsOfTwoTablesSeeAllOrNoneOfATransaction() {
-    migration.query("BEGIN; ALTER TABLE projects ADD rank int; UPDATE projects SET rank = id");
-    other.query("INSERT INTO projects VALUES (10); INSERT INTO tasks VALUES (0, 10)");
-    migration.query("ALTER TABLE tasks ADD rank int; UPDATE tasks SET rank = project_id; COMMIT");
-
-    assertThat(other.query("SELECT rank FROM tasks WHERE id = 0"))
-        .isEqualTo(other.query("SELECT rank FROM projects WHERE id = 10"));
-  }
-
-  @Test
-  @ExpectedFailure("a fill with a join is not evaluated again, so the row gets only the second")
-  void fillsWithAJoinReachTheSameRows() {
-    String fill = "UPDATE tasks SET %s = projects.id FROM projects WHERE projects.id = project_id";
-    migration.query(
-        "BEGIN; ALTER TABLE tasks ADD first int, ADD second int; " + fill.formatted("first"));
-    other.query("INSERT INTO tasks VALUES (0, 0, 1)");
-    migration.query(fill.formatted("second") + "; COMMIT");
-
-    assertThat(other.query("SELECT id FROM tasks WHERE first IS DISTINCT FROM second")).isEmpty();
-  }
-
-  @Test
-  @ExpectedFailure("the copy has read the filled column, so neither is evaluated again or compared")
-  void fillAndCopyReadTheSameValues() {
-    migration.query("BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
-    other.query("UPDATE tasks SET points = 2 WHERE id = 1");
-    migration.query(
-        "CREATE TABLE copies (points int, score int); INSERT INTO copies SELECT points, score FROM tasks; COMMIT");
-
-    assertThat(other.query("SELECT FROM copies WHERE score <> points")).isEmpty();
-  }
-
-  @Test
-  void fillMeetsItsCheckInTheWidenedType() {
+  void backfillMeetsItsCheckInTheWidenedType() {
     migration.query(
         "ALTER TABLE tasks ADD score smallint CHECK (score + score > 0); ALTER TABLE tasks ALTER score TYPE int; UPDATE tasks SET score = 30000");
 
@@ -236,39 +90,22 @@ class CopyMigrationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DELETE FROM tasks WHERE id = 1", "DELETE FROM projects WHERE id = 1"})
-  void copyOfARowThatIsBeingDeletedCanBeRetried(String delete) {
-    other.query("BEGIN; " + delete);
+  @CsvSource({
+    "tasks, IMMEDIATE, 99",
+    "tasks, DEFERRED, 99",
+    "projects, IMMEDIATE, 90",
+    "projects, DEFERRED, 90"
+  })
+  void copyWaitsForAnOpenDelete(String deletedTable, String timing, long expectedCount) {
+    cluster.waitUntilLatestVersionIsActive();
+    other.query("BEGIN; DELETE FROM %s WHERE id = 1".formatted(deletedTable));
     Promise<SqlResult> copy =
         migration.execute(
-            "CREATE TABLE copies (id int REFERENCES tasks); INSERT INTO copies SELECT id FROM tasks");
+            "CREATE TABLE copies (id int REFERENCES tasks INITIALLY %s); INSERT INTO copies SELECT id FROM tasks"
+                .formatted(timing));
     simulation.runFor(500);
     other.query("COMMIT");
-
-    assertThat(simulation.await(copy).getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
-    assertThat(
-            migration
-                .awaitResult(
-                    "CREATE TABLE copies (id int REFERENCES tasks); INSERT INTO copies SELECT id + 1 FROM tasks")
-                .getSqlState())
-        .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"tasks, SELECT 1", "projects, SELECT 1", "tasks, SET CONSTRAINTS ALL IMMEDIATE"})
-  void copyUnderADeferredKeyCanBeRetried(String deletedTable, String lastStatement) {
-    String copy =
-        "BEGIN; CREATE TABLE copies (id int REFERENCES tasks INITIALLY DEFERRED); INSERT INTO copies SELECT id FROM tasks;";
-    other.query("BEGIN; DELETE FROM %s WHERE id = 1".formatted(deletedTable));
-    migration.query(copy);
-    other.query("COMMIT");
-
-    assertThat(migration.awaitResult(lastStatement + "; COMMIT").getSqlState())
-        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
-    migration.query("ROLLBACK");
-    assertThat(migration.awaitResult(copy + "INSERT INTO copies VALUES (1); COMMIT").getSqlState())
-        .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
-    migration.query(copy + "COMMIT");
+    assertThat(simulation.await(copy).requireSuccess().getRowCount()).isEqualTo(expectedCount);
   }
 
   @ParameterizedTest
@@ -302,74 +139,6 @@ class CopyMigrationTest {
   }
 
   @Test
-  void orphanCleanupAfterAFillKeepsTheChildOfANewParent() {
-    migration.query("CREATE TABLE notes (task_id int)");
-    migration.query("BEGIN; ALTER TABLE tasks ADD rank int; UPDATE tasks SET rank = id");
-    other.query("INSERT INTO tasks VALUES (0); INSERT INTO notes VALUES (0)");
-    migration.query(
-        "DELETE FROM notes WHERE NOT EXISTS (SELECT FROM tasks WHERE id = task_id); COMMIT");
-
-    assertThat(other.query("SELECT task_id FROM notes")).containsExactly(List.of(0L));
-  }
-
-  @Test
-  void laterBatchOfAFillReachesAnInsertedRow() {
-    migration.query("BEGIN; ALTER TABLE tasks ADD rank int; UPDATE tasks SET rank = id");
-    other.query("INSERT INTO tasks VALUES (0)");
-    migration.query("UPDATE tasks SET rank = id WHERE id = 0; COMMIT");
-
-    assertThat(other.query("SELECT id FROM tasks WHERE rank IS NULL")).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          points = 2     | true                                                                 | [[2, 2]]
-          points = 2     | true; CREATE INDEX ON tasks (second)                                 | [[2, 2]]
-          points = 2     | true; SELECT count(*) FROM tasks                                     |
-          points = 2     | project_id IN (SELECT id FROM projects)                              |
-          points = 2     | id > 1; SELECT count(*) FROM tasks                                   | [[1, null]]
-          project_id = 2 | true; SELECT count(*) FROM tasks                                     | [[1, 1]]
-          points = 2     | true; SELECT count(*) FROM tasks; UPDATE tasks SET first = points    | [[2, 2]]
-          project_id = 2 | true                                                                 | [[1, 1]]
-          points = 2     | id > 1                                                               | [[2, null]]
-          points = 2     | true; UPDATE tasks SET first = points                                | [[2, 2]]
-          points = 2     | true; LOCK TABLE tasks; UPDATE tasks SET first = points WHERE id = 1 | [[2, 2]]
-          """)
-  void fillsOfOneBlockReadTheSameValues(
-      String assignment, String ending, @Nullable String expectedValues) {
-    migration.query("BEGIN; ALTER TABLE tasks ADD first int; UPDATE tasks SET first = points");
-    other.query("UPDATE tasks SET %s WHERE id = 1".formatted(assignment));
-    migration.query(
-        "ALTER TABLE tasks ADD second int; UPDATE tasks SET second = points WHERE " + ending);
-
-    if (expectedValues == null) {
-      assertCommitIsRefused();
-      assertThat(other.awaitResult("SELECT first FROM tasks").getSqlState())
-          .isEqualTo(SqlState.UNDEFINED_COLUMN);
-    } else {
-      migration.query("COMMIT");
-      assertThat(other.query("SELECT first, second FROM tasks WHERE id = 1"))
-          .hasToString(expectedValues);
-      assertThat(other.query("SELECT FROM tasks WHERE id > 1 AND first = 1 AND second = 1"))
-          .hasSize((int) TASK_COUNT - 1);
-    }
-  }
-
-  @Test
-  void deleteOfRowThatOnlyALaterStatementCopiedIsDetected() {
-    migration.query("BEGIN; %s; SELECT count(*) FROM old".formatted(CREATE_COPY));
-    other.query("INSERT INTO tasks VALUES (0, 0, 1)");
-    migration.query(COPY_ROWS);
-    other.query("DELETE FROM tasks WHERE id = 0");
-    migration.query("DROP TABLE old");
-
-    assertCommitIsRefused();
-  }
-
-  @Test
   void longCopyOfLargeRowsCommitsIfOnlyOtherTablesAreWritten() {
     migration.query("UPDATE tasks SET body = repeat('x', 2000000) WHERE id < 3");
     migration.query("BEGIN; %s; %s".formatted(CREATE_COPY, COPY_ROWS));
@@ -382,16 +151,6 @@ class CopyMigrationTest {
     assertThat(other.query("SELECT count(*) FROM tasks")).containsExactly(List.of(TASK_COUNT));
   }
 
-  @Test
-  void concurrentDeleteDoesNotFailTheReplacementOfAColumn() {
-    migration.query("BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
-    other.query("DELETE FROM projects WHERE id = 1");
-    migration.query("ALTER TABLE tasks DROP points, ALTER id TYPE text; COMMIT");
-
-    assertThat(other.query("SELECT sum(score) FROM tasks"))
-        .containsExactly(List.of(TASK_COUNT * 9 / 10));
-  }
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -401,35 +160,20 @@ class CopyMigrationTest {
           ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | ALTER TABLE tasks DROP points; ALTER TABLE tasks ALTER id TYPE text
           ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | SAVEPOINT s; ALTER TABLE tasks ALTER id TYPE text; ROLLBACK TO s; ALTER TABLE tasks DROP points
           ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | ALTER TABLE tasks RENAME points TO old; ALTER TABLE tasks RENAME score TO points
-          ALTER TABLE tasks RENAME TO old; CREATE TABLE new (id int, points int); INSERT INTO new SELECT id, points FROM old | ALTER TABLE new RENAME TO tasks
-          ALTER TABLE tasks RENAME TO old; CREATE TABLE new (id int, points int); INSERT INTO new SELECT id, points FROM old | SELECT 1
           ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | ALTER TABLE tasks ALTER points TYPE text USING score
           ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | UPDATE tasks SET points = NULL
           ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points WHERE points > 1 | ALTER TABLE tasks DROP points
-          ALTER TABLE tasks ADD IF NOT EXISTS body text; UPDATE tasks SET body = points WHERE points > 1 OR id = 2 | ALTER TABLE tasks DROP points
-          ALTER TABLE tasks RENAME TO old; SELECT * FROM old | DROP TABLE old
-          ALTER TABLE tasks ADD score int; SAVEPOINT s; LOCK TABLE tasks; SELECT * FROM tasks; ROLLBACK TO s | DROP TABLE tasks
+          SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; ALTER TABLE tasks RENAME TO old; SELECT FROM projects | CREATE TABLE new (points int); INSERT INTO new SELECT points FROM old; DROP TABLE old
           SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; ALTER TABLE tasks RENAME TO old; SELECT 1 | LOCK TABLE old; CREATE TABLE new (points int); INSERT INTO new SELECT points FROM old; DROP TABLE old
           """)
   void updateOfReplacedDataIsNotLost(String copy, String replacement) {
     String copyBlock = "BEGIN; " + copy;
     migration.query(copyBlock);
     other.query("UPDATE tasks SET points = 2 WHERE id = 1");
-    migration.query(replacement);
-
-    assertCommitIsRefused();
+    assertThat(migration.awaitResult(replacement).getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    migration.query("ROLLBACK");
     migration.query("%s; %s; COMMIT".formatted(copyBlock, replacement));
-  }
-
-  @Test
-  void updateAfterTheRepeatableSnapshotIsNotLost() {
-    migration.query(
-        "BEGIN ISOLATION LEVEL REPEATABLE READ; %s; SELECT FROM projects".formatted(CREATE_COPY));
-    other.query("UPDATE tasks SET points = 2 WHERE id = 1");
-    simulation.runFor(1_000);
-    migration.query(COPY_ROWS + "; DROP TABLE old");
-
-    assertCommitIsRefused();
   }
 
   /**
@@ -437,7 +181,7 @@ class CopyMigrationTest {
    * timestamps.
    */
   @Test
-  void updateWithTheTimestampOfAFillBatchIsNotLost() {
+  void updateWithTheTimestampOfABackfillBatchIsNotLost() {
     cluster.getMachine(2).jumpClock(600_000);
     simulation.runFor(2_000);
     migration.query(
@@ -448,12 +192,12 @@ class CopyMigrationTest {
     for (int round = 1; round <= 24; round++) {
       String condition = "group_id = %d AND id = %d".formatted(round % 8, round % 8 * 128);
       migration.query("BEGIN; ALTER TABLE items ADD copy int");
-      Promise<SqlResult> fill = migration.execute("UPDATE items SET copy = value");
+      Promise<SqlResult> backfill = migration.execute("UPDATE items SET copy = value");
       simulation.runFor(round / 2 % 8);
       other.query("UPDATE items SET value = %d WHERE %s".formatted(round, condition));
-      simulation.await(fill).requireSuccess();
-      migration.awaitResult(
-          "ALTER TABLE items DROP value; ALTER TABLE items RENAME copy TO value; COMMIT");
+      simulation.await(backfill).requireSuccess();
+      migration.awaitResult("ALTER TABLE items DROP value; ALTER TABLE items RENAME copy TO value");
+      migration.awaitResult("COMMIT");
 
       assertThat(other.query("SELECT value FROM items WHERE " + condition))
           .as("round=%d", round)
@@ -505,8 +249,7 @@ class CopyMigrationTest {
         "UPDATE versions SET number = 2",
         "ALTER TABLE tasks ALTER score DROP DEFAULT",
         "ALTER TABLE tasks DROP CONSTRAINT tasks_project_id_fkey, ALTER points TYPE bigint",
-        "ALTER TABLE tasks ADD token uuid DEFAULT gen_random_uuid()",
-        "LOCK TABLE tasks; UPDATE tasks SET score = points WHERE score <> points"
+        "ALTER TABLE tasks ADD token uuid DEFAULT gen_random_uuid()"
       })
   void additiveBlockCommitsBesideWriters(String ending) {
     migration.query("CREATE TABLE versions (number int); INSERT INTO versions VALUES (1)");
@@ -541,14 +284,14 @@ class CopyMigrationTest {
   }
 
   @Test
-  void changeOfAPrimaryKeyWaitsForTheFillAndKeepsItsValue() {
+  void changeOfAPrimaryKeyWaitsForTheBackfillAndKeepsItsValue() {
     migration.query("BEGIN; ALTER TABLE tasks ADD score int");
-    Promise<SqlResult> fill =
+    Promise<SqlResult> backfill =
         migration.execute(
             "UPDATE tasks SET score = points WHERE id <> 7 OR pg_sleep(1) IS NOT NULL");
     simulation.runFor(500);
     Promise<SqlResult> keyChange = other.execute("UPDATE tasks SET id = 0 WHERE id = 7");
-    simulation.await(fill).requireSuccess();
+    simulation.await(backfill).requireSuccess();
     migration.query("COMMIT");
 
     assertThat(simulation.await(keyChange).requireSuccess().getRowCount()).isEqualTo(1);
@@ -557,7 +300,7 @@ class CopyMigrationTest {
   }
 
   @Test
-  void concurrentWritesKeepTheFilledValues() {
+  void concurrentWritesKeepTheBackfilledValues() {
     migration.query(
         """
         BEGIN; ALTER TABLE tasks ADD score int, ADD code varchar(1);
@@ -577,7 +320,7 @@ class CopyMigrationTest {
   }
 
   @Test
-  void rowInsertedAfterTheFillFailsSetNotNull() {
+  void rowInsertedAfterTheBackfillFailsSetNotNull() {
     migration.query("BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
     other.query("INSERT INTO tasks VALUES (0, 0, 1)");
 
@@ -599,10 +342,5 @@ class CopyMigrationTest {
     assertThat(simulation.await(early != null ? early : other.execute("COMMIT")).getSqlState())
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);
     assertThat(other.query("SELECT count(*) FROM tasks")).containsExactly(List.of(TASK_COUNT));
-  }
-
-  private void assertCommitIsRefused() {
-    assertThat(migration.awaitResult("COMMIT").getSqlState())
-        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 }

@@ -38,8 +38,8 @@ class MigrationInterleavingTest {
   }
 
   @Test
-  void blockWithSeveralFillsHasASerialOrder() {
-    checkSeeds(RandomMigration::generateFillBlock, RandomMigration::generateTwoTableWriter);
+  void blockWithSeveralBackfillsHasASerialOrder() {
+    checkSeeds(RandomMigration::generateBackfillBlock, RandomMigration::generateTwoTableWriter);
   }
 
   private static void checkSeeds(
@@ -217,7 +217,7 @@ class MigrationInterleavingTest {
               .toList());
     }
 
-    /** The row count of a fill includes the rows that are deleted before the block commits. */
+    /** The row count of a backfill includes the rows that are deleted before the block commits. */
     private static String describeResult(int session, SqlResult result) {
       return session == BLOCK ? result.rows().toString() : result.commandTag();
     }

@@ -208,7 +208,7 @@ class MigrationLockTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ALTER TABLE tasks ADD code int UNIQUE; UPDATE tasks SET code = id; ALTER TABLE tasks ALTER points TYPE bigint",
+        "ALTER TABLE tasks ADD code int; UPDATE tasks SET code = id; ALTER TABLE tasks ADD UNIQUE (code); ALTER TABLE tasks ALTER points TYPE bigint",
         "ALTER TABLE projects DROP name; SAVEPOINT s; ALTER TABLE tasks ADD code int; SELECT * FROM tasks; ROLLBACK TO s"
       })
   void bufferedInsertSurvivesABlockThatKeepsItsTable(String change) {
@@ -298,7 +298,7 @@ class MigrationLockTest {
   @ValueSource(
       strings = {"UPDATE tasks SET points = 2 WHERE id = 1", "DELETE FROM tasks WHERE id = 1"})
   void bufferedWriteOfTableThatLosesItsNameFails(String write) {
-    assertWriteFails(REPLACE_TABLE, write, "SELECT 1");
+    assertWriteFails("SELECT 1", write, REPLACE_TABLE);
   }
 
   @Test

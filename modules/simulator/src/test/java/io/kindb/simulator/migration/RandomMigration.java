@@ -13,7 +13,7 @@ final class RandomMigration {
   private record Template(String copy, String ending) {}
 
   private static final String COLUMNS = "(id int PRIMARY KEY, amount int DEFAULT 0, spare int)";
-  private static final String FILL =
+  private static final String BACKFILL =
       "ALTER TABLE %s ADD filled int DEFAULT 0; UPDATE %s SET filled = amount + 1 FILTER";
   private static final String COPY =
       "CREATE TABLE copies "
@@ -22,13 +22,14 @@ final class RandomMigration {
 
   private static final List<Template> TEMPLATES =
       List.of(
-          new Template(FILL, "ALTER TABLE %s ADD CHECK (filled >= 0) NOT VALID"),
-          new Template(FILL, "ALTER TABLE %s DROP amount; ALTER TABLE %s RENAME filled TO amount"),
+          new Template(BACKFILL, "ALTER TABLE %s ADD CHECK (filled >= 0) NOT VALID"),
           new Template(
-              FILL,
+              BACKFILL, "ALTER TABLE %s DROP amount; ALTER TABLE %s RENAME filled TO amount"),
+          new Template(
+              BACKFILL,
               "ALTER TABLE %s ALTER amount TYPE bigint USING filled; ALTER TABLE %s DROP filled"),
-          new Template(FILL, "UPDATE %s SET amount = NULL"),
-          new Template(FILL, "ALTER TABLE %s RENAME amount TO old_amount"),
+          new Template(BACKFILL, "UPDATE %s SET amount = NULL"),
+          new Template(BACKFILL, "ALTER TABLE %s RENAME amount TO old_amount"),
           new Template("UPDATE %s SET spare = amount FILTER", "ALTER TABLE %s DROP amount"),
           new Template(
               "UPDATE %s SET amount = amount * 100 FILTER",
@@ -76,16 +77,18 @@ final class RandomMigration {
           "DELETE FROM items WHERE id = %1$d; INSERT INTO items (id, amount, spare) VALUES (%1$d, %1$d, 9)");
 
   /** Each table has the added columns {@code first} and {@code second}. */
-  private static final List<String> FILL_ASSIGNMENTS =
+  private static final List<String> BACKFILL_ASSIGNMENTS =
       List.of(
           "first = amount + 1",
           "first = first + 1",
           "second = amount * 2",
           "second = first",
           "second = 5",
+          "second = (SELECT count(*) FROM labels other WHERE other.id >= target.id)",
+          "first = (SELECT max(amount) FROM items)",
           "first = coalesce(second, 3), second = first + amount");
 
-  private static final List<String> FILL_CONDITIONS =
+  private static final List<String> BACKFILL_CONDITIONS =
       List.of(
           "true",
           "true",
@@ -98,16 +101,32 @@ final class RandomMigration {
           "amount = 1",
           "second IS NULL");
 
-  /** Steps that keep each later UPDATE a fill. */
-  private static final List<String> STEPS_BETWEEN_FILLS =
+  /** Steps at any position among the backfills. */
+  private static final List<String> STEPS_BETWEEN_BACKFILLS =
       List.of(
           "SELECT 1",
           "CREATE INDEX ON items (amount)",
           "CREATE INDEX ON items (second)",
+          "CREATE UNIQUE INDEX ON items (second, id)",
           "ALTER TABLE items ADD CHECK (first >= 0)",
-          "ALTER TABLE items ALTER first TYPE bigint");
+          "ALTER TABLE items ADD CHECK (second >= 0) NOT VALID",
+          "ALTER TABLE items ALTER first TYPE bigint",
+          "ALTER TABLE labels ALTER spare TYPE bigint USING amount",
+          "ALTER TABLE items ADD IF NOT EXISTS label_id int REFERENCES labels ON DELETE SET NULL ON UPDATE CASCADE; UPDATE items SET label_id = 0",
+          "ALTER TABLE items ALTER second TYPE bigint USING amount",
+          "SELECT count(*) FROM numbers",
+          "LOCK TABLE items",
+          "LOCK TABLE items, labels",
+          "SAVEPOINT kept",
+          "SELECT id, first, second FROM items ORDER BY id",
+          "UPDATE items SET second = second",
+          "UPDATE labels SET spare = first",
+          "DELETE FROM labels WHERE amount > 70",
+          "CREATE TABLE IF NOT EXISTS copies (id int PRIMARY KEY, amount int, first int); INSERT INTO copies SELECT id, amount, first FROM items ON CONFLICT DO NOTHING",
+          "SAVEPOINT undone; ALTER TABLE labels ADD CHECK (id < 100); ROLLBACK TO undone",
+          "SAVEPOINT undone; SELECT count(*) FROM labels; ROLLBACK TO undone");
 
-  private static final List<String> STEPS_AFTER_FILLS =
+  private static final List<String> STEPS_AFTER_BACKFILLS =
       List.of(
           "SELECT 1",
           "SAVEPOINT kept",
@@ -127,7 +146,8 @@ final class RandomMigration {
   static String formatSetup(int writerCount) {
     return """
         DROP TABLE IF EXISTS %1$s; CREATE TABLE items %2$s; CREATE TABLE labels %2$s;
-        INSERT INTO items SELECT n, n FROM generate_series(0, %3$d) n; INSERT INTO labels SELECT * FROM items"""
+        INSERT INTO items SELECT n, n FROM generate_series(0, %3$d) n; INSERT INTO labels SELECT * FROM items;
+        CREATE TABLE IF NOT EXISTS numbers (id int PRIMARY KEY)"""
         .formatted(String.join(", ", TABLE_NAMES), COLUMNS, writerCount);
   }
 
@@ -152,18 +172,25 @@ final class RandomMigration {
             .split("; "));
   }
 
-  /** Returns an additive block with several fills of {@code items} and {@code labels}. */
-  List<String> generateFillBlock() {
+  /** Returns a block with up to four backfills of {@code items} and {@code labels}. */
+  List<String> generateBackfillBlock() {
     var steps = new ArrayList<String>();
-    for (int count = random.nextInt(2, 6); count > 0; count--) {
+    for (int count = random.nextInt(1, 5); count > 0; count--) {
       steps.add(
-          "UPDATE %s SET %s WHERE %s"
+          "UPDATE %s target SET %s %s %s"
               .formatted(
                   drawElement(List.of("items", "items", "labels")),
-                  drawElement(FILL_ASSIGNMENTS),
-                  drawElement(FILL_CONDITIONS)));
+                  drawElement(BACKFILL_ASSIGNMENTS),
+                  drawElement(
+                      List.of(
+                          "WHERE",
+                          "WHERE",
+                          "FROM (SELECT id AS joined_id FROM labels) joined WHERE joined_id = id AND")),
+                  drawElement(BACKFILL_CONDITIONS)));
     }
-    steps.add(random.nextInt(steps.size()), drawElement(STEPS_BETWEEN_FILLS));
+    for (int count = random.nextInt(3); count > 0; count--) {
+      steps.add(random.nextInt(steps.size() + 1), drawElement(STEPS_BETWEEN_BACKFILLS));
+    }
     return List.of(
         String.join(
                 "; ",
@@ -171,7 +198,7 @@ final class RandomMigration {
                 "ALTER TABLE items ADD first int DEFAULT 0, ADD second int",
                 "ALTER TABLE labels ADD first int DEFAULT 0, ADD second int",
                 String.join("; ", steps),
-                drawElement(STEPS_AFTER_FILLS),
+                drawElement(STEPS_AFTER_BACKFILLS),
                 "COMMIT")
             .split("; "));
   }

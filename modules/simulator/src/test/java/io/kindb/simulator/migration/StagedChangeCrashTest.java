@@ -2,6 +2,7 @@ package io.kindb.simulator.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.ElementState;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -210,7 +211,9 @@ class StagedChangeCrashTest {
             if (startedStatementCount == statements.size()
                 && !(effect instanceof Effect.AdvanceFence)) {
               commitEntryCount++;
-              rowsCommitted |= effect instanceof Effect.Commit || effect instanceof Effect.Resolve;
+              rowsCommitted |=
+                  hasCommitStarted()
+                      && (effect instanceof Effect.Commit || effect instanceof Effect.Resolve);
             }
           });
       lastResult = executeStatements(statements);
@@ -255,6 +258,12 @@ class StagedChangeCrashTest {
       simulation.runFor(2_000);
       assertThat(cluster.listAbandonedRelationIds()).isEmpty();
       return connection.query(SCHEMA_QUERY);
+    }
+
+    /** Until then, a follower may still apply the commits of an earlier index backfill. */
+    private boolean hasCommitStarted() {
+      return cluster.getLatestSchema().getCatalog().tables().stream()
+          .anyMatch(table -> table.state() == ElementState.LOCKED);
     }
 
     private long countStages() {

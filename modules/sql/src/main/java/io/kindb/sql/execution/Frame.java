@@ -470,9 +470,6 @@ public final class Frame extends FrameMemory {
 
   @Override
   public Catalog getCatalog() {
-    Catalog fixedCatalog = execution.findFixedCatalog();
-    return fixedCatalog != null
-        ? fixedCatalog
-        : getRowAccess().getSchema().getCatalog(getNameScope().databaseId());
+    return getRowAccess().getSchema().getCatalog(getNameScope().databaseId());
   }
 }

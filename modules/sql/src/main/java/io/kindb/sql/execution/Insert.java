@@ -4,7 +4,7 @@ package io.kindb.sql.execution;
 public record Insert(Operator input, RowConstraints constraints) implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    frame.getRowAccess().beginInsert(constraints.table());
+
     return constraints
         .validateRows(frame, input.openMeasured(frame, NO_LIMIT))
         .mapRows(

@@ -1,6 +1,5 @@
 package io.kindb.sql.execution;
 
-import io.kindb.catalog.Catalog;
 import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -28,7 +27,6 @@ public final class StatementExecution {
   private final List<Slot> slots;
   private final Frame rootFrame;
   private SessionInputs inputs;
-  private @Nullable Catalog fixedCatalog;
   private @Nullable Boolean readsOwnSequenceValues;
   private @Nullable IdentityHashMap<Object, Promise<?>> sharedResults;
   private @Nullable MemoryAccount sortMemory;
@@ -62,15 +60,6 @@ public final class StatementExecution {
   /** Detaches the remaining evaluations from the session's current times and settings. */
   public void setInputs(SessionInputs inputs) {
     this.inputs = inputs;
-  }
-
-  /** Makes expressions read {@code catalog} instead of that of the running statement. */
-  void setFixedCatalog(@Nullable Catalog catalog) {
-    fixedCatalog = catalog;
-  }
-
-  @Nullable Catalog findFixedCatalog() {
-    return fixedCatalog;
   }
 
   /** Makes {@code operator} lock no more rows than {@code demand} allows. */

@@ -1,19 +1,16 @@
 package io.kindb.sql.execution;
 
-import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
-import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
-import io.kindb.transaction.ColumnFill;
+import io.kindb.transaction.ColumnBackfill;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.WaitPolicy;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,27 +18,18 @@ import org.jspecify.annotations.Nullable;
  * row starts with the target's values and handle, and each target occurs once.
  *
  * @param newValues an expression for each column id
- * @param returnsRows whether the statement has RETURNING
  */
 public record Update(
-    Operator input,
-    RowLocker locker,
-    RowConstraints constraints,
-    List<BoundExpression> newValues,
-    boolean returnsRows)
+    Operator input, RowLocker locker, RowConstraints constraints, List<BoundExpression> newValues)
     implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    ColumnFill fill =
-        frame.getRowAccess().beginFill(constraints.table(), this::isAssigned, returnsRows);
-    if (fill != null) {
-      if (dependsOnlyOnTarget(frame)) {
-        frame.getRowAccess().setFillFormula(createFormula(frame));
-      }
+    ColumnBackfill backfill = frame.getExecution().getInvocation().backfill();
+    if (backfill != null) {
       return input
           .openMeasured(frame, NO_LIMIT)
-          .mergeBatches(frame, ColumnFill.ROUND_ROW_COUNT)
-          .mapBatches(batch -> fillRows(frame, fill, batch));
+          .mergeBatches(frame, ColumnBackfill.ROUND_ROW_COUNT)
+          .mapBatches(batch -> backfillRows(frame, backfill, batch));
     }
     if (frame.getRowAccess().locksWrites()) {
       return TargetRows.open(
@@ -101,33 +89,19 @@ public record Update(
                     }));
   }
 
-  /** A join has a {@link Distinct} as its root, and a subquery or a sequence call has a slot. */
-  private boolean dependsOnlyOnTarget(Frame frame) {
-    return !(input instanceof Distinct)
-        && frame.getExecution().getSlots().isEmpty()
-        && !locker.condition().isVolatile()
-        && newValues.stream().noneMatch(BoundExpression::isVolatile);
-  }
-
-  private UpdateFormula createFormula(Frame frame) {
-    List<Integer> columnIds =
-        IntStream.range(0, newValues.size()).filter(this::isAssigned).boxed().toList();
-    return new UpdateFormula(
-        frame, locker.condition(), columnIds, columnIds.stream().map(newValues::get).toList());
-  }
-
-  private Promise<List<@Nullable Object[]>> fillRows(
-      Frame frame, ColumnFill fill, List<@Nullable Object[]> batch) {
+  private Promise<List<@Nullable Object[]>> backfillRows(
+      Frame frame, ColumnBackfill backfill, List<@Nullable Object[]> batch) {
     List<Row> rows = batch.stream().map(row -> (Row) row[newValues.size()]).toList();
     return frame
         .<@Nullable Object[]>evaluateRows(batch, row -> computeValues(frame, row))
         .then(
             values ->
-                fill.writeRows(rows, values, batch.size() >= ColumnFill.ROUND_ROW_COUNT)
-                    .then(declined -> completeFill(frame, batch, values, declined)));
+                backfill
+                    .writeRows(rows, values)
+                    .then(declined -> completeBackfill(frame, batch, values, declined)));
   }
 
-  private Promise<List<@Nullable Object[]>> completeFill(
+  private Promise<List<@Nullable Object[]>> completeBackfill(
       Frame frame,
       List<@Nullable Object[]> batch,
       List<@Nullable Object[]> values,
@@ -148,11 +122,6 @@ public record Update(
               output.addAll(updated);
               return output;
             });
-  }
-
-  private boolean isAssigned(int columnId) {
-    return constraints.table().getTable().columns().get(columnId).state() != ElementState.DROPPED
-        && !(newValues.get(columnId) instanceof BoundColumn column && column.index() == columnId);
   }
 
   private @Nullable Object[] computeValues(Frame frame, @Nullable Object[] row) {

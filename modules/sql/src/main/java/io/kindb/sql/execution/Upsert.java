@@ -44,7 +44,7 @@ public record Upsert(
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    frame.getRowAccess().beginInsert(constraints.table());
+
     var freeKeys = new ArrayList<ConflictToLock.FreeKey>();
     RowSource source = constraints.validateRows(frame, input.openMeasured(frame, NO_LIMIT));
     return RowWindow.splitForCalls(

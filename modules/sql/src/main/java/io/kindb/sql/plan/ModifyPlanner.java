@@ -89,8 +89,7 @@ final class ModifyPlanner {
             matchingRows,
             locker,
             target.bindConstraints(),
-            target.bindAssignments(assignments, scope),
-            returnsRows);
+            target.bindAssignments(assignments, scope));
     return new WritePlan(
         returnsRows || patchPlanner == null ? update : patchPlanner.planPatch(update), scope);
   }

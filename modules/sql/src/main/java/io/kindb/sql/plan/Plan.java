@@ -4,11 +4,14 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.sql.copy.CopyFormat;
 import io.kindb.sql.execution.Effects;
+import io.kindb.sql.execution.ExplainAnalyze;
+import io.kindb.sql.execution.Modifications;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.execution.Values;
 import io.kindb.sql.type.SqlType;
+import io.kindb.transaction.TableAccess;
 import io.kindb.transaction.UnlockedReads;
 import java.util.List;
 import java.util.function.Supplier;
@@ -68,6 +71,17 @@ public record Plan(
 
   public boolean hasIrreversibleEffects() {
     return !slots.isEmpty() && slots.stream().anyMatch(Slot::isIrreversible);
+  }
+
+  public TableAccess describeAccess() {
+    boolean accessesRows =
+        switch (command) {
+          case EXPLAIN, EXPLAIN_WRITE_PLAN, VACUUM, ANALYZE -> root instanceof ExplainAnalyze;
+          default -> true;
+        };
+    return accessesRows
+        ? new TableAccess(tables, Modifications.findModification(root))
+        : TableAccess.NONE;
   }
 
   /**

@@ -73,7 +73,6 @@ final class PlanContext {
   private final SemiJoinKeys semiJoinKeys = new SemiJoinKeys(slots);
   private final IdentityHashMap<BoundExpression, UnlockedReads.TableColumnId>
       unlockedColumnsByValue = new IdentityHashMap<>();
-  private final Set<UnlockedReads.TableColumnId> usedColumns = new HashSet<>();
   private final Set<UnlockedReads.TableColumnId> usedUnlockedColumns = new HashSet<>();
   private boolean readsUnlockedRows;
   private int effectCount;
@@ -227,9 +226,7 @@ final class PlanContext {
   }
 
   void recordColumnUse(OutputColumn column) {
-    if (column.columnNumber() > 0) {
-      usedColumns.add(new UnlockedReads.TableColumnId(column.tableId(), column.columnNumber() - 1));
-    }
+
     UnlockedReads.TableColumnId id = unlockedColumnsByValue.get(column.value());
     if (id != null) {
       usedUnlockedColumns.add(id);
@@ -237,8 +234,7 @@ final class PlanContext {
   }
 
   UnlockedReads getUnlockedReads() {
-    return new UnlockedReads(
-        readsUnlockedRows, Set.copyOf(usedUnlockedColumns), Set.copyOf(usedColumns));
+    return new UnlockedReads(readsUnlockedRows, Set.copyOf(usedUnlockedColumns));
   }
 
   Slot getSlot(BoundSlot reference) {

@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
@@ -13,6 +14,8 @@ import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.Values;
 import io.kindb.sql.plan.Plan;
 import io.kindb.transaction.RowAccess;
+import io.kindb.transaction.StatementBody;
+import io.kindb.transaction.TableAccess;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -69,17 +72,26 @@ final class InsertGroup {
             LOCK_TIMEOUT_MILLIS,
             state.getLockSettings().deadlockTimeoutMillis());
     var checkpoint = new SessionCheckpoint(state);
+    var body =
+        new StatementBody<Boolean>() {
+          @Override
+          public TableAccess describeAccess(Schema schema) {
+            return runs.getFirst().describeAccess(schema);
+          }
+
+          @Override
+          public Promise<Boolean> run(RowAccess rows) {
+            checkpoint.beginAttempt();
+            return runBodies(
+                statement.getPlan(source, state.getNameScope(), rows::getSchema).plan(),
+                runs,
+                rows);
+          }
+        };
     return state
         .getBlock()
         .executeStatement(
-            state.createStatementSettings(interruption.getCancellation(), lockSettings),
-            rows -> {
-              checkpoint.beginAttempt();
-              return runBodies(
-                  statement.getPlan(source, state.getNameScope(), rows::getSchema).plan(),
-                  runs,
-                  rows);
-            })
+            state.createStatementSettings(interruption.getCancellation(), lockSettings), body)
         .handle(
             succeeded -> {
               if (succeeded) {
@@ -122,7 +134,7 @@ final class InsertGroup {
   }
 
   private Promise<Unit> runBody(PlanRun run, RowAccess rows) {
-    return run.runPlan(rows)
+    return run.runPlan(rows, null)
         .map(
             unit -> {
               resultBytes += run.getBufferedBytes();

@@ -21,8 +21,10 @@ import io.kindb.sql.plan.Command;
 import io.kindb.sql.plan.OutputColumn;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.type.SqlType;
+import io.kindb.transaction.ColumnBackfill;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementBody;
+import io.kindb.transaction.TableAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -145,18 +147,36 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   }
 
   @Override
+  public TableAccess describeAccess(Schema schema) {
+    return getResolver()
+        .resolvePlan(state.getNameScope(), () -> schema)
+        .cached
+        .plan()
+        .describeAccess();
+  }
+
+  @Override
   public Promise<Unit> run(RowAccess rows) {
+    return runAttempt(rows, null);
+  }
+
+  @Override
+  public Promise<Unit> runBackfill(RowAccess rows, ColumnBackfill backfill) {
+    return runAttempt(rows, backfill);
+  }
+
+  private Promise<Unit> runAttempt(RowAccess rows, @Nullable ColumnBackfill backfill) {
     return getResolver()
         .awaitExecute(rows)
         .then(
             _ -> {
               checkpoint.beginAttempt();
-              return runPlan(rows);
+              return runPlan(rows, backfill);
             });
   }
 
   /** Runs one attempt, for a caller that keeps the {@link SessionCheckpoint}. */
-  Promise<Unit> runPlan(RowAccess rows) {
+  Promise<Unit> runPlan(RowAccess rows, @Nullable ColumnBackfill backfill) {
     ResolvedPlan resolved = getResolver().resolvePlan(state.getNameScope(), rows::getSchema);
     Plan plan = resolved.cached.plan();
     state.checkReadable();
@@ -165,7 +185,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     }
     if (plan.command().isWrite()) {
       state.checkWritable(plan.command().getOperationName());
-      rows.setUsedColumns(plan.unlockedReads().allColumns());
+
     } else if (!plan.hasSideEffects()) {
       rows.allowUncertainScans();
     }
@@ -178,7 +198,8 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     bufferedBytes = 0;
     rowCount = 0;
     var invocation =
-        new Invocation(state, rows, resolved.parameters, interruption.getCancellation(), this);
+        new Invocation(
+            state, rows, backfill, resolved.parameters, interruption.getCancellation(), this);
     return plan.hasIrreversibleEffects()
         ? preventRetries(plan, rows).then(_ -> executePlan(plan, invocation))
         : executePlan(plan, invocation);

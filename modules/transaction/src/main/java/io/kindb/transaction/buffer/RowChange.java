@@ -2,10 +2,7 @@ package io.kindb.transaction.buffer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
-import io.kindb.catalog.Table;
-import io.kindb.transaction.SourceChange;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -104,23 +101,5 @@ public record RowChange(
         statementNumber,
         position,
         newPrevious);
-  }
-
-  /**
-   * Returns the combined effect of this change and of a block's {@code earlier} writes. {@code
-   * baseTable} is the table before the block.
-   */
-  public SourceChange addTo(SourceChange earlier, Table baseTable) {
-    Row oldRow = base();
-    if (oldRow == null && !kind().createsTombstone()) {
-      return earlier == SourceChange.NONE ? SourceChange.INSERTS : earlier;
-    }
-    boolean keepsValues =
-        oldRow != null
-            && oldRow.isSameRow(row())
-            && baseTable.columns().stream()
-                .noneMatch(
-                    column -> column.state() == ElementState.PUBLIC && writesColumn(column.id()));
-    return keepsValues ? earlier : SourceChange.OVERWRITES;
   }
 }

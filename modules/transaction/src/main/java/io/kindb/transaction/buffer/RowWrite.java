@@ -31,13 +31,10 @@ public sealed interface RowWrite {
       return oldRow == null ? row.key() : oldRow.key();
     }
 
-    /**
-     * Returns this write with {@link Row#fillStamp} in its payload, unless {@code fillStamp} is 0.
-     */
-    public Put withFillStamp(long fillStamp) {
-      return fillStamp == 0
-          ? this
-          : new Put(table, oldRow, row, table.getRowCodec().encodeFilledPayload(row, fillStamp));
+    /** Returns this write with {@link Row#backfillStamp} in its payload. */
+    public Put withBackfillStamp(long backfillStamp) {
+      return new Put(
+          table, oldRow, row, table.getRowCodec().encodeBackfilledPayload(row, backfillStamp));
     }
 
     public boolean changesPrimaryKey() {

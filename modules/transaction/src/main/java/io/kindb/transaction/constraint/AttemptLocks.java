@@ -16,10 +16,12 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The row locks of a transaction, as one attempt at a statement uses them. */
 public final class AttemptLocks {
   private final Supplier<TransactionLocks> locks;
+  private final @Nullable TransactionLocks blockLocks;
   private final LockContext context;
 
   private final boolean locking;
@@ -28,16 +30,19 @@ public final class AttemptLocks {
   /**
    * Creates the view. {@code locks} is not called until a lock is needed.
    *
+   * @param blockLocks null unless the transaction is a batch of a column backfill
    * @param locking whether the attempt locks all that it writes or references, and waits for those
    *     locks. Otherwise only its commit finds the locks of other transactions.
    */
   public AttemptLocks(
       Supplier<TransactionLocks> locks,
+      @Nullable TransactionLocks blockLocks,
       LockContext context,
       boolean locking,
       Predicate<byte[]> hasAwaitedRow) {
     this.hasAwaitedRow = hasAwaitedRow;
     this.locks = locks;
+    this.blockLocks = blockLocks;
     this.context = context;
     this.locking = locking;
   }
@@ -52,6 +57,14 @@ public final class AttemptLocks {
 
   boolean isHeld(LockTarget target) {
     return locks.get().isHeld(target);
+  }
+
+  /**
+   * Returns whether the block of a backfill batch holds this lock. The batch then needs neither the
+   * lock nor a condition: its values count only if the block commits, which verifies the lock.
+   */
+  boolean isHeldByBlock(byte[] key, RowLockMode mode) {
+    return blockLocks != null && blockLocks.isHeld(new LockTarget(key, mode));
   }
 
   /** Returns whether an earlier attempt at the statement has waited for a writer of the row. */

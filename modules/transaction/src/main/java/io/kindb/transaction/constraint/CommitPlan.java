@@ -97,7 +97,7 @@ final class CommitPlan {
     conditions.addAll(rangeConditions);
     WriteBuffer buffer = scope.buffer();
     return buffer
-        .runPass(conditions, request::addCondition)
+        .runPass(conditions, condition -> addCondition(scope, request, condition))
         .then(
             _ ->
                 buffer.runPass(
@@ -111,5 +111,12 @@ final class CommitPlan {
               staleEntryKeys.forEach(key -> request.addWrite(new Write.RemoveEntry(key)));
               return request;
             });
+  }
+
+  private static void addCondition(WriteScope scope, CommitRequest request, Condition condition) {
+    if (!(condition instanceof Condition.RowLive live
+        && scope.locks().isHeldByBlock(live.key(), live.rowLockMode()))) {
+      request.addCondition(condition);
+    }
   }
 }

@@ -152,7 +152,7 @@ public final class ConstraintChecker {
 
   /**
    * A delete never crosses an edge while two actions are in force on it (I16). A primary key does
-   * not change while a block may be filling a column, since the block would take the row for
+   * not change while a block may be backfilling a column, since the block would take the row for
    * deleted.
    */
   private static void checkTableState(RowDelta delta) {

@@ -127,6 +127,7 @@ final class WriteLocks {
               : null;
       if (parentKey != null
           && scope.buffer().findChange(parentKey) == null
+          && !scope.locks().isHeldByBlock(parentKey, RowLockMode.KEY_SHARE)
           && parentKeys.add(parentKey)) {
         parentTargets.add(new LockTarget(parentKey, RowLockMode.KEY_SHARE));
       }

@@ -45,6 +45,7 @@ public record WriteScope(
             () -> {
               throw new IllegalStateException("a read-only scope takes no locks");
             },
+            /* blockLocks= */ null,
             new LockContext(
                 new AttemptFence(gateway, schema),
                 LockSettings.DEFAULT,

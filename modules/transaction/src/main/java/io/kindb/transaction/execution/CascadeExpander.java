@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * overlaps a statement's writes, no savepoint lies inside it, and it appends nothing after a
  * rollback.
  */
-final class CascadeExpander {
+public final class CascadeExpander {
   /** One expansion. {@code completion} yields whether it was undone and has to be repeated. */
   private record Expansion(int startSize, Cancellation statement, Promise<Boolean> completion) {}
 
@@ -67,12 +67,12 @@ final class CascadeExpander {
   }
 
   /** Returns the size of the buffer without the changes of an unfinished expansion. */
-  int getStableSize() {
+  public int getStableSize() {
     return running == null ? buffer.getSize() : running.startSize;
   }
 
   /** Undoes all changes after the first {@code size}, and an unfinished expansion. */
-  void truncateBuffer(int size) {
+  public void truncateBuffer(int size) {
     Expansion undone = running;
     buffer.truncate(Math.min(size, getStableSize()));
     running = null;

@@ -14,7 +14,7 @@ import io.kindb.transaction.buffer.RowDelta;
 import java.util.List;
 
 /** Delays the acknowledgement of a committed delete until its cascades end or the wait expires. */
-final class CascadeWait {
+public final class CascadeWait {
   private static final int MAX_KEYS_PER_REQUEST = 4_096;
   private static final long MAX_REQUEST_WAIT_MILLIS = 500;
 
@@ -28,7 +28,7 @@ final class CascadeWait {
   private final long deadlineMillis;
   private boolean finished = true;
 
-  CascadeWait(Gateway gateway, StatementSettings settings) {
+  public CascadeWait(Gateway gateway, StatementSettings settings) {
     this.gateway = gateway;
     this.settings = settings;
     deadlineMillis =
@@ -46,7 +46,7 @@ final class CascadeWait {
                 >= 10 * PartitionRequest.Prepare.MAX_CASCADE_WAIT_MILLIS);
   }
 
-  static boolean isRoot(RowDelta delta) {
+  public static boolean isRoot(RowDelta delta) {
     return delta.change().kind().createsTombstone() && delta.table().hasCascadeSteps();
   }
 
@@ -58,7 +58,7 @@ final class CascadeWait {
   }
 
   /** Never fails, since the delete has committed. Sends a notice if a cascade may be running. */
-  Promise<Unit> awaitCascades(List<byte[]> rootKeys) {
+  public Promise<Unit> awaitCascades(List<byte[]> rootKeys) {
     return Parallel.forEach(
             KeyBatch.groupByPartition(rootKeys, MAX_KEYS_PER_REQUEST),
             batch -> Promise.repeatWhile(() -> awaitBatch(batch)))

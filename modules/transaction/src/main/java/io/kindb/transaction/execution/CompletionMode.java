@@ -1,7 +1,7 @@
 package io.kindb.transaction.execution;
 
 /** What happens after a statement's body has run. */
-enum CompletionMode {
+public enum CompletionMode {
   /** Its writes are committed. */
   AUTOCOMMIT,
   /** Its writes are checked and stay in the buffer. */
@@ -11,7 +11,7 @@ enum CompletionMode {
   /** All writes of the block are committed. */
   COMMIT;
 
-  boolean commits() {
+  public boolean commits() {
     return this == AUTOCOMMIT || this == COMMIT;
   }
 }

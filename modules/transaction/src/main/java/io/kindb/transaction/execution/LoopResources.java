@@ -6,14 +6,19 @@ import io.kindb.transaction.constraint.ChainMonitor;
 import java.time.ZoneOffset;
 
 /** What the transactions of one event loop share. */
-record LoopResources(
-    Gateway gateway, NodeResources node, ChainMonitor chains, StatementQueue statementQueue) {
+public record LoopResources(
+    Gateway gateway,
+    NodeResources node,
+    ChainMonitor chains,
+    StatementQueue statementQueue,
+    OpenBlocks openBlocks) {
 
-  LoopResources(Gateway gateway, NodeResources node) {
+  public LoopResources(Gateway gateway, NodeResources node) {
     this(
         gateway,
         node,
         new ChainMonitor(gateway, node.createErrors(ZoneOffset.UTC)),
-        new StatementQueue(gateway.loop()));
+        new StatementQueue(gateway.loop()),
+        new OpenBlocks(gateway.loop()));
   }
 }

@@ -18,7 +18,7 @@ public final class NodeResources {
     return new ConstraintErrors(evaluator.withTimeZone(timeZone));
   }
 
-  SequenceCache getSequenceCache() {
+  public SequenceCache getSequenceCache() {
     return sequenceCache;
   }
 }

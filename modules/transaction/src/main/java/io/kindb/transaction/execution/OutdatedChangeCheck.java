@@ -14,10 +14,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Fails with {@link Reason#WRITE_CONFLICT} if the stored row under a buffered change differs. */
-final class OutdatedChangeCheck {
+public final class OutdatedChangeCheck {
   private final WriteScope scope;
 
-  OutdatedChangeCheck(WriteScope scope) {
+  public OutdatedChangeCheck(WriteScope scope) {
     this.scope = scope;
   }
 
@@ -31,7 +31,7 @@ final class OutdatedChangeCheck {
   }
 
   /** Checks every written key, including those of live inserts. */
-  Promise<Unit> checkAllKeys() {
+  public Promise<Unit> checkAllKeys() {
     return checkChanges(0, _ -> true);
   }
 

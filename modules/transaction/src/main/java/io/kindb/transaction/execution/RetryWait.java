@@ -42,6 +42,13 @@ final class RetryWait {
             .lockRegistry()
             .recordSchemaWait(settings.processId(), schedule.awaitRetry(retry, schema.getVersion()))
             .andFinally(() -> schemaWaitMillis += loop.getMonotonicMillis() - startMillis);
-    return state.holdsLocks() ? state.getLocks().awaitSchemaChange(wait) : wait;
+    return state.awaitSchemaChange(
+        deadlock ->
+            wait.then(
+                _ ->
+                    deadlock.isDone()
+                        ? Promise.failed(
+                            new RetryException(RetryException.Reason.DEADLOCK).toSqlException())
+                        : Promise.done()));
   }
 }

@@ -23,12 +23,10 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
-import io.kindb.transaction.ColumnFill;
 import io.kindb.transaction.ConflictToLock;
 import io.kindb.transaction.PendingDeleteKey;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.RowCursor;
-import io.kindb.transaction.RowFormula;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.ScanRange;
 import io.kindb.transaction.StatementSettings;
@@ -44,17 +42,13 @@ import io.kindb.transaction.constraint.InsertPlan;
 import io.kindb.transaction.constraint.WriteScope;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a statement's body: its reads at one snapshot, and the writes that it asks for. */
@@ -107,19 +101,6 @@ final class StatementAttempt implements RowAccess {
   private @Nullable TargetSnapshot targetSnapshot;
 
   private Set<UnlockedReads.TableColumnId> unlockedColumns = Set.of();
-
-  /** The table that the statement updates without RETURNING, while it reads targets, or 0. */
-  private int updatedTableId;
-
-  private Set<UnlockedReads.TableColumnId> usedColumns = Set.of();
-
-  /** Null unless the statement is a fill, or an INSERT after DDL. */
-  private Derivations.@Nullable Destination destination;
-
-  /** Null unless the statement is a fill. */
-  private @Nullable FillScope fillScope;
-
-  private @Nullable RowFormula fillFormula;
 
   StatementAttempt(
       TransactionState state,
@@ -183,37 +164,20 @@ final class StatementAttempt implements RowAccess {
       rowKeys.add(
           key == null || key.length > Keys.HEADER_LENGTH + Keys.MAX_COLUMNS_LENGTH ? null : key);
     }
-    if (fillFormula != null) {
-      rowKeys.stream().filter(Objects::nonNull).forEach(requireNonNull(fillScope)::addKey);
-    }
-    Promise<List<@Nullable Row>> read = prepareRead(table).then(_ -> lookup.apply(rowKeys));
-    return !isCopySource(table)
-        ? read
-        : read.map(
-            rows -> {
-              rows.stream().filter(Objects::nonNull).forEach(row -> recordCopiedRow(table, row));
-              return rows;
-            });
+    return prepareRead(table).then(_ -> lookup.apply(rowKeys));
   }
 
   @Override
   public RowCursor scanRows(ScanRange range) {
     hasQueried = true;
-    TableSchema table = range.table();
-    RowCursor cursor =
-        RowCursor.defer(prepareRead(table, range.index()).map(_ -> reader.openCursor(range)));
-    if (fillFormula != null) {
-      cursor = requireNonNull(fillScope).addScan(range, cursor);
-    }
-    return isCopySource(table) ? cursor.observeRows(row -> recordCopiedRow(table, row)) : cursor;
+    return RowCursor.defer(
+        prepareRead(range.table(), range.index()).map(_ -> reader.openCursor(range)));
   }
 
   @Override
   public ValueCursor scanValues(ScanRange range, RowProjection projection) {
     hasQueried = true;
-    if (isCopySource(range.table())) {
-      return scanRows(range).toValueCursor();
-    }
+
     Promise<ValueCursor> cursor =
         prepareRead(range.table(), range.index())
             .map(_ -> reader.openValueCursor(range, projection));
@@ -252,13 +216,6 @@ final class StatementAttempt implements RowAccess {
   }
 
   @Override
-  public void beginInsert(TableSchema table) {
-    if (state.getTransactionSchema().isStaging()) {
-      destination = new Derivations.Destination(table.getId(), new BitSet(0));
-    }
-  }
-
-  @Override
   public void insertRow(TableSchema table, @Nullable Object[] values, boolean limitsRowSize) {
     RandomGenerator random = state.getGateway().loop().getRandom();
     writes.addWrite(
@@ -269,43 +226,15 @@ final class StatementAttempt implements RowAccess {
 
   @Override
   public void updateRow(TableSchema table, Row row, @Nullable Object[] values) {
-    if (isCopySource(table)) {
-      state.getTransactionSchema().getCopySources().recordUpdate(table.getId(), row);
-    }
+    writes.addWrite(RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom()));
+  }
+
+  @Override
+  public void backfillRow(
+      TableSchema table, Row row, @Nullable Object[] values, long backfillStamp) {
     writes.addWrite(
         RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom())
-            .withFillStamp(state.getTransactionSchema().selectFillStamp(table, row)));
-  }
-
-  @Override
-  public @Nullable ColumnFill beginFill(
-      TableSchema table, IntPredicate isAssigned, boolean returnsRows) {
-    updatedTableId = returnsRows ? 0 : table.getId();
-    if (!state.getTransactionSchema().canFill(table, isAssigned)) {
-      if (isCopySource(table)) {
-        CopySources sources = state.getTransactionSchema().getCopySources();
-        sources.getDerivations().discardFills(table.getId(), isAssigned);
-        sources.getFillHistory().discardFills();
-      }
-      return null;
-    }
-    var columnIds = new BitSet();
-    IntStream.range(0, table.getTable().columns().size())
-        .filter(isAssigned)
-        .forEach(columnIds::set);
-    destination = new Derivations.Destination(table.getId(), columnIds);
-    fillScope = new FillScope();
-    return new StoredColumnFill(state, this, table, isAssigned, returnsRows, cancellation);
-  }
-
-  @Override
-  public void setFillFormula(RowFormula formula) {
-    fillFormula = formula;
-  }
-
-  @Override
-  public void setUsedColumns(Set<UnlockedReads.TableColumnId> columns) {
-    usedColumns = columns;
+            .withBackfillStamp(backfillStamp));
   }
 
   @Override
@@ -605,6 +534,11 @@ final class StatementAttempt implements RowAccess {
   }
 
   @Override
+  public Promise<Snapshot> copyGlobalSnapshot() {
+    return requireGlobalSnapshot().map(_ -> snapshot.createCopy());
+  }
+
+  @Override
   public Promise<Unit> confirmCatalog() {
     if (confirmation == null) {
       confirmation = keys.isVersionConfirmed() ? Promise.done() : keys.confirmVersion();
@@ -676,27 +610,6 @@ final class StatementAttempt implements RowAccess {
             .map(_ -> this);
   }
 
-  /** Must follow the success of the statement, and precede the close of its snapshot. */
-  void recordDerivations() {
-    if (destination != null) {
-      for (TableSchema source : readTables) {
-        state
-            .getTransactionSchema()
-            .recordDerivation(destination, source.getId(), usedColumns, snapshot);
-      }
-      if (fillScope != null) {
-        state
-            .getTransactionSchema()
-            .recordFill(
-                destination,
-                fillFormula,
-                fillScope,
-                usedColumns,
-                hasLockRequest() ? null : snapshot);
-      }
-    }
-  }
-
   boolean hasLockRequest() {
     return locks != null;
   }
@@ -756,14 +669,7 @@ final class StatementAttempt implements RowAccess {
     if (pinnedView != null && !pinnedView.schema.equals(schema)) {
       SchemaAdoption.checkUnchanged(table, pinnedView.schema);
     }
-    if (isCopySource(table)) {
-      boolean isInPlace = table.getId() == updatedTableId;
-      // A fill with a formula reads only its targets, possibly in several ranges.
-      updatedTableId = isInPlace && fillFormula == null ? 0 : updatedTableId;
-      state.getTransactionSchema().getCopySources().recordRead(table.getId(), snapshot, isInPlace);
-    } else {
-      state.getTransactionSchema().recordOtherRead(table.getId());
-    }
+
     if (!expandedTableIds.contains(table.getId())) {
       return state.prepareRead(schema, table, cancellation);
     }
@@ -788,14 +694,6 @@ final class StatementAttempt implements RowAccess {
                   tables.stream().map(TableSchema::getId).collect(Collectors.toSet());
               return unit;
             });
-  }
-
-  private boolean isCopySource(TableSchema table) {
-    return state.getTransactionSchema().isCopySource(table.getId());
-  }
-
-  private void recordCopiedRow(TableSchema table, Row row) {
-    state.getTransactionSchema().getCopySources().recordRow(table.getId(), row);
   }
 
   private boolean sharesPatchLock() {

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: under READ COMMITTED, a snapshot is read under one catalog version only, unless it
  * is pinned and the tables are the same in both, or it is a fixed {@link TargetSnapshot}.
  */
-final class StatementRun<T> {
+public final class StatementRun<T> {
   /** After this many, the body reads a global snapshot, which outlasts its catalog version. */
   private static final int MAX_SUPERSEDED_COUNT = 2;
 
@@ -73,7 +73,7 @@ final class StatementRun<T> {
   /** The position between those locks and the ones of the latest attempt's checks. */
   private long attemptLockMark;
 
-  StatementRun(
+  public StatementRun(
       TransactionState state,
       CompletionMode kind,
       StatementSettings settings,
@@ -89,7 +89,7 @@ final class StatementRun<T> {
     mode = AttemptMode.selectFirstMode(kind);
   }
 
-  Promise<T> execute() {
+  public Promise<T> execute() {
     state.retainLocks();
     return Promise.repeatWhile(this::runAttempt)
         .andFinally(this::closeSnapshot)
@@ -116,9 +116,15 @@ final class StatementRun<T> {
                 isReused
                     ? runWrites(schema, attempt)
                     : attempt.finishBody().then(_ -> runWrites(schema, attempt)))
-        .handle(
-            _ -> needsConfirmation() ? endAttempt(schema, this::confirmVersion) : finish(),
-            failure -> failAttempt(schema, failure));
+        .handle(_ -> completeAttempt(schema), failure -> failAttempt(schema, failure));
+  }
+
+  private Promise<Boolean> completeAttempt(Schema schema) {
+    if (kind == CompletionMode.IN_BLOCK
+        && !state.getResources().openBlocks().isAdmitted(state, schema)) {
+      return handleFailure(schema, new RetryException(Reason.SCHEMA_CHANGING));
+    }
+    return needsConfirmation() ? endAttempt(schema, this::confirmVersion) : finish();
   }
 
   private Promise<Boolean> failAttempt(Schema schema, RuntimeException failure) {
@@ -176,8 +182,7 @@ final class StatementRun<T> {
       return attempt.confirmCatalog().then(_ -> runValidatedBody(attempt));
     }
     return supersededCount >= MAX_SUPERSEDED_COUNT
-            || (kind == CompletionMode.IN_BLOCK
-                && (isRepeatableRead() || state.getTransactionSchema().hasUnexportedCopySource()))
+            || (kind == CompletionMode.IN_BLOCK && isRepeatableRead())
         ? attempt.getKeyReader().requireGlobalTimestamp().then(_ -> runValidatedBody(attempt))
         : runValidatedBody(attempt);
   }
@@ -260,26 +265,6 @@ final class StatementRun<T> {
     return confirmVersion().then(_ -> Promise.failed(failure));
   }
 
-  private Promise<Unit> checkConcurrentCause(RuntimeException failure) {
-    TransactionSchema staging = state.getTransactionSchema();
-    if (!(failure instanceof SqlException error)
-        || !staging.isStaging()
-        || statementAttempt == null) {
-      return Promise.done();
-    }
-    return switch (error.getSqlState()) {
-      case UNIQUE_VIOLATION ->
-          staging.checkInsertTargets(
-              statementAttempt.getWrites().getWrites(), settings.cancellation());
-      case FOREIGN_KEY_VIOLATION ->
-          checksBuffer()
-              ? staging.checkDeferredParents(error, settings.cancellation())
-              : staging.checkInsertParents(
-                  statementAttempt.getWrites().getWrites(), error, settings.cancellation());
-      default -> Promise.done();
-    };
-  }
-
   private static boolean isIndependentOfCatalog(SqlState sqlState) {
     return sqlState == SqlState.SERIALIZATION_FAILURE
         || sqlState == SqlState.STATEMENT_COMPLETION_UNKNOWN
@@ -294,7 +279,7 @@ final class StatementRun<T> {
     if (kind == CompletionMode.AUTOCOMMIT) {
       return state.releaseStatementLocks(0).map(_ -> false);
     }
-    requireNonNull(statementAttempt).recordDerivations();
+
     state.retainLocks();
     return Promise.of(false);
   }
@@ -312,7 +297,7 @@ final class StatementRun<T> {
     Promise<Unit> retried =
         failure instanceof RetryException retry
             ? Promise.start(() -> prepareRetry(schema, retry))
-            : checkConcurrentCause(failure).then(_ -> Promise.failed(failure));
+            : Promise.failed(failure);
     return retried.handle(
         _ -> Promise.of(true),
         error -> state.releaseStatementLocks(0).then(_ -> Promise.failed(error)));

@@ -135,7 +135,8 @@ final class TargetSnapshot {
   }
 
   /**
-   * Returns whether {@code columns} were public at the snapshot, which lacks the fill of others.
+   * Returns whether {@code columns} were public at the snapshot, which lacks the backfill of
+   * others.
    */
   boolean hasColumns(Set<UnlockedReads.TableColumnId> columns) {
     return columns.stream()

@@ -31,19 +31,23 @@ import io.kindb.transaction.constraint.AttemptLocks;
 import io.kindb.transaction.constraint.ConstraintChecker;
 import io.kindb.transaction.constraint.ConstraintErrors;
 import io.kindb.transaction.constraint.ConstraintTiming;
+import io.kindb.transaction.constraint.PendingCascades;
 import io.kindb.transaction.constraint.RepeatableView;
 import io.kindb.transaction.constraint.WriteScope;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What the statements of one transaction share. */
-final class TransactionState {
+public final class TransactionState {
 
   private final Gateway gateway;
   private final LoopResources resources;
@@ -55,6 +59,11 @@ final class TransactionState {
 
   private @Nullable TransactionId age;
   private @Nullable TransactionLocks locks;
+
+  /** If the transaction is a batch of a column backfill, the locks of its block. */
+  private @Nullable TransactionLocks blockLocks;
+
+  private @Nullable BiConsumer<CommitRequest, List<RowDelta>> commitListener;
   private @Nullable CascadePermitClient permitClient;
   private LockSettings lockSettings = LockSettings.DEFAULT;
   private ZoneId timeZone = ZoneOffset.UTC;
@@ -72,7 +81,7 @@ final class TransactionState {
   private boolean usedConflictLookup;
   private boolean closed;
 
-  TransactionState(LoopResources resources, IsolationLevel isolationLevel) {
+  public TransactionState(LoopResources resources, IsolationLevel isolationLevel) {
     this.resources = resources;
     gateway = resources.gateway();
     buffer = new WriteBuffer(gateway);
@@ -80,7 +89,7 @@ final class TransactionState {
     setIsolationLevel(isolationLevel);
   }
 
-  void setIsolationLevel(IsolationLevel isolationLevel) {
+  public void setIsolationLevel(IsolationLevel isolationLevel) {
     if (repeatableSnapshot != null) {
       repeatableSnapshot.close();
     }
@@ -88,7 +97,27 @@ final class TransactionState {
         isolationLevel == IsolationLevel.REPEATABLE_READ ? new Snapshot(gateway, true) : null;
   }
 
-  Gateway getGateway() {
+  /** Begins a transaction that writes on behalf of this block, under {@code schema}. */
+  public TransactionState createBatchState(Schema schema) {
+    var batch = new TransactionState(resources, IsolationLevel.READ_COMMITTED);
+    batch.transactionSchema.setBatchSchema(schema);
+    batch.blockLocks = locks;
+    return batch;
+  }
+
+  /** {@code listener} may add to each commit request before it is sent. */
+  public void setCommitListener(BiConsumer<CommitRequest, List<RowDelta>> listener) {
+    commitListener = listener;
+  }
+
+  CommitRequest completeRequest(CommitRequest request, List<RowDelta> deltas) {
+    if (commitListener != null) {
+      commitListener.accept(request, deltas);
+    }
+    return request;
+  }
+
+  public Gateway getGateway() {
     return gateway;
   }
 
@@ -96,28 +125,28 @@ final class TransactionState {
     return resources;
   }
 
-  WriteBuffer getBuffer() {
+  public WriteBuffer getBuffer() {
     return buffer;
   }
 
-  CascadeExpander getExpander() {
+  public CascadeExpander getExpander() {
     return expander;
   }
 
-  TransactionSchema getTransactionSchema() {
+  public TransactionSchema getTransactionSchema() {
     return transactionSchema;
   }
 
-  ConstraintTiming getTiming() {
+  public ConstraintTiming getTiming() {
     return timing;
   }
 
-  void setTiming(ConstraintTiming timing) {
+  public void setTiming(ConstraintTiming timing) {
     this.timing = timing;
   }
 
   /** Returns the snapshot of all statements, or null under READ COMMITTED. */
-  @Nullable Snapshot getRepeatableSnapshot() {
+  public @Nullable Snapshot getRepeatableSnapshot() {
     return repeatableSnapshot;
   }
 
@@ -147,15 +176,15 @@ final class TransactionState {
   }
 
   /** Returns the time zone of the latest attempt's session. */
-  ZoneId getTimeZone() {
+  public ZoneId getTimeZone() {
     return timeZone;
   }
 
-  ConstraintErrors getErrors() {
+  public ConstraintErrors getErrors() {
     return resources.node().createErrors(timeZone);
   }
 
-  TransactionLocks getLocks() {
+  public TransactionLocks getLocks() {
     if (locks == null) {
       locks = new TransactionLocks(gateway, getAge());
       if (closed) {
@@ -165,7 +194,7 @@ final class TransactionState {
     return locks;
   }
 
-  long getLockMark() {
+  public long getLockMark() {
     return locks == null ? 0 : locks.getMark();
   }
 
@@ -188,8 +217,21 @@ final class TransactionState {
     return permitClient == null ? 0 : permitClient.getWaitMillis();
   }
 
-  boolean holdsLocks() {
+  public boolean holdsLocks() {
     return locks != null && locks.getLockCount() > 0;
+  }
+
+  /** Returns whether the transaction has row locks in one of the tables, or cascades into one. */
+  boolean writesAnyTable(Set<Integer> tableIds) {
+    return holdsLocks()
+        && transactionSchema.followsLatestVersion()
+        && (!Collections.disjoint(tableIds, getLocks().listRelationIds())
+            || new PendingCascades(transactionSchema.getCurrent(), buffer).reachesAny(tableIds));
+  }
+
+  /** See {@link TransactionLocks#awaitSchemaChange}. */
+  public <T> Promise<T> awaitSchemaChange(Function<Promise<Unit>, Promise<T>> wait) {
+    return holdsLocks() ? getLocks().awaitSchemaChange(wait) : wait.apply(new Promise<>());
   }
 
   /**
@@ -243,16 +285,16 @@ final class TransactionState {
     return releaseLocks(Math.max(mark, retainedLockMark));
   }
 
-  Promise<Unit> awaitLockReleases() {
+  public Promise<Unit> awaitLockReleases() {
     return locks == null ? Promise.done() : locks.awaitReleases();
   }
 
-  Promise<Unit> releaseLocks(long mark) {
+  public Promise<Unit> releaseLocks(long mark) {
     return locks == null ? Promise.done() : locks.releaseLocks(mark);
   }
 
   /** As {@link TransactionLocks#verifyLocks}, but fails with the client's error. */
-  Promise<Unit> verifyLocks(boolean awaitsCascade) {
+  public Promise<Unit> verifyLocks(boolean awaitsCascade) {
     return locks == null
         ? Promise.done()
         : locks
@@ -297,7 +339,7 @@ final class TransactionState {
         });
   }
 
-  /** A block and the batches of its fills are exempt from its own LOCK TABLE. */
+  /** A block and the batches of its backfills are exempt from its own LOCK TABLE. */
   void checkTableLocks(ConstraintChecker checker) {
     if (transactionSchema.followsLatestVersion()) {
       checker.checkTableLocks(() -> locks == null ? IntSet.of() : locks.listRelationIds());
@@ -313,11 +355,11 @@ final class TransactionState {
             transactionSchema.isStaging(),
             transactionSchema.belongsToStagingBlock(),
             cancellationCheck);
-    return new AttemptLocks(this::getLocks, context, locking, this::hasAwaitedRow);
+    return new AttemptLocks(this::getLocks, blockLocks, context, locking, this::hasAwaitedRow);
   }
 
   /** Returns a check that stops the requests of a statement that was cancelled or abandoned. */
-  Runnable createCancellationCheck(Cancellation cancellation) {
+  public Runnable createCancellationCheck(Cancellation cancellation) {
     return () -> {
       cancellation.throwIfCancelled();
       if (closed) {
@@ -326,7 +368,7 @@ final class TransactionState {
     };
   }
 
-  WriteScope createWriteScope(Schema schema, Cancellation cancellation) {
+  public WriteScope createWriteScope(Schema schema, Cancellation cancellation) {
     return createWriteScope(
         schema, new AttemptFence(gateway, schema), createCancellationCheck(cancellation));
   }
@@ -380,6 +422,12 @@ final class TransactionState {
         schema, cancellation, cascades -> cascades.affectsWrites(writes, timing));
   }
 
+  /** Expands the buffered deletes that are in {@code tableIds} or cascade into them. */
+  public Promise<Unit> expandCascades(
+      Schema schema, Set<Integer> tableIds, Cancellation cancellation) {
+    return expander.expandIf(schema, cancellation, cascades -> cascades.reachesAny(tableIds));
+  }
+
   /** Records the committed transaction, whose commit has released its locks. */
   void recordCommit(Schema schema, List<RowDelta> deltas) {
     resources.chains().recordCommit(schema, deltas);
@@ -389,10 +437,10 @@ final class TransactionState {
   }
 
   /** Ends the transaction. The result completes when its locks are released. */
-  Promise<Unit> close() {
+  public Promise<Unit> close() {
     closed = true;
     buffer.close();
-    transactionSchema.close();
+
     if (repeatableSnapshot != null) {
       repeatableSnapshot.close();
     }

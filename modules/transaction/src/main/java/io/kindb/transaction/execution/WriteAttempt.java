@@ -95,9 +95,7 @@ final class WriteAttempt {
         .createCommitRequest()
         .then(
             request ->
-                commit(
-                    state.getTransactionSchema().completeRequest(request, check.getDeltas()),
-                    check.getDeltas()));
+                commit(state.completeRequest(request, check.getDeltas()), check.getDeltas()));
   }
 
   /** Commits a statement that consists of {@code patch}, which needs no buffer and no checks. */

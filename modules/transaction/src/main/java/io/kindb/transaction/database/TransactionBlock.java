@@ -1,8 +1,7 @@
-package io.kindb.transaction.execution;
+package io.kindb.transaction.database;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.kvclient.StatementQueue;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.IsolationLevel;
@@ -12,6 +11,11 @@ import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
 import io.kindb.transaction.constraint.ConstraintChecker;
 import io.kindb.transaction.constraint.ConstraintTiming;
+import io.kindb.transaction.execution.CompletionMode;
+import io.kindb.transaction.execution.LoopResources;
+import io.kindb.transaction.execution.StatementRun;
+import io.kindb.transaction.execution.TransactionState;
+import io.kindb.transaction.migration.Migration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,23 +24,35 @@ final class TransactionBlock implements Transaction {
   private record Savepoint(int bufferSize, long lockMark, ConstraintTiming timing) {}
 
   private final TransactionState state;
-  private final StatementQueue statementQueue;
+  private final LoopResources resources;
+  private final Migration migration;
   private final List<Savepoint> savepoints = new ArrayList<>();
 
-  TransactionBlock(TransactionState state, StatementQueue statementQueue) {
-    this.statementQueue = statementQueue;
-    this.state = state;
+  TransactionBlock(LoopResources resources, IsolationLevel isolationLevel) {
+    this.resources = resources;
+    state = new TransactionState(resources, isolationLevel);
+    migration = new Migration(state);
+    resources.openBlocks().addBlock(state);
   }
 
   @Override
   public <T> Promise<T> executeStatement(StatementSettings settings, StatementBody<T> body) {
-    return statementQueue.executeStatement(
-        () -> new StatementRun<>(state, CompletionMode.IN_BLOCK, settings, body).execute());
+    return state.getTransactionSchema().isStaging()
+        ? Promise.start(() -> migration.prepareStatement(body, settings))
+            .then(prepared -> runStatement(settings, prepared))
+        : runStatement(settings, body);
+  }
+
+  private <T> Promise<T> runStatement(StatementSettings settings, StatementBody<T> body) {
+    return resources
+        .statementQueue()
+        .executeStatement(
+            () -> new StatementRun<>(state, CompletionMode.IN_BLOCK, settings, body).execute());
   }
 
   @Override
   public int createSavepoint() {
-    state.getTransactionSchema().recordSavepoint();
+    migration.recordSavepoint();
     var savepoint =
         new Savepoint(state.getExpander().getStableSize(), state.getLockMark(), state.getTiming());
     if (savepoints.isEmpty() || !savepoints.getLast().equals(savepoint)) {
@@ -50,7 +66,7 @@ final class TransactionBlock implements Transaction {
     savepoints.subList(savepoint + 1, savepoints.size()).clear();
     state.getExpander().truncateBuffer(savepoints.getLast().bufferSize);
     state.setTiming(savepoints.getLast().timing);
-    state.getTransactionSchema().recordRollback(savepoints.getLast().bufferSize);
+
     return state.releaseLocks(savepoints.getLast().lockMark);
   }
 
@@ -68,10 +84,9 @@ final class TransactionBlock implements Transaction {
                   .getTiming()
                   .withDeferred(
                       rows.getSchema().getCatalog(databaseId), constraintNames, deferred));
-          return state.getTransactionSchema().checkEarlierReferences(kind, settings.cancellation());
+          return migration.checkEarlierReferences(kind, settings.cancellation());
         };
-    return state
-        .getTransactionSchema()
+    return migration
         .expandDeletes(settings.cancellation())
         .then(_ -> new StatementRun<>(state, kind, settings, body).execute());
   }
@@ -88,7 +103,7 @@ final class TransactionBlock implements Transaction {
 
   @Override
   public SchemaStaging getSchemaStaging() {
-    return state.getTransactionSchema();
+    return migration;
   }
 
   @Override
@@ -110,19 +125,18 @@ final class TransactionBlock implements Transaction {
                     CompletionMode.COMMIT,
                     settings,
                     _ ->
-                        state
-                            .getTransactionSchema()
-                            .checkEarlierReferences(CompletionMode.COMMIT, settings.cancellation()))
+                        migration.checkEarlierReferences(
+                            CompletionMode.COMMIT, settings.cancellation()))
                 .execute()
             : verifyLocks(settings);
     return committed.handle(
-        _ -> state.close().then(_ -> awaitLockReleases()),
-        failure -> state.close().then(_ -> Promise.failed(failure)));
+        _ -> close().then(_ -> awaitLockReleases()),
+        failure -> close().then(_ -> Promise.failed(failure)));
   }
 
   @Override
   public Promise<Unit> rollback() {
-    return state.close();
+    return close();
   }
 
   @Override
@@ -144,5 +158,11 @@ final class TransactionBlock implements Transaction {
     return state.holdsLocks()
         ? new StatementRun<>(state, CompletionMode.IN_BLOCK, settings, body).execute()
         : Promise.done();
+  }
+
+  private Promise<Unit> close() {
+    resources.openBlocks().removeBlock(state);
+    migration.close();
+    return state.close();
   }
 }

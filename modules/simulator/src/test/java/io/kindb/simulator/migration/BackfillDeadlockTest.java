@@ -9,8 +9,8 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A fill needs a row lock of a transaction that waits for the fill's block. */
-class FillDeadlockTest {
+/** A backfill needs a row lock of a transaction that waits for the backfill's block. */
+class BackfillDeadlockTest {
   @ParameterizedTest
   @CsvSource({"1, 2", "2, 1", "2, 2"})
   void waiterGivesUpWhicheverRowItWrites(int lockedId, int changedId) {
@@ -25,10 +25,10 @@ class FillDeadlockTest {
     cluster.getSimulation().runFor(1_000);
     assertThat(keyUpdate.isDone()).isFalse();
 
-    var fill = migration.execute("UPDATE tasks SET estimate = points");
+    var backfill = migration.execute("UPDATE tasks SET estimate = points");
     cluster.getSimulation().runFor(10_000);
 
-    assertThat(fill.isDone()).isTrue();
+    assertThat(backfill.isDone()).isTrue();
     assertThat(keyUpdate.getValue().getSqlState()).isEqualTo(SqlState.DEADLOCK_DETECTED);
     migration.query("COMMIT");
     assertThat(migration.query("SELECT estimate FROM tasks ORDER BY id"))

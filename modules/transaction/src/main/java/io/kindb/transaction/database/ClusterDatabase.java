@@ -1,4 +1,4 @@
-package io.kindb.transaction.execution;
+package io.kindb.transaction.database;
 
 import io.kindb.catalog.Sequence;
 import io.kindb.kvclient.Gateway;
@@ -13,6 +13,12 @@ import io.kindb.transaction.IsolationLevel;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
+import io.kindb.transaction.execution.CompletionMode;
+import io.kindb.transaction.execution.LoopResources;
+import io.kindb.transaction.execution.NodeResources;
+import io.kindb.transaction.execution.StatementRun;
+import io.kindb.transaction.execution.TransactionState;
+import io.kindb.transaction.migration.WriterDrain;
 import java.util.List;
 
 /** Runs transactions on the cluster's partitions. One event loop owns each instance. */
@@ -25,6 +31,7 @@ public final class ClusterDatabase implements Database {
     this.resources = new LoopResources(gateway, resources);
     sequences = new SequenceGenerator(gateway, resources.getSequenceCache());
     advisoryLocks = new AdvisoryLocks(gateway);
+    WriterDrain.serveRequests(gateway, this.resources.openBlocks());
   }
 
   @Override
@@ -51,8 +58,7 @@ public final class ClusterDatabase implements Database {
 
   @Override
   public Transaction beginTransaction(IsolationLevel isolationLevel) {
-    return new TransactionBlock(
-        new TransactionState(resources, isolationLevel), resources.statementQueue());
+    return new TransactionBlock(resources, isolationLevel);
   }
 
   @Override

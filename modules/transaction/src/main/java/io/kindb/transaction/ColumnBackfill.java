@@ -11,15 +11,13 @@ import org.jspecify.annotations.Nullable;
  * columns, and every rollback that undoes the UPDATE drops them. So the values go to the stored
  * rows at once, in small transactions, and the block neither buffers nor locks those rows.
  */
-public interface ColumnFill {
+public interface ColumnBackfill {
   /** How many rows to pass at a time, if there are that many. */
   int ROUND_ROW_COUNT = 1_024;
 
   /**
    * Gives each of {@code rows}, which the statement has read, the assigned columns of its values.
    * Yields the indexes of the rows that it declines, which the statement must lock and update.
-   *
-   * @param readsMore whether the statement's input may have further rows
    */
-  Promise<BitSet> writeRows(List<Row> rows, List<@Nullable Object[]> values, boolean readsMore);
+  Promise<BitSet> writeRows(List<Row> rows, List<@Nullable Object[]> values);
 }

@@ -1,11 +1,14 @@
-package io.kindb.transaction.execution;
+package io.kindb.transaction.migration;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.Parallel;
@@ -16,37 +19,42 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
-import io.kindb.transaction.ColumnFill;
+import io.kindb.transaction.ColumnBackfill;
 import io.kindb.transaction.CommitGuard;
-import io.kindb.transaction.IsolationLevel;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.StatementSettings;
+import io.kindb.transaction.TableAccess;
 import io.kindb.transaction.WaitPolicy;
 import io.kindb.transaction.constraint.DeletedAncestorCheck;
 import io.kindb.transaction.constraint.Edges;
+import io.kindb.transaction.execution.CascadeWait;
+import io.kindb.transaction.execution.CompletionMode;
+import io.kindb.transaction.execution.StatementRun;
+import io.kindb.transaction.execution.TransactionState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a {@link ColumnFill} in batches. Each batch is a transaction of its own under the
+ * Writes a {@link ColumnBackfill} in batches. Each batch is a transaction of its own under the
  * published catalog, like any other writer's. It changes the assigned columns of each row's newest
  * version, so the result is that of the UPDATE followed by the concurrent writes.
  *
  * <p>It declines the rows that the block has written or locked, and those that violate a published
- * constraint or are locked for too long. The block's own checks and deadlock detection then decide.
+ * constraint, so that the block's own checks decide. A batch that waits too long for a lock is
+ * buffered by the block, whose waits are in the deadlock graph.
  */
-final class StoredColumnFill implements ColumnFill {
+final class BatchedBackfill implements ColumnBackfill {
   private static final int BATCH_ROW_COUNT = 128;
 
   // The concurrent batches fit the write buffers of the smallest supported node together.
@@ -63,21 +71,24 @@ final class StoredColumnFill implements ColumnFill {
   private final RowAccess statement;
   private final TableSchema table;
   private final int[] columnIds;
-  private final boolean returnsRows;
+  private final CopySources sources;
+  private final Schema batchSchema;
   private final StatementSettings settings;
 
-  StoredColumnFill(
+  BatchedBackfill(
       TransactionState state,
       RowAccess statement,
-      TableSchema table,
-      IntPredicate isAssigned,
-      boolean returnsRows,
+      TableAccess.Modification update,
+      CopySources sources,
+      Catalog batchCatalog,
       Cancellation cancellation) {
-    this.returnsRows = returnsRows;
+    this.sources = sources;
     this.state = state;
     this.statement = statement;
-    this.table = table;
-    columnIds = IntStream.range(0, table.getTable().columns().size()).filter(isAssigned).toArray();
+    table = update.table();
+    batchSchema = statement.getSchema().compileCatalog(batchCatalog, Set.of());
+    columnIds =
+        IntStream.range(0, table.getTable().columns().size()).filter(update.isAssigned()).toArray();
     settings =
         new StatementSettings(
             CASCADE_WAIT_MILLIS,
@@ -90,14 +101,12 @@ final class StoredColumnFill implements ColumnFill {
             null);
   }
 
-  /** A statement that writes while it reads needs a snapshot that cannot restart. */
   @Override
-  public Promise<BitSet> writeRows(
-      List<Row> rows, List<@Nullable Object[]> values, boolean readsMore) {
+  public Promise<BitSet> writeRows(List<Row> rows, List<@Nullable Object[]> values) {
     var declined = new BitSet();
     var stored = new ArrayList<Assignment>();
     for (int index = 0; index < rows.size(); index++) {
-      getSources().recordUpdate(table.getId(), rows.get(index));
+
       if (isHeldByBlock(rows.get(index))) {
         declined.set(index);
       } else {
@@ -109,16 +118,46 @@ final class StoredColumnFill implements ColumnFill {
     }
     stored.sort(Comparator.comparing(assignment -> assignment.row.key(), Bytes.ORDER));
     List<List<Assignment>> batches = splitIntoBatches(stored);
-    return (readsMore || returnsRows
-            ? statement.beginStreaming(List.of())
-            : statement.disableRetry())
+    var blockedBatches = new ArrayList<List<Assignment>>();
+
+    // A statement that writes while it reads cannot be run again.
+    return statement
+        .beginStreaming(List.of())
         .then(
-            _ -> Parallel.map(batches, CONCURRENT_BATCH_COUNT, batch -> commitBatch(batch, false)))
+            _ ->
+                Parallel.map(
+                    batches,
+                    CONCURRENT_BATCH_COUNT,
+                    batch -> writeBatch(batch, declined, blockedBatches)))
+        .then(_ -> bufferRows(blockedBatches.stream().flatMap(List::stream).toList()))
+        .map(_ -> declined);
+  }
+
+  private Promise<Unit> writeBatch(
+      List<Assignment> batch, BitSet declined, List<List<Assignment>> blockedBatches) {
+    return commitBatch(batch, false)
+        .handle(
+            remainder -> {
+              remainder.forEach(assignment -> declined.set(assignment.index));
+              return Promise.done();
+            },
+            failure -> {
+              if (failure instanceof SqlException error
+                  && error.getSqlState() == SqlState.LOCK_NOT_AVAILABLE) {
+                blockedBatches.add(batch);
+                return Promise.done();
+              }
+              return Promise.failed(failure);
+            });
+  }
+
+  /** Keeps the values of the snapshot, or the statement would see part of the holder's writes. */
+  private Promise<Unit> bufferRows(List<Assignment> assignments) {
+    return lockIfRequired(statement, table, assignments.stream().map(Assignment::row).toList())
         .map(
-            remainders -> {
-              remainders.forEach(
-                  remainder -> remainder.forEach(assignment -> declined.set(assignment.index)));
-              return declined;
+            newest -> {
+              updateRows(statement, table, assignments, newest, false);
+              return Unit.VALUE;
             });
   }
 
@@ -155,8 +194,7 @@ final class StoredColumnFill implements ColumnFill {
    *     computed from. So this attempt waits for cascades, and declines the rows that have changed.
    */
   private Promise<List<Assignment>> commitBatch(List<Assignment> batch, boolean parentWasMissing) {
-    var batchState = new TransactionState(state.getResources(), IsolationLevel.READ_COMMITTED);
-    batchState.getTransactionSchema().joinBlock(settings.minCatalogVersion(), getSources());
+    TransactionState batchState = state.createBatchState(batchSchema);
     return new StatementRun<>(
             batchState,
             CompletionMode.AUTOCOMMIT,
@@ -190,11 +228,7 @@ final class StoredColumnFill implements ColumnFill {
               ? Promise.of(batch)
               : awaitParentCascades(batch).then(_ -> commitBatch(batch, true));
       // The published CHECK may compute in a type that the block has widened.
-      case NUMERIC_VALUE_OUT_OF_RANGE,
-          NOT_NULL_VIOLATION,
-          CHECK_VIOLATION,
-          UNIQUE_VIOLATION,
-          LOCK_NOT_AVAILABLE ->
+      case NUMERIC_VALUE_OUT_OF_RANGE, NOT_NULL_VIOLATION, CHECK_VIOLATION, UNIQUE_VIOLATION ->
           Promise.of(batch);
       default -> Promise.failed(failure);
     };
@@ -276,17 +310,13 @@ final class StoredColumnFill implements ColumnFill {
       if (declinesChangedRows && row.version() != assignment.row.version()) {
         declined.add(assignment);
       } else {
-        getSources().recordRow(table.getId(), row);
+        sources.recordReplacedRow(table.getId(), row);
         @Nullable Object[] values = row.values().clone();
         Arrays.stream(columnIds).forEach(id -> values[id] = assignment.values[id]);
         validator.accept(values);
-        rows.updateRow(published, row, values);
+        rows.backfillRow(published, row, values, sources.getBackfillStamp());
       }
     }
     return declined;
-  }
-
-  private CopySources getSources() {
-    return state.getTransactionSchema().getCopySources();
   }
 }

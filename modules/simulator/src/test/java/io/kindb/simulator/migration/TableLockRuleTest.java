@@ -1,0 +1,257 @@
+package io.kindb.simulator.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.cluster.TwoClientTestBase;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A block keeps its altered tables online for one backfill, and locks them for any other access.
+ */
+class TableLockRuleTest extends TwoClientTestBase {
+  private static final String BEGIN = "BEGIN; ALTER TABLE tasks ADD first int, ADD second int;";
+  private static final String FIRST_BACKFILL = "UPDATE tasks SET first = points;";
+  private static final String SECOND_BACKFILL = "UPDATE tasks SET second = points;";
+  private static final String UPDATE = "UPDATE tasks SET points = points + 100 WHERE id = 1;";
+
+  @BeforeEach
+  void createTables() {
+    client.query(
+        """
+        CREATE TABLE projects (id int PRIMARY KEY, name text);
+        CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE SET NULL ON UPDATE CASCADE, points int);
+        CREATE TABLE versions (number int);
+        INSERT INTO projects SELECT generate_series(0, 9);
+        INSERT INTO tasks SELECT n, n % 10, n FROM generate_series(1, 100) n""");
+    otherClient.query("SET lock_timeout = '1s'");
+  }
+
+  @AfterEach
+  void checkAudit() {
+    client.query("ROLLBACK");
+    simulation.runFor(2_000);
+    assertThat(otherClient.query("SELECT * FROM kindb.check")).isEmpty();
+  }
+
+  static List<String> listAccesses() {
+    return List.of(
+        "SELECT count(*) FROM tasks",
+        "SELECT (SELECT max(points) FROM tasks)",
+        "WITH copy AS (SELECT id FROM tasks) INSERT INTO versions SELECT id FROM copy",
+        "DECLARE open_tasks CURSOR FOR SELECT id FROM tasks",
+        "EXPLAIN ANALYZE SELECT FROM tasks",
+        "SELECT FROM tasks WHERE id = 5 FOR UPDATE",
+        "INSERT INTO tasks VALUES (500)",
+        "UPDATE tasks SET points = 0 WHERE id = 5",
+        "SAVEPOINT s; UPDATE tasks SET second = 0 WHERE id = 5",
+        "DELETE FROM tasks WHERE id = 5",
+        "DELETE FROM projects WHERE id = 5",
+        "UPDATE projects SET id = 50 WHERE id = 5 RETURNING id",
+        "INSERT INTO projects VALUES (5) ON CONFLICT (id) DO UPDATE SET id = 50");
+  }
+
+  static List<String> listLockingEndings() {
+    return List.of(
+        SECOND_BACKFILL,
+        "LOCK TABLE tasks;" + SECOND_BACKFILL,
+        "ALTER TABLE projects ADD rank int; UPDATE projects SET rank = id",
+        "ALTER TABLE tasks DROP points",
+        "ALTER TABLE tasks RENAME points TO score",
+        "ALTER TABLE tasks ALTER points TYPE text",
+        "TRUNCATE tasks",
+        "DROP TABLE tasks",
+        "DROP TABLE versions");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE tasks DROP project_id; CREATE INDEX ON tasks (points)",
+        FIRST_BACKFILL,
+        "UPDATE tasks SET first = 1 WHERE id = 5",
+        "UPDATE tasks SET first = 1 RETURNING id",
+        "ALTER TABLE tasks ADD owner_id int REFERENCES projects; UPDATE tasks SET owner_id = p.id FROM projects p WHERE p.id = project_id",
+        "SELECT FROM versions;" + FIRST_BACKFILL + "INSERT INTO versions VALUES (1)",
+        FIRST_BACKFILL
+            + "ALTER TABLE tasks ALTER first SET NOT NULL, DROP second; CREATE INDEX ON tasks (first)",
+        FIRST_BACKFILL + "ANALYZE tasks; EXPLAIN SELECT FROM tasks; EXPLAIN DELETE FROM tasks",
+        FIRST_BACKFILL + "UPDATE projects SET name = 'a' WHERE id = 5",
+        FIRST_BACKFILL
+            + "CREATE TABLE notes (task_id int REFERENCES tasks); INSERT INTO notes VALUES (5)"
+      })
+  void blockStaysOnline(String statements) {
+    client.query(BEGIN + statements);
+    otherClient.query(UPDATE);
+    client.query("COMMIT");
+    assertThat(countRows("tasks WHERE points = 101")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAccesses")
+  @ValueSource(strings = "ALTER TABLE tasks RENAME project_id TO owner_id;" + FIRST_BACKFILL)
+  void otherFirstAccessLocksTheTable(String access) {
+    client.query(BEGIN + access);
+    assertWaits(UPDATE);
+    assertThat(countRows("tasks")).isEqualTo(100);
+    client.query("COMMIT");
+    otherClient.query(UPDATE);
+  }
+
+  @ParameterizedTest
+  @MethodSource({"listAccesses", "listLockingEndings"})
+  void lockAfterAnOnlineBackfillFailsOnlyAfterAWrite(String ending) {
+    for (String write :
+        List.of(
+            UPDATE,
+            "INSERT INTO tasks VALUES (0)",
+            "DELETE FROM tasks WHERE id = 2",
+            "DELETE FROM projects WHERE id = 3")) {
+      client.query(BEGIN + FIRST_BACKFILL);
+      otherClient.query(write);
+      assertLockIsTooLate(ending);
+      client.query("ROLLBACK");
+    }
+    client.query(BEGIN + FIRST_BACKFILL);
+    otherClient.query("INSERT INTO projects VALUES (10)");
+    client.query(ending);
+    assertWaits(UPDATE);
+    client.query("COMMIT");
+  }
+
+  @Test
+  void writeThatTheBackfillOverwritesIsDetected() {
+    client.query(BEGIN);
+    Promise<SqlResult> backfill =
+        client.execute("UPDATE tasks SET first = points WHERE id <> 1 OR pg_sleep(1) IS NOT NULL");
+    simulation.runFor(500);
+    otherClient.query(UPDATE);
+    simulation.await(backfill).requireSuccess();
+    assertLockIsTooLate("ALTER TABLE tasks DROP points");
+  }
+
+  @Test
+  void rollbackToASavepointDoesNotForgetTheWrite() {
+    client.query(BEGIN + FIRST_BACKFILL + "SAVEPOINT s");
+    otherClient.query(UPDATE);
+    assertLockIsTooLate("SELECT FROM tasks");
+    assertLockIsTooLate("ROLLBACK TO s; ALTER TABLE tasks DROP points");
+    client.query("ROLLBACK TO s; COMMIT");
+    assertThat(countRows("tasks WHERE points = 101 AND first = 1")).isEqualTo(1);
+  }
+
+  @Test
+  void lockLastsAsLongAsTheDdlOnItsTable() {
+    String projectUpdate = "UPDATE projects SET name = 'a'";
+    client.query(BEGIN + "SAVEPOINT s; SELECT FROM tasks; ALTER TABLE projects ADD rank int");
+    assertWaits(projectUpdate);
+    client.query("ROLLBACK TO s");
+    otherClient.query(projectUpdate);
+    assertWaits(UPDATE);
+    client.query("SELECT FROM tasks; COMMIT");
+  }
+
+  @Test
+  void backfillWhoseDdlIsRolledBackIsNotVerified() {
+    client.query(
+        "BEGIN; SAVEPOINT s; ALTER TABLE tasks ADD first int;" + FIRST_BACKFILL + "ROLLBACK TO s");
+    otherClient.query(UPDATE);
+    client.query("ALTER TABLE tasks ADD first int;" + FIRST_BACKFILL + "COMMIT");
+    assertThat(countRows("tasks WHERE first = points")).isEqualTo(100);
+  }
+
+  @Test
+  void repeatableReadLocksBeforeItsSnapshotOrVerifiesIt() {
+    String begin = BEGIN.replace("BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ");
+    client.query(begin + "SELECT 1");
+    otherClient.query(UPDATE);
+    assertLockIsTooLate(FIRST_BACKFILL);
+    client.query("ROLLBACK;" + begin);
+    otherClient.query(UPDATE);
+    client.query(FIRST_BACKFILL + "COMMIT");
+    assertThat(countRows("tasks WHERE first = points")).isEqualTo(100);
+  }
+
+  @Test
+  void cursorSurvivesTheImplicitLock() {
+    client.query("CREATE TABLE files (id int PRIMARY KEY, body text)");
+    client.query("INSERT INTO files SELECT n, repeat('x', 1000) FROM generate_series(1, 3000) n");
+    client.query(BEGIN + "DECLARE all_files CURSOR FOR SELECT * FROM files; FETCH 1 all_files");
+    client.query("UPDATE tasks SET points = 0");
+    assertThat(client.query("FETCH ALL all_files")).hasSize(2_999);
+    client.query("COMMIT");
+  }
+
+  /** The writer holds its row for longer than a batch waits. */
+  @Test
+  void onlineBackfillSeesNothingOfATransactionThatItAwaits() {
+    client.query(BEGIN);
+    otherClient.query("BEGIN; INSERT INTO tasks VALUES (0, 0, 102);" + UPDATE);
+    Promise<SqlResult> backfill = client.execute(FIRST_BACKFILL);
+    simulation.runFor(4_000);
+    otherClient.query("COMMIT");
+    simulation.await(backfill).requireSuccess();
+    client.query("COMMIT");
+    assertThat(otherClient.query("SELECT points, first FROM tasks WHERE id < 3 ORDER BY id"))
+        .hasToString("[[102, null], [101, 1], [2, 2]]");
+  }
+
+  @Test
+  void lockedBackfillsHaveNoSizeLimit() {
+    client.query("ALTER TABLE tasks ADD body text");
+    for (int firstId = 1_000; firstId < 4_000; firstId += 300) {
+      client.query(
+          "INSERT INTO tasks SELECT %d + n, 1, n, repeat('x', 8000) FROM generate_series(1, 300) n"
+              .formatted(firstId));
+    }
+    assertThat(client.awaitResult("UPDATE tasks SET points = 0").getSqlState())
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    client.query(
+        BEGIN + "LOCK TABLE tasks;" + FIRST_BACKFILL + "UPDATE tasks SET second = first; COMMIT");
+    assertThat(countRows("tasks WHERE second = points")).isEqualTo(3_100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {FIRST_BACKFILL, "UPDATE tasks SET points = 0;"})
+  void deadlockWithQueuedDdlIsDetected(String update) {
+    client.query(BEGIN);
+    otherClient.query("SET lock_timeout = 0; BEGIN; SELECT FROM tasks WHERE id = 1 FOR UPDATE");
+    Promise<SqlResult> ddl = otherClient.execute("CREATE TABLE awards (points int)");
+    simulation.runFor(500);
+    Promise<SqlResult> migration = client.execute(update + "COMMIT");
+    simulation.runFor(3_000);
+    assertThat(List.of(ddl, migration)).allMatch(Promise::isDone);
+    assertThat(ddl.getValue().getSqlState()).isEqualTo(SqlState.DEADLOCK_DETECTED);
+    migration.getValue().requireSuccess();
+    otherClient.query("ROLLBACK");
+  }
+
+  @Test
+  void queuedDdlWithUnrelatedRowLocksHasNoTimeout() {
+    client.query(BEGIN);
+    otherClient.query("SET lock_timeout = 0; BEGIN; INSERT INTO versions VALUES (1)");
+    Promise<SqlResult> ddl = otherClient.execute("CREATE TABLE awards (points int); COMMIT");
+    simulation.runFor(40_000);
+    client.query(FIRST_BACKFILL + "COMMIT");
+    assertThat(simulation.await(ddl).error()).isNull();
+  }
+
+  private void assertWaits(String write) {
+    assertThat(otherClient.awaitResult(write).getSqlState()).isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
+  }
+
+  private void assertLockIsTooLate(String statements) {
+    SqlResult result = client.awaitResult(statements);
+    assertThat(result.getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(result.error().getFields().get(SqlException.Field.HINT)).contains("LOCK TABLE");
+  }
+}

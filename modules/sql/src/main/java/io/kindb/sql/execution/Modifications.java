@@ -1,0 +1,52 @@
+package io.kindb.sql.execution;
+
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.TableSchema;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.transaction.TableAccess;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds how a plan changes existing rows. */
+public final class Modifications {
+  private Modifications() {}
+
+  /** Returns null if the plan with this {@code root} updates and deletes nothing. */
+  public static TableAccess.@Nullable Modification findModification(Operator root) {
+    return switch (root) {
+      case ExplainAnalyze explain -> findModification(explain.root());
+      case Project returning -> findModification(returning.input());
+      case UpdateByKey update -> findModification(update.fallback());
+      case Update update ->
+          describeAssignments(
+              TableAccess.Kind.UPDATE, update.constraints().table(), update.newValues());
+      case Upsert upsert ->
+          upsert.action() == null
+              ? null
+              : describeAssignments(
+                  TableAccess.Kind.UPSERT,
+                  upsert.constraints().table(),
+                  upsert.action().newValues());
+      case Delete delete -> describeDelete(delete.table());
+      case DeleteByKey delete -> describeDelete(delete.lookup().source().table());
+      default -> null;
+    };
+  }
+
+  private static TableAccess.Modification describeDelete(TableSchema table) {
+    return new TableAccess.Modification(TableAccess.Kind.DELETE, table, _ -> true);
+  }
+
+  /** Returns what an update of {@code table} to {@code newValues} changes. */
+  private static TableAccess.Modification describeAssignments(
+      TableAccess.Kind kind, TableSchema table, List<BoundExpression> newValues) {
+    return new TableAccess.Modification(
+        kind,
+        table,
+        columnId ->
+            table.getTable().columns().get(columnId).state() != ElementState.DROPPED
+                && !(newValues.get(columnId) instanceof BoundColumn column
+                    && column.index() == columnId));
+  }
+}

@@ -1,0 +1,64 @@
+package io.kindb.transaction;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.ReferentialAction;
+import io.kindb.catalog.TableSchema;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored tables whose rows a statement may read, lock or write.
+ *
+ * @param tables the tables that it names
+ * @param modification null unless it updates or deletes rows
+ */
+public record TableAccess(List<TableSchema> tables, @Nullable Modification modification) {
+  public static final TableAccess NONE = new TableAccess(List.of(), null);
+
+  /** How a statement changes the existing rows of its target. */
+  public enum Kind {
+    UPDATE,
+    UPSERT,
+    DELETE
+  }
+
+  /** {@code isAssigned} tests a column id of {@code table}, and is true for all in a delete. */
+  public record Modification(Kind kind, TableSchema table, IntPredicate isAssigned) {
+    private boolean triggersAction(ForeignKey key) {
+      return changesChildren(kind == Kind.DELETE ? key.onDelete() : key.onUpdate())
+          && key.parentColumnIds().stream().anyMatch(isAssigned::test);
+    }
+  }
+
+  /** Returns the ids of {@code tables}, and of the tables that referential actions can reach. */
+  public SortedSet<Integer> listReachableTableIds() {
+    var tableIds = new TreeSet<Integer>();
+    if (modification != null) {
+      addChildTables(modification.table, modification::triggersAction, tableIds);
+    }
+    tables.forEach(table -> tableIds.add(table.getId()));
+    return tableIds;
+  }
+
+  private static void addChildTables(
+      TableSchema parent, Predicate<ForeignKey> hasAction, Set<Integer> tableIds) {
+    for (Edge edge : parent.getChildEdges()) {
+      if (hasAction.test(edge.getForeignKey()) && tableIds.add(edge.getChild().getId())) {
+        addChildTables(
+            edge.getChild(),
+            key -> changesChildren(key.onDelete()) || changesChildren(key.onUpdate()),
+            tableIds);
+      }
+    }
+  }
+
+  private static boolean changesChildren(ReferentialAction action) {
+    return action == ReferentialAction.CASCADE || action == ReferentialAction.SET_NULL;
+  }
+}
