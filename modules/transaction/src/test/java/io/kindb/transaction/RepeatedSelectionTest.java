@@ -42,9 +42,10 @@ class RepeatedSelectionTest extends IntegrityTestBase {
   /** Updates the first row, and yields the indexes of the rows that the target filter skips. */
   private Promise<List<Integer>> filterTargets(RowAccess access) {
     TableSchema table = access.getSchema().findTable("items");
-    access.beginModification(new UnlockedReads(/* hasRelations= */ false, Set.of()));
-    TargetFilter filter = access.createTargetFilter(table, /* isJoined= */ false);
+    access.getReads().beginModification(new UnlockedReads(/* hasRelations= */ false, Set.of()));
+    TargetFilter filter = access.getReads().createTargetFilter(table, /* isJoined= */ false);
     return access
+        .getReads()
         .getRows(table, List.of(Statements.toValues(1), Statements.toValues(2)))
         .then(
             rows -> {

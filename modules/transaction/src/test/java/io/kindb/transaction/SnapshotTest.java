@@ -184,10 +184,10 @@ class SnapshotTest extends IntegrityTestBase {
     client.gate.takeRequestNames();
     StatementBody<List<Row>> firstRows =
         rows -> {
-          rows.allowUncertainScans();
+          rows.getReads().allowUncertainScans();
           TableSchema table = rows.getSchema().findTable("items");
-          return rows.scanRows(
-                  new ScanRange(table, null, new Object[0], null, null, Order.DESCENDING, 3))
+          return rows.getReads()
+              .scanRows(new ScanRange(table, null, new Object[0], null, null, Order.DESCENDING, 3))
               .fetchRows();
         };
     assertThat(client.execute(firstRows))
@@ -209,7 +209,7 @@ class SnapshotTest extends IntegrityTestBase {
                     order,
                     expectedRowCount));
     return rows -> {
-      rows.allowUncertainScans();
+      rows.getReads().allowUncertainScans();
       return scan.run(rows);
     };
   }

@@ -31,9 +31,11 @@ final class Statements {
     return rows -> {
       TableSchema table = rows.getSchema().findTable(tableName);
       for (int number = 1; number <= rowCount; number++) {
-        rows.insertRow(
-            table,
-            Arrays.copyOf(toValues(rowFactory.apply(number)), table.getTable().columns().size()));
+        rows.getWrites()
+            .insertRow(
+                table,
+                Arrays.copyOf(
+                    toValues(rowFactory.apply(number)), table.getTable().columns().size()));
       }
       return Promise.of(rowCount);
     };
@@ -41,7 +43,8 @@ final class Statements {
 
   static StatementBody<Integer> deleteRow(String tableName, int id) {
     return rows ->
-        rows.deleteByKey(rows.getSchema().findTable(tableName), toValues(id))
+        rows.getWrites()
+            .deleteByKey(rows.getSchema().findTable(tableName), toValues(id))
             .map(deleted -> deleted ? 1 : 0);
   }
 
@@ -56,7 +59,8 @@ final class Statements {
     return rows -> {
       TableSchema table = rows.getSchema().findTable(tableName);
       int columnId = table.getTable().findColumn(columnName).id();
-      return rows.getRows(table, ids.stream().map(Statements::toValues).toList())
+      return rows.getReads()
+          .getRows(table, ids.stream().map(Statements::toValues).toList())
           .then(found -> lockInKeyOrder(rows, table, found))
           .map(
               found -> {
@@ -64,7 +68,7 @@ final class Statements {
                 for (Row row : existing) {
                   Object[] values = row.values().clone();
                   values[columnId] = update.apply((Long) values[columnId]);
-                  rows.updateRow(table, row, values);
+                  rows.getWrites().updateRow(table, row, values);
                 }
                 return existing.size();
               });
@@ -76,29 +80,32 @@ final class Statements {
       RowAccess access, TableSchema table, List<Row> rows) {
     return !access.locksWrites()
         ? Promise.of(rows)
-        : access.lockRows(
-            rows.stream()
-                .filter(Objects::nonNull)
-                .sorted(Comparator.comparing(Row::key, Keys.LOGICAL_ORDER))
-                .map(row -> new RowToLock(table, row, RowLockMode.UPDATE))
-                .toList(),
-            WaitPolicy.WAIT);
+        : access
+            .getLocks()
+            .lockRows(
+                rows.stream()
+                    .filter(Objects::nonNull)
+                    .sorted(Comparator.comparing(Row::key, Keys.LOGICAL_ORDER))
+                    .map(row -> new RowToLock(table, row, RowLockMode.UPDATE))
+                    .toList(),
+                WaitPolicy.WAIT);
   }
 
   /** Inserts {@code (id, 1)}, or increments the second column if the row exists. */
   static StatementBody<Integer> upsertCounter(String tableName, int id) {
     return rows -> {
       TableSchema table = rows.getSchema().findTable(tableName);
-      return rows.findConflicts(
-              table, null, List.<Object[]>of(toValues(id, 1)), /* keysOnly= */ false)
+      return rows.getWrites()
+          .findConflicts(table, null, List.<Object[]>of(toValues(id, 1)), /* keysOnly= */ false)
           .map(
               conflicts -> {
                 Row row = conflicts.getFirst();
                 if (row == null) {
-                  rows.insertRow(table, toValues(id, 1));
+                  rows.getWrites().insertRow(table, toValues(id, 1));
                 } else {
-                  rows.updateRow(
-                      table, row, new Object[] {row.values()[0], (Long) row.values()[1] + 1});
+                  rows.getWrites()
+                      .updateRow(
+                          table, row, new Object[] {row.values()[0], (Long) row.values()[1] + 1});
                 }
                 return 1;
               });
@@ -108,7 +115,8 @@ final class Statements {
   /** Yields the rows with these ids, each as text such as {@code [1, null]}. */
   static StatementBody<List<String>> selectRows(String tableName, List<Integer> ids) {
     return rows ->
-        rows.getRows(
+        rows.getReads()
+            .getRows(
                 rows.getSchema().findTable(tableName),
                 ids.stream().map(Statements::toValues).toList())
             .map(Statements::formatRows);
@@ -129,7 +137,8 @@ final class Statements {
 
   static StatementBody<List<String>> selectRange(Function<Schema, ScanRange> rangeFactory) {
     return rows ->
-        fetchAll(rows.scanRows(rangeFactory.apply(rows.getSchema()))).map(Statements::formatRows);
+        fetchAll(rows.getReads().scanRows(rangeFactory.apply(rows.getSchema())))
+            .map(Statements::formatRows);
   }
 
   static Promise<List<Row>> fetchAll(RowCursor cursor) {

@@ -125,12 +125,15 @@ class TransactionBlockTest extends IntegrityTestBase {
     client.execute(
         rows -> {
           TableSchema table = rows.getSchema().findTable("workspaces");
-          return rows.getRows(table, List.<Object[]>of(Statements.toValues(1)))
+          return rows.getReads()
+              .getRows(table, List.<Object[]>of(Statements.toValues(1)))
               .then(
                   found ->
-                      rows.lockRows(
-                          List.of(new RowToLock(table, found.getFirst(), RowLockMode.FOR_UPDATE)),
-                          WaitPolicy.WAIT));
+                      rows.getLocks()
+                          .lockRows(
+                              List.of(
+                                  new RowToLock(table, found.getFirst(), RowLockMode.FOR_UPDATE)),
+                              WaitPolicy.WAIT));
         });
     client.execute(insertRow("users", 8));
     client.gate.disownLocks();

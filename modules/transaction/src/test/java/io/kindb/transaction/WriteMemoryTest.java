@@ -61,7 +61,7 @@ class WriteMemoryTest extends IntegrityTestBase {
         int firstId = (loadIndex * BATCH_COUNT + batch) * BATCH_SIZE;
         loaded =
             loaded
-                .then(_ -> rows.awaitWriteMemory())
+                .then(_ -> rows.getWrites().awaitWriteMemory())
                 .then(
                     _ ->
                         insertRows("users", BATCH_SIZE, number -> new Integer[] {firstId + number})

@@ -35,7 +35,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +74,7 @@ public record BlockWorker(
   private Promise<Unit> validateRows(
       RowAccess rows, TableSchema table, Work.ValidateRows work, ZoneId timeZone) {
     return forEachRow(
-        rows.scanRows(ScanRange.forTable(table)),
+        rows.getReads().scanRows(ScanRange.forTable(table)),
         RowValidator.createRowCheck(table, work, evaluator.withTimeZone(timeZone)));
   }
 
@@ -87,7 +86,7 @@ public record BlockWorker(
             table, index, new Object[0], null, null, ScanRange.Order.ASCENDING, ScanRange.ALL_ROWS);
     var previousKey = new byte[1][];
     return forEachRow(
-        rows.scanRows(range),
+        rows.getReads().scanRows(range),
         row -> {
           byte[] key = Edges.computeUniqueKey(index.getKeyCodec(), row.values());
           if (key != null && Arrays.equals(key, previousKey[0])) {
@@ -97,26 +96,28 @@ public record BlockWorker(
         });
   }
 
-  /**
-   * An older key may still act on deletes, so a row without a parent may merely be pending
-   * deletion.
-   */
   private Promise<Unit> validateReferences(RowAccess rows, Edge edge, Cancellation cancellation) {
     return forEachPage(
-        rows.scanRows(ScanRange.forTable(edge.getChild())),
-        page ->
-            selectWithoutParent(rows, edge, page)
-                .then(
-                    children ->
-                        transaction.getSchemaStaging().confirmOrphans(edge, children, cancellation))
-                .then(
-                    orphans ->
-                        orphans.isEmpty()
-                            ? Promise.done()
-                            : Promise.failed(
-                                new Violations(edge.getChild().getTable(), evaluator)
-                                    .createMissingParentError(
-                                        edge.getForeignKey().name(), edge, orphans.getFirst()))));
+        rows.getReads().scanRows(ScanRange.forTable(edge.getChild())),
+        page -> validateChildren(rows, edge, page, cancellation));
+  }
+
+  /** An older key may still act on deletes, so a cascade may yet remove a row without a parent. */
+  private Promise<Unit> validateChildren(
+      RowAccess rows, Edge edge, List<Row> children, Cancellation cancellation) {
+    return selectWithoutParent(rows, edge, children)
+        .then(
+            candidates ->
+                transaction.getSchemaStaging().confirmOrphans(edge, candidates, cancellation))
+        .map(orphans -> requireNoOrphans(edge, orphans));
+  }
+
+  private Unit requireNoOrphans(Edge edge, List<Row> orphans) {
+    if (!orphans.isEmpty()) {
+      throw new Violations(edge.getChild().getTable(), evaluator)
+          .createMissingParentError(edge.getForeignKey().name(), edge, orphans.getFirst());
+    }
+    return Unit.VALUE;
   }
 
   private static Promise<List<Row>> selectWithoutParent(
@@ -146,23 +147,30 @@ public record BlockWorker(
   /** Halves {@code keyValues} until their rows fit the memory together. */
   private static Promise<List<Boolean>> findRows(
       RowAccess rows, TableSchema table, List<@Nullable Object[]> keyValues) {
-    int middle = keyValues.size() / 2;
-    return rows.getRows(table, keyValues)
+    return rows.getReads()
+        .getRows(table, keyValues)
         .map(found -> found.stream().map(Objects::nonNull).toList())
         .recover(
             failure ->
-                middle > 0
-                        && failure instanceof SqlException error
-                        && error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
-                    ? findRows(rows, table, keyValues.subList(0, middle))
-                        .then(
-                            first ->
-                                findRows(rows, table, keyValues.subList(middle, keyValues.size()))
-                                    .map(
-                                        second ->
-                                            Stream.concat(first.stream(), second.stream())
-                                                .toList()))
+                keyValues.size() > 1 && isSizeLimit(failure)
+                    ? findRowsInHalves(rows, table, keyValues)
                     : Promise.failed(failure));
+  }
+
+  private static Promise<List<Boolean>> findRowsInHalves(
+      RowAccess rows, TableSchema table, List<@Nullable Object[]> keyValues) {
+    int middle = keyValues.size() / 2;
+    var isPresent = new ArrayList<Boolean>(keyValues.size());
+    return findRows(rows, table, keyValues.subList(0, middle))
+        .map(isPresent::addAll)
+        .then(_ -> findRows(rows, table, keyValues.subList(middle, keyValues.size())))
+        .map(isPresent::addAll)
+        .map(_ -> isPresent);
+  }
+
+  private static boolean isSizeLimit(RuntimeException failure) {
+    return failure instanceof SqlException error
+        && error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED;
   }
 
   /** Yields for each of {@code keyValues} whether it has a parent. */
@@ -176,25 +184,20 @@ public record BlockWorker(
     return Tasks.runForEach(
             IntStream.range(0, parents.length).boxed().toList(),
             LOOKUP_CONCURRENCY,
-            index -> {
-              var range =
-                  new ScanRange(
-                      edge.getParent(),
-                      parentIndex,
-                      keyValues.get(index),
-                      null,
-                      null,
-                      ScanRange.Order.UNORDERED,
-                      1);
-              return rows.scanRows(range)
-                  .fetchRows()
-                  .map(
-                      found -> {
-                        parents[index] = !found.isEmpty();
-                        return Unit.VALUE;
-                      });
-            })
+            index ->
+                hasIndexEntry(rows, edge.getParent(), parentIndex, keyValues.get(index))
+                    .map(
+                        isPresent -> {
+                          parents[index] = isPresent;
+                          return Unit.VALUE;
+                        }))
         .map(_ -> Arrays.asList(parents));
+  }
+
+  private static Promise<Boolean> hasIndexEntry(
+      RowAccess rows, TableSchema table, IndexSchema index, @Nullable Object[] keyValues) {
+    var range = new ScanRange(table, index, keyValues, null, null, ScanRange.Order.UNORDERED, 1);
+    return rows.getReads().scanRows(range).fetchRows().map(found -> !found.isEmpty());
   }
 
   private Promise<Unit> copyRows(RowAccess rows, Work.CopyRows work) {
@@ -202,20 +205,17 @@ public record BlockWorker(
     var converter =
         new RowConverter(requireNonNull(work.conversion()), target.getTable(), evaluator, random);
     return forEachPage(
-        rows.scanRows(ScanRange.forTable(rows.getSchema().getTable(work.sourceTableId()))),
-        page ->
-            Tasks.runForEach(
-                page,
-                1,
-                row ->
-                    converter
-                        .drawSequenceValues(
-                            sequence ->
-                                database.getNextValue(sequence, rows.getSchema().getVersion()))
-                        .map(
-                            drawn ->
-                                insertCopy(
-                                    rows, target, converter.convertRow(row.values(), drawn)))));
+        rows.getReads()
+            .scanRows(ScanRange.forTable(rows.getSchema().getTable(work.sourceTableId()))),
+        page -> Tasks.runForEach(page, 1, row -> copyRow(rows, target, converter, row)));
+  }
+
+  private Promise<Unit> copyRow(
+      RowAccess rows, TableSchema target, RowConverter converter, Row row) {
+    return converter
+        .drawSequenceValues(
+            sequence -> database.getNextValue(sequence, rows.getSchema().getVersion()))
+        .map(drawn -> insertCopy(rows, target, converter.convertRow(row.values(), drawn)));
   }
 
   private Unit insertCopy(RowAccess rows, TableSchema target, @Nullable Object[] values) {
@@ -224,7 +224,7 @@ public record BlockWorker(
         throw new Violations(target.getTable(), evaluator).createNullValueError(columnId, values);
       }
     }
-    rows.insertRow(target, values);
+    rows.getWrites().insertRow(target, values);
     return Unit.VALUE;
   }
 

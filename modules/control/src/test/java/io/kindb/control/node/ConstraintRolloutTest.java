@@ -169,8 +169,10 @@ class ConstraintRolloutTest {
         gateway.database.executeAutocommit(
             new StatementSettings(/* cascadeWaitMillis= */ -1, 0, new Cancellation(), _ -> {}),
             access ->
-                access.deleteByKey(
-                    access.getSchema().findTable("p"), new Object[] {keysByTable.get("p")}));
+                access
+                    .getWrites()
+                    .deleteByKey(
+                        access.getSchema().findTable("p"), new Object[] {keysByTable.get("p")}));
     cluster.simulation.runFor(SETTLE_MILLIS);
     Promise<Unit> change = startChange(setAction(NO_ACTION), 1);
     blockLink("x", "y");

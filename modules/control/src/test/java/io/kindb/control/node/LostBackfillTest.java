@@ -545,15 +545,17 @@ class LostBackfillTest {
               rows.clear();
               TableSchema table = access.getSchema().findTable("t");
               var cursor =
-                  access.scanRows(
-                      new ScanRange(
-                          table,
-                          table.getIndexes().getFirst(),
-                          new Object[0],
-                          null,
-                          null,
-                          ScanRange.Order.UNORDERED,
-                          ScanRange.ALL_ROWS));
+                  access
+                      .getReads()
+                      .scanRows(
+                          new ScanRange(
+                              table,
+                              table.getIndexes().getFirst(),
+                              new Object[0],
+                              null,
+                              null,
+                              ScanRange.Order.UNORDERED,
+                              ScanRange.ALL_ROWS));
               return Promise.repeatWhile(() -> cursor.fetchRows().map(rows::addAll));
             })
         .map(_ -> rows);
@@ -573,7 +575,7 @@ class LostBackfillTest {
                   null,
                   ScanRange.Order.UNORDERED,
                   ScanRange.ALL_ROWS);
-          return access.scanRows(range).fetchRows().map(rows::addAll);
+          return access.getReads().scanRows(range).fetchRows().map(rows::addAll);
         });
   }
 

@@ -95,7 +95,9 @@ class SchemaChangeFaultTest {
         transaction.executeStatement(
             TestNode.createSettings(0),
             access -> {
-              access.insertRow(access.getSchema().findTable("t"), new Object[] {-1L, -7L, null});
+              access
+                  .getWrites()
+                  .insertRow(access.getSchema().findTable("t"), new Object[] {-1L, -7L, null});
               return Promise.done();
             }));
     cluster.nodes.getLast().machine.pause();

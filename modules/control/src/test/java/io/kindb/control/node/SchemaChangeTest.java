@@ -165,7 +165,10 @@ class SchemaChangeTest {
     cluster.await(
         node.database.executeAutocommit(
             noWait,
-            access -> access.deleteByKey(access.getSchema().findTable("p"), new Object[] {0L})));
+            access ->
+                access
+                    .getWrites()
+                    .deleteByKey(access.getSchema().findTable("p"), new Object[] {0L})));
     cluster.changeSchema(editor -> editor.dropForeignKey("k"));
     assertThat(cluster.readRows("t")).hasSize(CHILD_COUNT - CHILD_COUNT / PARENT_COUNT);
   }

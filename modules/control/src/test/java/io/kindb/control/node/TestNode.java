@@ -198,9 +198,11 @@ final class TestNode {
         (access, table) -> {
           rows.forEach(
               row ->
-                  access.insertRow(
-                      table,
-                      Arrays.copyOf(row, table.getTable().columns().size(), Object[].class)));
+                  access
+                      .getWrites()
+                      .insertRow(
+                          table,
+                          Arrays.copyOf(row, table.getTable().columns().size(), Object[].class)));
           return Promise.done();
         });
   }
@@ -211,7 +213,7 @@ final class TestNode {
 
   Promise<Boolean> deleteRow(String tableName, long key) {
     return executeStatement(
-        tableName, (access, table) -> access.deleteByKey(table, new Object[] {key}));
+        tableName, (access, table) -> access.getWrites().deleteByKey(table, new Object[] {key}));
   }
 
   Promise<Unit> updateRow(String tableName, long key, int columnId, Long value) {
@@ -219,6 +221,7 @@ final class TestNode {
         tableName,
         (access, table) ->
             access
+                .getReads()
                 .getRows(table, List.<Object[]>of(new Object[] {key}))
                 .map(
                     rows -> {
@@ -226,7 +229,7 @@ final class TestNode {
                       if (row != null) {
                         Object[] values = row.values().clone();
                         values[columnId] = value;
-                        access.updateRow(table, row, values);
+                        access.getWrites().updateRow(table, row, values);
                       }
                       return Unit.VALUE;
                     }));
@@ -237,7 +240,7 @@ final class TestNode {
         tableName,
         (access, table) -> {
           var rows = new ArrayList<Row>();
-          RowCursor cursor = access.scanRows(ScanRange.forTable(table));
+          RowCursor cursor = access.getReads().scanRows(ScanRange.forTable(table));
           return Promise.repeatWhile(() -> cursor.fetchRows().map(rows::addAll)).map(_ -> rows);
         });
   }

@@ -38,7 +38,7 @@ public record CopyFrom(
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     // Rows that are read during a table lock could not commit after its block.
-    frame.getRowAccess().checkWritable(constraints.table());
+    frame.getRowWrites().checkWritable(constraints.table());
     return RowSource.defer(frame.disableRetry().map(_ -> beginCopy(frame)));
   }
 
@@ -58,7 +58,7 @@ public record CopyFrom(
     return lines.mapBatches(
         batch ->
             frame
-                .getRowAccess()
+                .getRowWrites()
                 .awaitWriteMemory()
                 .then(
                     _ ->
@@ -82,7 +82,7 @@ public record CopyFrom(
     try {
       @Nullable Object[] values =
           constraints.validateRow(frame, frame.evaluateAll(columnValues, line));
-      frame.getRowAccess().insertRow(constraints.table(), values, limitsRowSize);
+      frame.getRowWrites().insertRow(constraints.table(), values, limitsRowSize);
       return values;
     } catch (SqlException exception) {
       throw decoder.addLineContext(exception, (RowDecoder.Line) line[columns.size()]);

@@ -32,7 +32,7 @@ public record Delete(Operator input, RowLocker locker, TableSchema table) implem
             : input.openMeasured(frame, NO_LIMIT);
     return source.mapRows(
         row -> {
-          frame.getRowAccess().deleteRow(table, (Row) row[handleIndex]);
+          frame.getRowWrites().deleteRow(table, (Row) row[handleIndex]);
           return row;
         });
   }

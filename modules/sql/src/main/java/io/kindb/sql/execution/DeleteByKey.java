@@ -22,7 +22,7 @@ public record DeleteByKey(KeyLookup lookup) implements Operator {
       return Promise.of(keys);
     }
     return frame
-        .getRowAccess()
+        .getRowWrites()
         .deleteByKey(lookup.source().table(), keys.getFirst())
         .map(existed -> existed ? ONE_ROW : List.of());
   }

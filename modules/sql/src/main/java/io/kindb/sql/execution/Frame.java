@@ -13,6 +13,9 @@ import io.kindb.sql.expression.CandidateCache;
 import io.kindb.sql.expression.LongCall;
 import io.kindb.sql.role.Privileges;
 import io.kindb.transaction.RowAccess;
+import io.kindb.transaction.RowLocks;
+import io.kindb.transaction.RowReads;
+import io.kindb.transaction.RowWrites;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -129,6 +132,18 @@ public final class Frame extends FrameMemory {
   RowAccess getRowAccess() {
     execution.checkRunning();
     return execution.getInvocation().rows();
+  }
+
+  RowReads getRowReads() {
+    return getRowAccess().getReads();
+  }
+
+  RowLocks getRowLocks() {
+    return getRowAccess().getLocks();
+  }
+
+  RowWrites getRowWrites() {
+    return getRowAccess().getWrites();
   }
 
   /** Completes when the statement, which is still running, may have an effect that it can undo. */

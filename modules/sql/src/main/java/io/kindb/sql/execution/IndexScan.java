@@ -233,7 +233,7 @@ public record IndexScan(
   }
 
   private RowSource openRange(Frame frame, ScanRange range) {
-    RowCursor cursor = frame.getRowAccess().scanRows(range);
+    RowCursor cursor = frame.getRowReads().scanRows(range);
     return () ->
         cursor
             .fetchRows()

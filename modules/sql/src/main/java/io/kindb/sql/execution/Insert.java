@@ -9,7 +9,7 @@ public record Insert(Operator input, RowConstraints constraints) implements Oper
         .validateRows(frame, input.openMeasured(frame, NO_LIMIT))
         .mapRows(
             row -> {
-              frame.getRowAccess().insertRow(constraints.table(), row);
+              frame.getRowWrites().insertRow(constraints.table(), row);
               return row;
             });
   }

@@ -24,7 +24,7 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
     }
     return RowSource.ofBatch(
         frame
-            .getRowAccess()
+            .getRowReads()
             .getRows(source.table(), keys)
             .map(
                 storedRows -> {
@@ -92,7 +92,7 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
     return Promise.repeatWhile(
             () ->
                 frame
-                    .getRowAccess()
+                    .getRowReads()
                     .getFirstRows(source.table(), keys.subList(rows.size(), keys.size()))
                     .map(
                         firstRows -> {

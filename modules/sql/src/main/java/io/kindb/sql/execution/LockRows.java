@@ -141,7 +141,7 @@ public record LockRows(
     }
     boolean skipsRows = policy == WaitPolicy.SKIP_LOCKED;
     if (skipsRows) {
-      frame.getRowAccess().forbidUncertainScans();
+      frame.getRowReads().forbidUncertainScans();
     }
     if (!(input instanceof Sort)) {
       return locker.openInput(

@@ -33,7 +33,7 @@ public record ProjectedScan(IndexScan scan, int[] columnIds, List<IndexScan.Boun
                   row,
                   rowLimit,
                   range -> {
-                    ValueCursor cursor = frame.getRowAccess().scanValues(range, projection);
+                    ValueCursor cursor = frame.getRowReads().scanValues(range, projection);
                     return () ->
                         cursor
                             .fetchValues()

@@ -85,7 +85,7 @@ public record RowLocker(
   private RowSource mergeTargets(Frame frame, Operator input, RowSource source, boolean hasJoin) {
     LockedTable target = tables.getFirst();
     boolean isJoined = hasJoin || !semiJoinKeys.isEmpty();
-    TargetFilter filter = frame.getRowAccess().createTargetFilter(target.table, isJoined);
+    TargetFilter filter = frame.getRowReads().createTargetFilter(target.table, isJoined);
     Operator scan = removeFilter(input);
     boolean readsOnlyTargets =
         (scan instanceof IndexScan || scan instanceof KeyLookup)
@@ -146,7 +146,7 @@ public record RowLocker(
     }
     Promise<List<@Nullable Object[]>> rows =
         frame
-            .getRowAccess()
+            .getRowLocks()
             .getRowToLock(lookup.source().table(), keys.getFirst(), mode)
             .map(lookup.source()::convertRows);
     return RowSource.ofBatch(
@@ -176,7 +176,7 @@ public record RowLocker(
       Frame frame, List<@Nullable Object[]> rows, RowLockMode mode) {
     LockedTable first = tables.getFirst();
     return frame
-        .getRowAccess()
+        .getRowLocks()
         .findSkippedRows(
             rows.stream()
                 .map(row -> new RowToLock(first.table, first.getHandle(row), mode))
@@ -218,7 +218,7 @@ public record RowLocker(
       }
     }
     return frame
-        .getRowAccess()
+        .getRowLocks()
         .lockRows(distinctTargets, policy)
         .map(
             distinctVersions -> {
@@ -236,7 +236,7 @@ public record RowLocker(
   Promise<List<@Nullable Object[]>> removeOutdatedRows(
       Frame frame, List<@Nullable Object[]> rows, RowLockMode mode) {
     return frame
-        .getRowAccess()
+        .getRowLocks()
         .readUnlockedVersions(listTargets(rows, mode))
         .then(versions -> recheckRows(frame, rows, versions, (original, _) -> original));
   }

@@ -57,7 +57,7 @@ public record Update(
    */
   private Promise<List<@Nullable Object[]>> refreshRows(
       Frame frame, List<@Nullable Object[]> rows) {
-    return frame.getRowAccess().readsEarlierCatalog()
+    return frame.getRowReads().readsEarlierCatalog()
         ? locker.lockRows(frame, rows, RowLockMode.UPDATE, WaitPolicy.WAIT)
         : Promise.of(rows);
   }
@@ -130,7 +130,7 @@ public record Update(
 
   private @Nullable Object[] updateRow(
       Frame frame, @Nullable Object[] row, @Nullable Object[] values) {
-    frame.getRowAccess().updateRow(constraints.table(), (Row) row[values.length], values);
+    frame.getRowWrites().updateRow(constraints.table(), (Row) row[values.length], values);
     return new ColumnRange(0, values.length).mergeRow(row, values, 0);
   }
 

@@ -53,7 +53,7 @@ public record UpdateByKey(
     }
     return !keys.isEmpty()
         && patch != null
-        && frame.getRowAccess().offerPatch(lookup.source().table(), keys.getFirst(), patch);
+        && frame.getRowWrites().offerPatch(lookup.source().table(), keys.getFirst(), patch);
   }
 
   private @Nullable RowPatch createPatch(Frame frame) {

@@ -68,11 +68,13 @@ public record Upsert(
         arbiters.stream()
             .map(
                 arbiter ->
-                    access.findConflicts(
-                        constraints.table(),
-                        arbiter.orElse(null),
-                        rows,
-                        /* keysOnly= */ action == null))
+                    access
+                        .getWrites()
+                        .findConflicts(
+                            constraints.table(),
+                            arbiter.orElse(null),
+                            rows,
+                            /* keysOnly= */ action == null))
             .toList());
   }
 
@@ -106,7 +108,7 @@ public record Upsert(
         freeKeys.clear();
       }
     }
-    return targets.isEmpty() ? Promise.done() : frame.getRowAccess().lockConflicts(targets);
+    return targets.isEmpty() ? Promise.done() : frame.getRowLocks().lockConflicts(targets);
   }
 
   private static @Nullable Row findFirstConflict(
@@ -139,7 +141,7 @@ public record Upsert(
                     ? Promise.done()
                     : updateRow(frame, action, existing, proposed, written);
               }
-              frame.getRowAccess().insertRow(constraints.table(), proposed);
+              frame.getRowWrites().insertRow(constraints.table(), proposed);
               written.add(proposed);
               return Promise.done();
             });
@@ -151,7 +153,7 @@ public record Upsert(
       Row existing,
       @Nullable Object[] proposed,
       List<@Nullable Object[]> written) {
-    if (frame.getRowAccess().isWrittenByStatement(existing)) {
+    if (frame.getRowWrites().isWrittenByStatement(existing)) {
       throw new SqlException(
               SqlState.CARDINALITY_VIOLATION,
               "ON CONFLICT DO UPDATE command cannot affect row a second time")
@@ -172,7 +174,7 @@ public record Upsert(
             updatedRows -> {
               for (@Nullable Object[] values : updatedRows) {
                 frame
-                    .getRowAccess()
+                    .getRowWrites()
                     .updateRow(
                         constraints.table(), existing, constraints.validateRow(frame, values));
                 written.add(values);

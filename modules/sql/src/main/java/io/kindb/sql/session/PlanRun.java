@@ -187,10 +187,10 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
       state.checkWritable(plan.command().getOperationName());
 
     } else if (!plan.hasSideEffects()) {
-      rows.allowUncertainScans();
+      rows.getReads().allowUncertainScans();
     }
     if (plan.command() == Command.UPDATE || plan.command() == Command.DELETE) {
-      rows.beginModification(plan.unlockedReads());
+      rows.getReads().beginModification(plan.unlockedReads());
     }
     cachedPlan = resolved.cached;
     hasSideEffects = plan.hasSideEffects();
@@ -212,7 +212,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     if (plan.command().isWrite()) {
       rows.requireLocking();
     }
-    return (plan.usesTables() ? rows.requireGlobalSnapshot() : Promise.done())
+    return (plan.usesTables() ? rows.getReads().requireGlobalSnapshot() : Promise.done())
         .then(_ -> rows.confirmCatalog());
   }
 
@@ -242,27 +242,25 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
       execution.setDemand(
           locking, readsMore -> awaitDemand(plan, execution, invocation.rows(), readsMore));
     }
-    return Promise.start(
-            () ->
-                plan.root()
-                    .open(execution.getRootFrame(), Operator.NO_LIMIT)
-                    .forEachBatch(
-                        batch -> {
-                          Promise<Unit> accepted =
-                              acceptBatch(plan, execution, invocation.rows(), batch);
-                          return readsOnDemand
-                              ? accepted
-                                  .then(
-                                      _ ->
-                                          awaitDemand(
-                                              plan,
-                                              execution,
-                                              invocation.rows(),
-                                              /* readsMore= */ true))
-                                  .map(_ -> Unit.VALUE)
-                              : accepted;
-                        }))
+    return Promise.start(() -> readRows(plan, execution, invocation.rows(), readsOnDemand))
         .andFinally(execution::close);
+  }
+
+  private Promise<Unit> readRows(
+      Plan plan, StatementExecution execution, RowAccess rows, boolean readsOnDemand) {
+    RowSource source = plan.root().open(execution.getRootFrame(), Operator.NO_LIMIT);
+    return source.forEachBatch(
+        batch ->
+            readsOnDemand
+                ? acceptBatchOnDemand(plan, execution, rows, batch)
+                : acceptBatch(plan, execution, rows, batch));
+  }
+
+  private Promise<Unit> acceptBatchOnDemand(
+      Plan plan, StatementExecution execution, RowAccess rows, List<@Nullable Object[]> batch) {
+    return acceptBatch(plan, execution, rows, batch)
+        .then(_ -> awaitDemand(plan, execution, rows, /* readsMore= */ true))
+        .map(_ -> Unit.VALUE);
   }
 
   private Promise<Long> awaitDemand(
@@ -271,8 +269,8 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     if (demandedCount > 0) {
       return Promise.of(demandedCount);
     }
-    return (readsMore ? rows.beginStreaming(plan.tables()) : Promise.done())
-        .then(_ -> rows.suspendLocking())
+    return (readsMore ? rows.getReads().beginStreaming(plan.tables()) : Promise.done())
+        .then(_ -> rows.getLocks().suspendLocking())
         .then(_ -> awaitDrainedBuffer(execution))
         .then(_ -> awaitDemand(plan, execution, rows, readsMore));
   }
@@ -300,7 +298,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     }
     return result.isDone()
         ? awaitDrainedBuffer(execution)
-        : rows.beginStreaming(plan.tables()).then(_ -> awaitDrainedBuffer(execution));
+        : rows.getReads().beginStreaming(plan.tables()).then(_ -> awaitDrainedBuffer(execution));
   }
 
   /**

@@ -166,7 +166,8 @@ final class Portal implements PlanRun.PlanResolver {
     if (taken == null) {
       return Promise.done();
     }
-    return rows.pinSnapshot(resolvePlan(bindScope, rows::getSchema).cached().plan().tables())
+    return rows.getReads()
+        .pinSnapshot(resolvePlan(bindScope, rows::getSchema).cached().plan().tables())
         .then(
             unit -> {
               Promise<Unit> received = interruption.createWait();

@@ -1,15 +1,33 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
+import java.util.EnumSet;
+import java.util.Set;
 
 /**
  * How one attempt at a statement works. After a failure, {@link #selectTransition} says what to
  * repeat and in which mode. Modes only become more careful, so a statement that keeps failing ends
  * up waiting in lock queues instead of being overtaken.
  *
- * @param verifies whether the constraint checks read what a commit condition could verify
+ * @param conflictCount how many attempts at a block's statement or commit have met a conflict
+ * @param supersededCount how often a new catalog version has ended the body after its first read
  */
-record AttemptMode(Access access, boolean verifies) {
+record AttemptMode(Access access, Set<Flag> flags, int conflictCount, int supersededCount) {
+  /** What the earlier attempts require of this one. */
+  enum Flag {
+    /** The constraint checks read what a commit condition could verify. */
+    VERIFIES_CHECKS,
+    /** The body reads a new snapshot, unless the statement is bound to the current one. */
+    NEEDS_NEW_SNAPSHOT,
+    /** The checks still hold the locks that earlier attempts have waited for. */
+    HOLDS_AWAITED_LOCKS,
+    /** A new catalog version has repeated a body that requests locks. */
+    LOCKING_BODY_SUPERSEDED,
+    /** One has repeated a body that reads. The commit of an insert plan passes no version. */
+    READING_BODY_SUPERSEDED
+  }
+
   /** How the attempt treats the rows that it writes. */
   enum Access {
     /** It takes no row locks, and updates or deletes by key without reading. */
@@ -46,19 +64,27 @@ record AttemptMode(Access access, boolean verifies) {
   /**
    * A failed attempt.
    *
+   * @param retainsLock see {@link RetryException#forRetainedLock}
    * @param canRunBody false if the body has had effects that cannot be repeated
    */
   record Failure(
       Reason reason,
+      boolean retainsLock,
       CompletionMode kind,
       boolean repeatableRead,
       Progress progress,
       boolean canRunBody) {}
 
-  record Transition(Repetition repetition, AttemptMode nextMode) {}
+  /** With {@code verifiesLocks}, the block first checks that it can still commit. */
+  record Transition(Repetition repetition, AttemptMode nextMode, boolean verifiesLocks) {}
 
-  private static final AttemptMode FIRST_AUTOCOMMIT = new AttemptMode(Access.OPTIMISTIC, false);
-  private static final AttemptMode FIRST_IN_BLOCK = new AttemptMode(Access.LOCKING, false);
+  private static final AttemptMode FIRST_AUTOCOMMIT =
+      new AttemptMode(Access.OPTIMISTIC, EnumSet.noneOf(Flag.class), 0, 0);
+  private static final AttemptMode FIRST_IN_BLOCK =
+      new AttemptMode(Access.LOCKING, EnumSet.noneOf(Flag.class), 0, 0);
+
+  /** After this many, the body reads a global snapshot, which outlasts its catalog version. */
+  private static final int MAX_SUPERSEDED_COUNT = 2;
 
   static AttemptMode selectFirstMode(CompletionMode kind) {
     return kind == CompletionMode.AUTOCOMMIT ? FIRST_AUTOCOMMIT : FIRST_IN_BLOCK;
@@ -68,16 +94,77 @@ record AttemptMode(Access access, boolean verifies) {
     return access != Access.OPTIMISTIC;
   }
 
-  Transition selectTransition(Failure failure) {
-    return new Transition(selectRepetition(failure), selectNextMode(failure.reason));
+  boolean hasFlag(Flag flag) {
+    return flags.contains(flag);
   }
 
-  private AttemptMode selectNextMode(Reason reason) {
+  boolean allowsInsertPlan() {
+    return !isLocking() && !hasFlag(Flag.VERIFIES_CHECKS) && !hasFlag(Flag.READING_BODY_SUPERSEDED);
+  }
+
+  boolean needsGlobalSnapshot() {
+    return supersededCount >= MAX_SUPERSEDED_COUNT;
+  }
+
+  AttemptMode withoutFlag(Flag flag) {
+    Set<Flag> nextFlags = EnumSet.copyOf(flags);
+    nextFlags.remove(flag);
+    return new AttemptMode(access, nextFlags, conflictCount, supersededCount);
+  }
+
+  private AttemptMode withFlagIf(boolean condition, Flag flag) {
+    if (!condition) {
+      return this;
+    }
+    Set<Flag> nextFlags = EnumSet.copyOf(flags);
+    nextFlags.add(flag);
+    return new AttemptMode(access, nextFlags, conflictCount, supersededCount);
+  }
+
+  /** Returns the mode of a body that runs again because the catalog has a new version. */
+  AttemptMode withNewCatalog(boolean hadRead, boolean hadFinished, boolean hadLockRequest) {
+    int nextCount = supersededCount + (hadRead && !hadFinished ? 1 : 0);
+    return new AttemptMode(access, flags, conflictCount, nextCount)
+        .withFlagIf(true, Flag.NEEDS_NEW_SNAPSHOT)
+        .withFlagIf(hadRead, Flag.READING_BODY_SUPERSEDED)
+        .withFlagIf(hadLockRequest, Flag.LOCKING_BODY_SUPERSEDED);
+  }
+
+  /**
+   * A conflict that repeats may come from an earlier statement's lock, which is lost or holds up
+   * the awaited cascade. No retry changes that. Its check asks every partition with a lock, so it
+   * runs when the count of conflicts has doubled.
+   */
+  Transition selectTransition(Failure failure) {
+    Repetition repetition = selectRepetition(failure);
+    boolean isConflict = isBlockConflict(failure);
+    int nextCount = conflictCount + (isConflict ? 1 : 0);
+    AttemptMode nextMode =
+        new AttemptMode(selectNextAccess(failure.reason), flags, nextCount, supersededCount)
+            .withoutFlag(Flag.HOLDS_AWAITED_LOCKS)
+            .withFlagIf(
+                failure.retainsLock && repetition == Repetition.CHECKS, Flag.HOLDS_AWAITED_LOCKS)
+            .withFlagIf(repetition == Repetition.BODY, Flag.NEEDS_NEW_SNAPSHOT)
+            .withFlagIf(
+                failure.reason == Reason.ROW_LOCKED || failure.reason == Reason.CHECK_CONFLICT,
+                Flag.VERIFIES_CHECKS);
+    return new Transition(
+        repetition, nextMode, isConflict && nextCount > 1 && Integer.bitCount(nextCount) == 1);
+  }
+
+  private static boolean isBlockConflict(Failure failure) {
+    return switch (failure.reason) {
+      case CASCADE_RUNNING, WRITE_CONFLICT, KEY_CONFLICT, CHECK_CONFLICT ->
+          failure.kind != CompletionMode.AUTOCOMMIT;
+      default -> false;
+    };
+  }
+
+  private Access selectNextAccess(Reason reason) {
     return switch (reason) {
-      case WRITE_CONFLICT, KEY_CONFLICT -> new AttemptMode(Access.LOCKING, verifies);
-      case ROW_LOCKED -> new AttemptMode(isLocking() ? access : Access.SHARED_PATCH, true);
-      case CHECK_CONFLICT -> new AttemptMode(access, true);
-      default -> this;
+      case WRITE_CONFLICT, KEY_CONFLICT -> Access.LOCKING;
+      case ROW_LOCKED -> isLocking() ? access : Access.SHARED_PATCH;
+      default -> access;
     };
   }
 

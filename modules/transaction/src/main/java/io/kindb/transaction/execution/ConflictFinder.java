@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConflictFinder {
   private final RowReader reader;
-  private final StatementWrites writes;
+  private final RequestedWrites writes;
   private final DeletedAncestorCheck deletedAncestorCheck;
   private final boolean keysOnly;
   private final Set<byte[]> checkedHolderKeys = new TreeSet<>(Bytes.ORDER);
@@ -42,7 +42,7 @@ final class ConflictFinder {
 
   ConflictFinder(
       RowReader reader,
-      StatementWrites writes,
+      RequestedWrites writes,
       DeletedAncestorCheck deletedAncestorCheck,
       boolean keysOnly) {
     this.keysOnly = keysOnly;

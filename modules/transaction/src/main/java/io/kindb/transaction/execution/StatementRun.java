@@ -11,12 +11,11 @@ import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
 import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
 import io.kindb.kvclient.read.Snapshot;
-import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
-import io.kindb.transaction.constraint.InsertPlan;
+import io.kindb.transaction.execution.AttemptMode.Flag;
 import io.kindb.transaction.execution.AttemptMode.Progress;
 import io.kindb.transaction.execution.AttemptMode.Repetition;
 import java.util.List;
@@ -32,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * is pinned and the tables are the same in both, or it is a fixed {@link TargetSnapshot}.
  */
 public final class StatementRun<T> {
-  /** After this many, the body reads a global snapshot, which outlasts its catalog version. */
-  private static final int MAX_SUPERSEDED_COUNT = 2;
 
   private final TransactionState state;
   private final CompletionMode kind;
@@ -42,21 +39,6 @@ public final class StatementRun<T> {
   private Snapshot snapshot;
   private AttemptMode mode;
   private @Nullable RetryWait retries;
-  private int conflictCount;
-
-  /**
-   * Whether the next body reads a new snapshot, unless the statement is bound to the current one.
-   */
-  private boolean snapshotOutdated;
-
-  /** How often a new catalog version has ended the body after its first read. */
-  private int supersededCount;
-
-  /** Whether a new catalog version has repeated a body that requests locks. */
-  private boolean lockingBodySuperseded;
-
-  /** Whether one has repeated a body that reads. The commit of an insert plan passes no version. */
-  private boolean readingBodySuperseded;
 
   private @Nullable StatementAttempt statementAttempt;
   private @Nullable WriteAttempt writeAttempt;
@@ -67,10 +49,7 @@ public final class StatementRun<T> {
   /** The position between the locks of the body and those of the checks. */
   private long checkLockMark;
 
-  /** Whether the checks have retained locks after {@code checkLockMark} from earlier attempts. */
-  private boolean hasAwaitedLocks;
-
-  /** The position between those locks and the ones of the latest attempt's checks. */
+  /** The position between the checks' awaited locks and those of the latest attempt's checks. */
   private long attemptLockMark;
 
   public StatementRun(
@@ -145,64 +124,65 @@ public final class StatementRun<T> {
     if (result != null && canReuseWrites(requireNonNull(statementAttempt), schema)) {
       return Promise.of(result);
     }
-    if (hasAwaitedLocks) {
-      hasAwaitedLocks = false;
+    if (mode.hasFlag(Flag.HOLDS_AWAITED_LOCKS)) {
+      mode = mode.withoutFlag(Flag.HOLDS_AWAITED_LOCKS);
       return state.releaseStatementLocks(checkLockMark).then(_ -> runBody(schema));
     }
     // An older snapshot may precede the backfill of an index or table that this version reads.
     if (statementAttempt != null && statementAttempt.getCatalogVersion() != schema.getVersion()) {
-      supersededCount +=
-          result == null && statementAttempt.getKeyReader().isVersionConfirmed() ? 1 : 0;
-      readingBodySuperseded |= statementAttempt.getKeyReader().isVersionConfirmed();
-      lockingBodySuperseded |= statementAttempt.hasLockRequest();
-      snapshotOutdated = true;
+      mode =
+          mode.withNewCatalog(
+              statementAttempt.getKeyReader().isVersionConfirmed(),
+              /* hadFinished= */ result != null,
+              statementAttempt.hasLockRequest());
     }
     result = null;
     if (statementAttempt != null) {
-      statementAttempt.getKeyReader().stopRecording();
+      prepareSnapshot(schema, statementAttempt.getReads());
     }
-    TargetSnapshot targetSnapshot =
-        statementAttempt == null ? null : statementAttempt.findTargetSnapshot();
-    if (targetSnapshot != null) {
-      targetSnapshot.beginAttempt(schema);
-      if (targetSnapshot.repeatsSelection(snapshot.getTimestamp())) {
+    var attempt = new StatementAttempt(state, schema, snapshot, settings, mode, statementAttempt);
+    statementAttempt = attempt;
+    // Pinned reads confirm no version, and an unconfirmed lock request fails on any newer one.
+    if (mode.hasFlag(Flag.LOCKING_BODY_SUPERSEDED) && snapshot.hasNoUncertaintyInterval()) {
+      return attempt.confirmCatalog().then(_ -> runValidatedBody(attempt));
+    }
+    return mode.needsGlobalSnapshot() || (kind == CompletionMode.IN_BLOCK && isRepeatableRead())
+        ? attempt.getKeyReader().requireGlobalTimestamp().then(_ -> runValidatedBody(attempt))
+        : runValidatedBody(attempt);
+  }
+
+  /** Keeps or replaces the snapshot that {@code previous} has read. */
+  private void prepareSnapshot(Schema schema, StatementReads previous) {
+    previous.getKeyReader().stopRecording();
+    TargetSnapshot targets = previous.findTargetSnapshot();
+    if (targets != null) {
+      targets.beginAttempt(schema);
+      if (targets.repeatsSelection(snapshot.getTimestamp())) {
         snapshot.settleTimestamp();
       }
     }
-    if (snapshotOutdated
-        && (targetSnapshot == null || !targetSnapshot.isFixedAt(snapshot.getTimestamp()))) {
+    if (mode.hasFlag(Flag.NEEDS_NEW_SNAPSHOT)
+        && (targets == null || !targets.isFixedAt(snapshot.getTimestamp()))) {
       replaceSnapshot();
     }
-    var attempt =
-        new StatementAttempt(
-            state, schema, snapshot, settings, mode.access(), findPinnedView(), targetSnapshot);
-    statementAttempt = attempt;
-    // Pinned reads confirm no version, and an unconfirmed lock request fails on any newer one.
-    if (lockingBodySuperseded && snapshot.hasNoUncertaintyInterval()) {
-      return attempt.confirmCatalog().then(_ -> runValidatedBody(attempt));
-    }
-    return supersededCount >= MAX_SUPERSEDED_COUNT
-            || (kind == CompletionMode.IN_BLOCK && isRepeatableRead())
-        ? attempt.getKeyReader().requireGlobalTimestamp().then(_ -> runValidatedBody(attempt))
-        : runValidatedBody(attempt);
   }
 
   /** An error may result from inconsistent reads too. */
   private Promise<T> runValidatedBody(StatementAttempt attempt) {
     return body.run(attempt)
         .handle(
-            value -> attempt.validateReads().map(_ -> value),
+            value -> attempt.getReads().validateReads().map(_ -> value),
             failure ->
                 failure instanceof SqlException error
                         && !isIndependentOfCatalog(error.getSqlState())
-                    ? attempt.validateReads().then(_ -> Promise.failed(failure))
+                    ? attempt.getReads().validateReads().then(_ -> Promise.failed(failure))
                     : Promise.failed(failure));
   }
 
   /** Writes that cannot be recomputed move to a new catalog version. */
   private static boolean canReuseWrites(StatementAttempt attempt, Schema schema) {
     if (attempt.isRetryDisabled()) {
-      attempt.moveWrites(schema);
+      attempt.getWrites().moveToSchema(schema);
       return true;
     }
     return attempt.getCatalogVersion() == schema.getVersion();
@@ -210,33 +190,15 @@ public final class StatementRun<T> {
 
   private Promise<Unit> runWrites(Schema schema, StatementAttempt attempt) {
     attemptLockMark = state.getLockMark();
-    if (!hasAwaitedLocks) {
+    if (!mode.hasFlag(Flag.HOLDS_AWAITED_LOCKS)) {
       checkLockMark = attemptLockMark;
     }
-    Write.PatchRow patch = attempt.findPatchToCommit();
-    if (patch != null) {
-      return createWriteAttempt(schema).commitPatch(patch);
+    WriteSet writeSet = attempt.createWriteSet(mode);
+    if (writeSet.isEmpty() && kind != CompletionMode.RECHECK && kind != CompletionMode.COMMIT) {
+      return Promise.done();
     }
-    StatementWrites writes = attempt.getWrites();
-    InsertPlan insertPlan = writes.findInsertPlan();
-    // The request of the plan is reused, so an attempt must not add conditions to it.
-    if (insertPlan != null
-        && !readingBodySuperseded
-        && !mode.verifies()
-        && !mode.isLocking()
-        && settings.commitGuard().listConditions().isEmpty()) {
-      return createWriteAttempt(schema).commitInserts(insertPlan);
-    }
-    if (writes.mixesBlindDeletes()) {
-      throw new RetryException(Reason.WRITE_CONFLICT);
-    }
-    return checksBuffer() || !writes.isEmpty()
-        ? createWriteAttempt(schema).execute(attempt, !mode.verifies())
-        : Promise.done();
-  }
-
-  private boolean checksBuffer() {
-    return kind == CompletionMode.RECHECK || kind == CompletionMode.COMMIT;
+    writeAttempt = new WriteAttempt(attempt, kind, schema);
+    return writeAttempt.execute(writeSet, !mode.hasFlag(Flag.VERIFIES_CHECKS));
   }
 
   /** What was derived from the catalog alone needs a partition's confirmation (I13). */
@@ -306,17 +268,21 @@ public final class StatementRun<T> {
   /** Completes when the next attempt may begin, or fails with the client's error. */
   private Promise<Unit> prepareRetry(Schema schema, RetryException retry) {
     settings.cancellation().throwIfCancelled();
-    AttemptMode.Transition transition = mode.selectTransition(describeFailure(retry.getReason()));
+    AttemptMode.Transition transition = mode.selectTransition(describeFailure(retry));
     // An attempt that was not locking finds the lock again, and waits for it, in its new mode.
     LockTarget blockedLock = mode.isLocking() ? retry.findLockTarget() : null;
     mode = transition.nextMode();
-    hasAwaitedLocks = retry.retainsLock() && transition.repetition() == Repetition.CHECKS;
+
     if (retries == null) {
       retries = new RetryWait(state, settings.lockSettings());
     }
     RetryWait wait = retries;
     return undoAttempt(transition.repetition(), retry)
-        .then(_ -> checkBlockCanCommit(retry.getReason()))
+        .then(
+            _ ->
+                transition.verifiesLocks()
+                    ? state.verifyLocks(retry.getReason() == Reason.CASCADE_RUNNING)
+                    : Promise.done())
         .then(
             _ ->
                 kind.commits() && retry.getReason() == Reason.CHECK_CONFLICT
@@ -329,7 +295,8 @@ public final class StatementRun<T> {
                     : awaitLock(schema, blockedLock));
   }
 
-  private AttemptMode.Failure describeFailure(Reason reason) {
+  private AttemptMode.Failure describeFailure(RetryException retry) {
+    Reason reason = retry.getReason();
     Progress progress = Progress.UNFINISHED;
     if (result != null) {
       progress =
@@ -343,9 +310,9 @@ public final class StatementRun<T> {
             || reason == Reason.KEY_CONFLICT;
     boolean canRunBody =
         statementAttempt == null
-            || !(statementAttempt.isRetryDisabled()
-                || (needsNewSnapshot && findPinnedView() != null));
-    return new AttemptMode.Failure(reason, kind, isRepeatableRead(), progress, canRunBody);
+            || !(statementAttempt.isRetryDisabled() || (needsNewSnapshot && hasPinnedView()));
+    return new AttemptMode.Failure(
+        reason, retry.retainsLock(), kind, isRepeatableRead(), progress, canRunBody);
   }
 
   private Promise<Unit> undoAttempt(Repetition repetition, RetryException retry) {
@@ -363,7 +330,7 @@ public final class StatementRun<T> {
       }
       case BODY -> {
         result = null;
-        snapshotOutdated = true;
+
         // The old snapshot would lead to the same key again.
         if (retry.getReason() == Reason.KEY_CONFLICT) {
           replaceSnapshot();
@@ -374,24 +341,8 @@ public final class StatementRun<T> {
   }
 
   /**
-   * A conflict that repeats may come from an earlier statement's lock, which is lost or holds up
-   * the awaited cascade. No retry changes that. The check asks every partition with a lock, so it
-   * runs when the count of conflicts has doubled.
+   * Waits until {@code target} is free, and keeps it only with {@link Flag#HOLDS_AWAITED_LOCKS}.
    */
-  private Promise<Unit> checkBlockCanCommit(Reason reason) {
-    boolean awaitsCascade = reason == Reason.CASCADE_RUNNING;
-    boolean isBlockConflict =
-        kind != CompletionMode.AUTOCOMMIT
-            && (awaitsCascade
-                || reason == Reason.WRITE_CONFLICT
-                || reason == Reason.KEY_CONFLICT
-                || reason == Reason.CHECK_CONFLICT);
-    return isBlockConflict && ++conflictCount > 1 && Integer.bitCount(conflictCount) == 1
-        ? state.verifyLocks(awaitsCascade)
-        : Promise.done();
-  }
-
-  /** Waits until {@code target} is free, and keeps it only if {@code hasAwaitedLocks} is set. */
   private Promise<Unit> awaitLock(Schema schema, LockTarget target) {
     long mark = state.getLockMark();
     return state
@@ -402,7 +353,9 @@ public final class StatementRun<T> {
         .handle(
             _ -> {
               state.recordAwaitedRow(target.key());
-              return hasAwaitedLocks ? Promise.done() : state.releaseStatementLocks(mark);
+              return mode.hasFlag(Flag.HOLDS_AWAITED_LOCKS)
+                  ? Promise.done()
+                  : state.releaseStatementLocks(mark);
             },
             failure ->
                 failure instanceof RetryException retry
@@ -412,16 +365,11 @@ public final class StatementRun<T> {
 
   /** Has no effect under REPEATABLE READ, or on a pinned snapshot. */
   private void replaceSnapshot() {
-    snapshotOutdated = false;
-    if (!isRepeatableRead() && findPinnedView() == null) {
+    mode = mode.withoutFlag(Flag.NEEDS_NEW_SNAPSHOT);
+    if (!isRepeatableRead() && !hasPinnedView()) {
       snapshot.close();
       snapshot = snapshot.createSuccessor();
     }
-  }
-
-  private WriteAttempt createWriteAttempt(Schema schema) {
-    writeAttempt = new WriteAttempt(state, kind, settings, schema);
-    return writeAttempt;
   }
 
   private void closeSnapshot() {
@@ -430,8 +378,8 @@ public final class StatementRun<T> {
     }
   }
 
-  private StatementAttempt.@Nullable PinnedView findPinnedView() {
-    return statementAttempt == null ? null : statementAttempt.findPinnedView();
+  private boolean hasPinnedView() {
+    return statementAttempt != null && statementAttempt.getReads().findPinnedView() != null;
   }
 
   private boolean isRepeatableRead() {

@@ -1,154 +1,264 @@
 package io.kindb.transaction.execution;
 
+import static io.kindb.runtime.Invariants.checkLocalInvariant;
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.RowPatch;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
-import io.kindb.runtime.Bytes;
+import io.kindb.kvclient.RetryException;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.RowLocks;
+import io.kindb.transaction.RowToLock;
+import io.kindb.transaction.RowWrites;
+import io.kindb.transaction.WaitPolicy;
 import io.kindb.transaction.buffer.RowWrite;
-import io.kindb.transaction.buffer.TransactionSize;
-import io.kindb.transaction.buffer.WriteBuffer;
+import io.kindb.transaction.constraint.DeletedAncestorCheck;
 import io.kindb.transaction.constraint.Edges;
 import io.kindb.transaction.constraint.InsertPlan;
-import java.util.ArrayList;
+import io.kindb.transaction.constraint.WriteScope;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The writes that one run of a statement's body has asked for. They are not buffered yet. They are
- * all in an {@link InsertPlan} until one does not fit it or they are listed or looked up.
- */
-final class StatementWrites {
-  /** Creates the plan for inserts into a table, or returns null if they need the buffer. */
-  interface InsertPlanner {
-    @Nullable InsertPlan createPlan(TableSchema table);
+/** The writes of one {@link StatementAttempt}, and the choice of their {@link WriteSet}. */
+final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner {
+  /** A way to write without reading the row, or without the buffer and its checks. */
+  private enum Shortcut {
+    INSERT_PLAN,
+    BLIND_DELETE,
+    BLIND_PATCH,
+    /** The body reads and locks the row, but the partition still evaluates the patch. */
+    SHARED_PATCH
   }
 
-  private final WriteBuffer buffer;
-  private final InsertPlanner planner;
-  private final List<RowWrite> writes = new ArrayList<>();
-  private final Set<byte[]> writtenKeys = new TreeSet<>(Bytes.ORDER);
-  private final Map<byte[], Row> newRowsByUniqueKey = new TreeMap<>(Bytes.ORDER);
-  private @Nullable InsertPlan insertPlan;
-  private int writeCount;
-  private int indexedWriteCount;
-  private long byteCount;
-  private long decodedBytes;
-  private int insertCount;
-  private int blindDeleteCount;
+  private final StatementAttempt attempt;
+  private final TransactionState state;
+  private RequestedWrites writes;
+  private Schema writeSchema;
+  private @Nullable ConflictFinder conflictFinder;
 
-  StatementWrites(WriteBuffer buffer, InsertPlanner planner) {
-    this.buffer = buffer;
-    this.planner = planner;
+  /** The patch that the partition is to evaluate in place of the body's write. */
+  private Write.@Nullable PatchRow patch;
+
+  StatementWrites(StatementAttempt attempt) {
+    this.attempt = attempt;
+    state = attempt.state;
+    writeSchema = attempt.schema;
+    writes = new RequestedWrites(state.getBuffer(), this);
   }
 
-  /** Returns the plan that holds all the writes, if there is one. */
-  @Nullable InsertPlan findInsertPlan() {
-    return insertPlan;
+  /**
+   * The only test for every shortcut. Where it is false, each old row is read and each write passes
+   * through the buffer.
+   */
+  private boolean allowsShortcut(Shortcut shortcut, TableSchema table) {
+    AttemptMode mode = attempt.mode;
+    boolean canAssumeRow = !mode.isLocking() && !attempt.isRetryDisabled();
+    return switch (shortcut) {
+      case INSERT_PLAN ->
+          mode.allowsInsertPlan()
+              && InsertPlan.supportsTable(attempt.schema, table, state.getResources().chains());
+      case BLIND_DELETE ->
+          canAssumeRow
+              && !Edges.needsRowForProbe(table)
+              && !Edges.needsExpansion(table, state.getTiming());
+      case BLIND_PATCH -> canAssumeRow;
+      case SHARED_PATCH -> mode.access() == AttemptMode.Access.SHARED_PATCH;
+    };
   }
 
-  List<RowWrite> getWrites() {
-    discardInsertPlan();
-    return writes;
-  }
-
-  void addWrite(RowWrite write) {
-    if (write instanceof RowWrite.Put put) {
-      byteCount += put.row().key().length + put.payload().length;
-      insertCount += put.oldRow() == null ? 1 : 0;
+  /**
+   * Returns the finished body's writes for an attempt in {@code mode}, which may be a later one.
+   */
+  WriteSet createWriteSet(AttemptMode mode) {
+    if (patch != null && !(sharesPatchLock() && writes.isEmpty())) {
+      return new WriteSet.Patch(patch);
     }
-
-    blindDeleteCount += write instanceof RowWrite.BlindDelete ? 1 : 0;
-
-    if (!addToInsertPlan(write)) {
-      getWrites().add(write);
-      decodedBytes += estimateDecodedBytes(write);
+    InsertPlan plan = writes.findInsertPlan();
+    // The request of the plan is reused, so an attempt must not add conditions to it.
+    if (plan != null
+        && mode.allowsInsertPlan()
+        && attempt.settings.commitGuard().listConditions().isEmpty()) {
+      return new WriteSet.Inserts(plan);
     }
-    writeCount++;
-    if (insertPlan == null) {
-      buffer.checkCapacity(writeCount, byteCount, decodedBytes);
-    } else {
-      buffer.checkCapacity(writeCount, byteCount, insertPlan.getRequest());
+    if (writes.mixesBlindDeletes()) {
+      throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
     }
+    if (writes.hasBlindDeletes()) {
+      return new WriteSet.BlindDeletes(writes.getWrites());
+    }
+    return new WriteSet.Buffered(
+        writes.getWrites(), conflictFinder == null ? _ -> false : conflictFinder::wasAbsent);
   }
 
-  private static long estimateDecodedBytes(RowWrite write) {
-    return write instanceof RowWrite.Put put
-        ? TransactionSize.estimateDecodedBytes(put.oldRow(), put.payload())
-            + TransactionSize.estimateDecodedBytes(put.row(), put.payload())
-        : TransactionSize.estimateDecodedBytes(write.getOldRow(), null);
+  @Override
+  public @Nullable InsertPlan createPlan(TableSchema table) {
+    return allowsShortcut(Shortcut.INSERT_PLAN, table)
+        ? new InsertPlan(attempt.schema, table)
+        : null;
   }
 
-  boolean isEmpty() {
-    return writeCount == 0;
+  @Override
+  public void checkWritable(TableSchema table) {
+    state.checkLockable(table);
+  }
+
+  @Override
+  public Promise<List<@Nullable Row>> findConflicts(
+      TableSchema table,
+      @Nullable IndexSchema uniqueIndex,
+      List<@Nullable Object[]> rowValues,
+      boolean keysOnly) {
+    if (conflictFinder == null) {
+      WriteScope scope =
+          state.createConflictScope(attempt.schema, table, attempt.settings.cancellation());
+      conflictFinder =
+          new ConflictFinder(
+              state.getRepeatableSnapshot() == null
+                  ? attempt.getReads().getRowReader()
+                  : scope.createRowReader(),
+              writes,
+              new DeletedAncestorCheck(scope),
+              keysOnly);
+      state.recordConflictLookup();
+    }
+    ConflictFinder finder = conflictFinder;
+    return attempt
+        .getReads()
+        .prepareRead(table)
+        .then(_ -> finder.findConflicts(table, uniqueIndex, rowValues));
+  }
+
+  @Override
+  public boolean isWrittenByStatement(Row row) {
+    return writes.isWritten(row.key());
+  }
+
+  @Override
+  public void insertRow(TableSchema table, @Nullable Object[] values, boolean limitsRowSize) {
+    RandomGenerator random = state.getGateway().loop().getRandom();
+    writes.addWrite(
+        limitsRowSize
+            ? RowWrite.createPut(table, null, values, random)
+            : RowWrite.createInsertOfAnySize(table, values, random));
+  }
+
+  @Override
+  public void updateRow(TableSchema table, Row row, @Nullable Object[] values) {
+    writes.addWrite(RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom()));
+  }
+
+  @Override
+  public void backfillRow(
+      TableSchema table, Row row, @Nullable Object[] values, long backfillStamp) {
+    writes.addWrite(
+        RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom())
+            .withBackfillStamp(backfillStamp));
+  }
+
+  @Override
+  public void deleteRow(TableSchema table, Row row) {
+    writes.addWrite(new RowWrite.Delete(table, row));
+  }
+
+  @Override
+  public Promise<Boolean> deleteByKey(TableSchema table, @Nullable Object[] keyValues) {
+    byte[] key = table.getPrimaryKeyCodec().encodePrefix(keyValues);
+    if (key == null || writes.isWritten(key)) {
+      return Promise.of(false);
+    }
+    if (allowsShortcut(Shortcut.BLIND_DELETE, table)) {
+      writes.addWrite(new RowWrite.BlindDelete(table, key));
+      return Promise.of(true);
+    }
+    Promise<List<@Nullable Row>> read =
+        !attempt.locksWrites()
+            ? attempt.getReads().getRows(table, List.<Object[]>of(keyValues))
+            : lockByKey(table, keyValues);
+    return read.map(
+        rows -> {
+          Row row = rows.getFirst();
+          if (row == null || !Arrays.equals(row.key(), key) || writes.isWritten(key)) {
+            return false;
+          }
+          deleteRow(table, row);
+          return true;
+        });
+  }
+
+  @Override
+  public Promise<Unit> awaitWriteMemory() {
+    return state.getBuffer().awaitBatchMemory(attempt.settings.cancellation()::throwIfCancelled);
+  }
+
+  private Promise<List<@Nullable Row>> lockByKey(TableSchema table, @Nullable Object[] keyValues) {
+    RowLocks locks = attempt.getLocks();
+    return locks
+        .getRowToLock(table, keyValues, RowLockMode.DELETE)
+        .then(
+            rows -> {
+              Row row = rows.getFirst();
+              return row == null
+                  ? Promise.of(rows)
+                  : locks.lockRows(
+                      List.of(new RowToLock(table, row, RowLockMode.DELETE)), WaitPolicy.WAIT);
+            });
+  }
+
+  @Override
+  public boolean offerPatch(TableSchema table, @Nullable Object[] keyValues, RowPatch rowPatch) {
+    checkLocalInvariant(
+        patch == null, "tableId=%d gets the second patch of one attempt", table.getId());
+    boolean isBlind = allowsShortcut(Shortcut.BLIND_PATCH, table);
+    if (isBlind || allowsShortcut(Shortcut.SHARED_PATCH, table)) {
+      patch =
+          new Write.PatchRow(
+              requireNonNull(table.getPrimaryKeyCodec().encodePrefix(keyValues)), rowPatch);
+    }
+    return isBlind;
+  }
+
+  boolean sharesPatchLock() {
+    return patch != null && attempt.locksWrites();
   }
 
   boolean hasOnlyInserts() {
-    return insertCount == writeCount;
+    return patch == null && writes.hasOnlyInserts();
   }
 
-  /** Returns whether blind deletes are combined with writes that may depend on the deleted rows. */
-  boolean mixesBlindDeletes() {
-    return blindDeleteCount > 0 && blindDeleteCount < writeCount;
+  /** Returns whether a write has {@code key} as its old or new row key, or as a new UNIQUE key. */
+  boolean hasKey(byte[] key) {
+    return writes.isWritten(key) || writes.findNewRow(key) != null;
   }
 
-  boolean isWritten(byte[] rowKey) {
-    indexWrites();
-    return writtenKeys.contains(rowKey);
+  /** Must follow {@link #findConflicts}. */
+  ConflictFinder getConflictFinder() {
+    return requireNonNull(conflictFinder);
   }
 
-  /** Returns the row that this statement has given a row key or a prefix in a UNIQUE index. */
-  @Nullable Row findNewRow(byte[] uniqueKey) {
-    indexWrites();
-    return newRowsByUniqueKey.get(uniqueKey);
-  }
-
-  private boolean addToInsertPlan(RowWrite write) {
-    if (!(write instanceof RowWrite.Put put && put.oldRow() == null)) {
-      return false;
+  /** Moves the writes of the finished body to {@code newSchema}, or throws SQLSTATE 40001. */
+  void moveToSchema(Schema newSchema) {
+    if (newSchema.getVersion() == writeSchema.getVersion()) {
+      return;
     }
-    if (writeCount == 0) {
-      insertPlan = planner.createPlan(put.table());
-    }
-    return insertPlan != null && insertPlan.addRow(put);
-  }
-
-  private void discardInsertPlan() {
-    if (insertPlan != null) {
-      writes.addAll(
-          insertPlan.listWrites(
-              write -> {
-                decodedBytes += estimateDecodedBytes(write);
-                buffer.checkCapacity(writeCount, byteCount, decodedBytes);
-              }));
-      insertPlan = null;
-    }
-  }
-
-  /** Most statements never look up their own writes, so the lookup maps are filled on demand. */
-  private void indexWrites() {
-    discardInsertPlan();
-    for (; indexedWriteCount < writes.size(); indexedWriteCount++) {
-      RowWrite write = writes.get(indexedWriteCount);
-      writtenKeys.add(write.getKey());
-      if (write instanceof RowWrite.Put put) {
-        indexNewRow(put.table(), put.row());
-      }
-    }
-  }
-
-  private void indexNewRow(TableSchema table, Row row) {
-    writtenKeys.add(row.key());
-    newRowsByUniqueKey.put(row.key(), row);
-    for (IndexSchema index : table.getIndexes()) {
-      byte[] prefix =
-          index.isUnique() ? Edges.computeUniqueKey(index.getKeyCodec(), row.values()) : null;
-      if (prefix != null) {
-        newRowsByUniqueKey.put(prefix, row);
-      }
-    }
+    WriteScope scope =
+        WriteScope.createReadOnly(
+            state.getGateway(),
+            newSchema,
+            null,
+            state.getErrors(),
+            attempt.settings.cancellation());
+    List<RowWrite> moved =
+        SchemaAdoption.moveStatementWrites(writeSchema, writes.getWrites(), scope);
+    writes = new RequestedWrites(state.getBuffer(), _ -> null);
+    moved.forEach(writes::addWrite);
+    writeSchema = newSchema;
   }
 }

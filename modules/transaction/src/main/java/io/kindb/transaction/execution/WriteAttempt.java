@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.AttemptFence;
 import io.kindb.kvclient.CommitOutcome;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
+import io.kindb.kvclient.read.KeyReader;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
@@ -31,6 +33,7 @@ import io.kindb.transaction.constraint.WriteApplier;
 import io.kindb.transaction.constraint.WriteScope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to buffer a statement's writes, check them and, if the transaction ends, commit. */
@@ -41,53 +44,63 @@ final class WriteAttempt {
   private final TransactionState state;
   private final CompletionMode kind;
   private final StatementSettings settings;
+  private final KeyReader bodyKeys;
   private final WriteScope scope;
 
   private int startPosition = NOT_APPLIED;
   private @Nullable ConstraintChecker checker;
   private boolean committed;
 
-  WriteAttempt(
-      TransactionState state, CompletionMode kind, StatementSettings settings, Schema schema) {
-    this.state = state;
+  WriteAttempt(StatementAttempt body, CompletionMode kind, Schema schema) {
+    state = body.state;
     this.kind = kind;
-    this.settings = settings;
+    settings = body.settings;
+    bodyKeys = body.getKeyReader();
     scope = state.createCheckScope(schema, state.createCancellationCheck(settings.cancellation()));
   }
 
-  Promise<Unit> execute(StatementAttempt body, boolean optimistic) {
-    List<RowWrite> writes = body.getWrites().getWrites();
+  /** With {@code isOptimistic}, the checks assume whatever a commit condition can verify. */
+  Promise<Unit> execute(WriteSet writeSet, boolean isOptimistic) {
+    return switch (writeSet) {
+      case WriteSet.Patch(Write.PatchRow patch) -> commitPatch(patch);
+      case WriteSet.Inserts(InsertPlan plan) -> commit(plan.getRequest(), List.of());
+      case WriteSet.BlindDeletes(List<RowWrite> deletes) ->
+          checkWrites(deletes, _ -> false, isOptimistic);
+      case WriteSet.Buffered buffered ->
+          checkWrites(buffered.writes(), buffered.assumedAbsent(), isOptimistic);
+    };
+  }
+
+  private Promise<Unit> checkWrites(
+      List<RowWrite> writes, Predicate<byte[]> assumedAbsent, boolean isOptimistic) {
     return state
         .prepareWrites(scope.schema(), writes, settings.cancellation())
-        .then(
-            _ -> {
-              state.getExpander().beginWrites();
-              startPosition = scope.buffer().getSize();
-              scope.buffer().beginStatement();
-              return WriteApplier.applyWrites(scope, writes);
-            })
-        .then(_ -> ConstraintChecker.create(scope, createCheckRequest(body, optimistic)))
-        .then(
-            check -> {
-              checker = check;
-              // All writes are buffered, so the fence can tell which schema changes are unrelated.
-              if (body.getKeyReader().isVersionConfirmed()) {
-                scope.keys().getFence().recordConfirmation();
-              }
-              state.checkTableLocks(check);
-              return check
-                  .checkConstraints()
-                  .then(
-                      unit ->
-                          kind.commits()
-                              ? scope
-                                  .keys()
-                                  .getFence()
-                                  .runRequests(
-                                      () -> commitChecked(check), state::getPermitWaitMillis)
-                              : Promise.of(unit));
-            })
+        .then(_ -> bufferWrites(writes))
+        .then(_ -> ConstraintChecker.create(scope, createCheckRequest(assumedAbsent, isOptimistic)))
+        .then(this::runChecks)
         .recover(this::confirmViolation);
+  }
+
+  private Promise<Unit> bufferWrites(List<RowWrite> writes) {
+    state.getExpander().beginWrites();
+    startPosition = scope.buffer().getSize();
+    scope.buffer().beginStatement();
+    return WriteApplier.applyWrites(scope, writes);
+  }
+
+  private Promise<Unit> runChecks(ConstraintChecker check) {
+    checker = check;
+    AttemptFence fence = scope.keys().getFence();
+    // All writes are buffered, so the fence can tell which schema changes are unrelated.
+    if (bodyKeys.isVersionConfirmed()) {
+      fence.recordConfirmation();
+    }
+    state.checkTableLocks(check);
+    Promise<Unit> checked = check.checkConstraints();
+    return kind.commits()
+        ? checked.then(
+            _ -> fence.runRequests(() -> commitChecked(check), state::getPermitWaitMillis))
+        : checked;
   }
 
   private Promise<Unit> commitChecked(ConstraintChecker check) {
@@ -99,15 +112,11 @@ final class WriteAttempt {
   }
 
   /** Commits a statement that consists of {@code patch}, which needs no buffer and no checks. */
-  Promise<Unit> commitPatch(Write.PatchRow patch) {
+  private Promise<Unit> commitPatch(Write.PatchRow patch) {
     var request = new CommitRequest(FenceTag.forTransaction(scope.schema().getVersion()));
     request.addCondition(patch.createCondition());
     request.addWrite(patch);
     return commit(request, List.of());
-  }
-
-  Promise<Unit> commitInserts(InsertPlan plan) {
-    return commit(plan.getRequest(), List.of());
   }
 
   boolean isVersionConfirmed() {
@@ -149,13 +158,13 @@ final class WriteAttempt {
         .then(_ -> Promise.failed(failure));
   }
 
-  private CheckRequest createCheckRequest(StatementAttempt body, boolean optimistic) {
+  private CheckRequest createCheckRequest(Predicate<byte[]> assumedAbsent, boolean optimistic) {
     CheckMode commitMode = optimistic ? CheckMode.OPTIMISTIC_COMMIT : CheckMode.VERIFIED_COMMIT;
     return new CheckRequest(
         kind.commits() ? commitMode : CheckMode.STATEMENT,
         kind == CompletionMode.IN_BLOCK ? startPosition : 0,
         state.getTiming(),
-        kind == CompletionMode.COMMIT ? _ -> state.hasUsedConflictLookup() : body::assumedAbsent,
+        kind == CompletionMode.COMMIT ? _ -> state.hasUsedConflictLookup() : assumedAbsent,
         state.getResources().chains());
   }
 

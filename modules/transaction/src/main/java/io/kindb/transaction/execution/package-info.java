@@ -1,7 +1,7 @@
 /**
- * Runs statements and transactions. A statement is a loop of attempts ({@code StatementRun}); each
- * attempt runs the statement's body ({@code StatementAttempt}) and then buffers, checks and, if the
- * transaction ends, commits its writes ({@code WriteAttempt}). An attempt that is known to have
- * changed nothing is repeated as {@code AttemptMode} decides.
+ * Runs statements. A statement is a loop of attempts ({@code StatementRun}). Each attempt runs the
+ * statement's body ({@code StatementAttempt}), which reads, locks and leaves a {@code WriteSet}. A
+ * {@code WriteAttempt} then buffers, checks and, if the transaction ends, commits that. An attempt
+ * that is known to have changed nothing is repeated as {@code AttemptMode} decides.
  */
 package io.kindb.transaction.execution;

@@ -122,6 +122,7 @@ final class BatchedBackfill implements ColumnBackfill {
 
     // A statement that writes while it reads cannot be run again.
     return statement
+        .getReads()
         .beginStreaming(List.of())
         .then(
             _ ->
@@ -258,7 +259,8 @@ final class BatchedBackfill implements ColumnBackfill {
       boolean parentWasMissing) {
     TableSchema published = rows.getSchema().getTable(table.getId());
     KeyCodec keyCodec = table.getPrimaryKeyCodec();
-    return rows.getRows(
+    return rows.getReads()
+        .getRows(
             published,
             batch.stream()
                 .map(assignment -> keyCodec.extractValues(assignment.row.values()))
@@ -284,7 +286,8 @@ final class BatchedBackfill implements ColumnBackfill {
     if (!rows.locksWrites() || current.isEmpty()) {
       return Promise.of(current);
     }
-    return rows.lockRows(
+    return rows.getLocks()
+        .lockRows(
             current.stream().map(row -> new RowToLock(published, row, RowLockMode.UPDATE)).toList(),
             WaitPolicy.WAIT)
         .map(newest -> newest.stream().filter(Objects::nonNull).toList());
@@ -314,7 +317,7 @@ final class BatchedBackfill implements ColumnBackfill {
         @Nullable Object[] values = row.values().clone();
         Arrays.stream(columnIds).forEach(id -> values[id] = assignment.values[id]);
         validator.accept(values);
-        rows.backfillRow(published, row, values, sources.getBackfillStamp());
+        rows.getWrites().backfillRow(published, row, values, sources.getBackfillStamp());
       }
     }
     return declined;

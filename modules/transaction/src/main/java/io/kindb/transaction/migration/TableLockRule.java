@@ -95,7 +95,8 @@ final class TableLockRule {
 
   private <T> Promise<T> runOnline(
       StatementBody<T> backfill, List<Integer> sourceIds, RowAccess rows) {
-    return rows.copyGlobalSnapshot()
+    return rows.getReads()
+        .copyGlobalSnapshot()
         .then(
             snapshot -> {
               sourceIds.forEach(tableId -> sources.setSnapshot(tableId, snapshot));

@@ -8,7 +8,10 @@ import io.kindb.transaction.execution.AttemptMode.Failure;
 import io.kindb.transaction.execution.AttemptMode.Progress;
 import io.kindb.transaction.execution.AttemptMode.Repetition;
 import io.kindb.transaction.execution.AttemptMode.Transition;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -50,10 +53,18 @@ class AttemptModeTest {
       Repetition repetition,
       Access nextAccess,
       boolean verifies) {
-    var failure = new Failure(reason, CompletionMode.AUTOCOMMIT, false, progress, canRunBody);
+    var failure =
+        new Failure(reason, false, CompletionMode.AUTOCOMMIT, false, progress, canRunBody);
 
-    assertThat(new AttemptMode(access, false).selectTransition(failure))
-        .isEqualTo(new Transition(repetition, new AttemptMode(nextAccess, verifies)));
+    Transition transition =
+        new AttemptMode(access, EnumSet.noneOf(AttemptMode.Flag.class), 0, 0)
+            .selectTransition(failure);
+    assertThat(transition.repetition()).isEqualTo(repetition);
+    AttemptMode nextMode = transition.nextMode();
+    assertThat(nextMode.access()).isEqualTo(nextAccess);
+    assertThat(nextMode.hasFlag(AttemptMode.Flag.VERIFIES_CHECKS)).isEqualTo(verifies);
+    assertThat(nextMode.hasFlag(AttemptMode.Flag.NEEDS_NEW_SNAPSHOT))
+        .isEqualTo(repetition == Repetition.BODY);
   }
 
   @ParameterizedTest
@@ -80,9 +91,12 @@ class AttemptModeTest {
 
     assertThat(
             Stream.of(
-                    new Failure(reason, CompletionMode.IN_BLOCK, false, Progress.FINISHED, true),
-                    new Failure(reason, CompletionMode.IN_BLOCK, true, Progress.FINISHED, true),
-                    new Failure(reason, CompletionMode.COMMIT, false, Progress.PLAIN_INSERTS, true))
+                    new Failure(
+                        reason, false, CompletionMode.IN_BLOCK, false, Progress.FINISHED, true),
+                    new Failure(
+                        reason, false, CompletionMode.IN_BLOCK, true, Progress.FINISHED, true),
+                    new Failure(
+                        reason, false, CompletionMode.COMMIT, false, Progress.PLAIN_INSERTS, true))
                 .map(failure -> mode.selectTransition(failure).repetition()))
         .containsExactly(readCommitted, repeatableRead, commit);
   }
@@ -90,9 +104,28 @@ class AttemptModeTest {
   @ParameterizedTest
   @EnumSource
   void noFailureMakesTheNextAttemptLessCareful(Reason reason) {
-    var careful = new AttemptMode(Access.LOCKING, true);
-    var failure = new Failure(reason, CompletionMode.AUTOCOMMIT, false, Progress.FINISHED, true);
+    var careful =
+        new AttemptMode(
+            Access.LOCKING,
+            EnumSet.of(AttemptMode.Flag.VERIFIES_CHECKS, AttemptMode.Flag.NEEDS_NEW_SNAPSHOT),
+            0,
+            2);
+    var failure =
+        new Failure(reason, false, CompletionMode.AUTOCOMMIT, false, Progress.FINISHED, true);
 
     assertThat(careful.selectTransition(failure).nextMode()).isEqualTo(careful);
+  }
+
+  @Test
+  void blockVerifiesItsLocksWhenTheConflictCountHasDoubled() {
+    AttemptMode mode = AttemptMode.selectFirstMode(CompletionMode.IN_BLOCK);
+    var failure =
+        new Failure(
+            Reason.CHECK_CONFLICT, false, CompletionMode.IN_BLOCK, false, Progress.FINISHED, true);
+    for (int conflictCount = 1; conflictCount <= 9; conflictCount++) {
+      Transition transition = mode.selectTransition(failure);
+      assertThat(transition.verifiesLocks()).isEqualTo(Set.of(2, 4, 8).contains(conflictCount));
+      mode = transition.nextMode();
+    }
   }
 }

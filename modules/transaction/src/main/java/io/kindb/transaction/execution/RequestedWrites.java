@@ -1,0 +1,162 @@
+package io.kindb.transaction.execution;
+
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.runtime.Bytes;
+import io.kindb.transaction.buffer.RowWrite;
+import io.kindb.transaction.buffer.TransactionSize;
+import io.kindb.transaction.buffer.WriteBuffer;
+import io.kindb.transaction.constraint.Edges;
+import io.kindb.transaction.constraint.InsertPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes that one run of a statement's body has asked for. They are not buffered yet. They are
+ * all in an {@link InsertPlan} until one does not fit it or they are listed or looked up.
+ */
+final class RequestedWrites {
+  /** Creates the plan for inserts into a table, or returns null if they need the buffer. */
+  interface InsertPlanner {
+    @Nullable InsertPlan createPlan(TableSchema table);
+  }
+
+  private final WriteBuffer buffer;
+  private final InsertPlanner planner;
+  private final List<RowWrite> writes = new ArrayList<>();
+  private Set<byte[]> writtenKeys = Set.of();
+  private Map<byte[], Row> newRowsByUniqueKey = Map.of();
+  private @Nullable InsertPlan insertPlan;
+  private int writeCount;
+  private int indexedWriteCount;
+  private long byteCount;
+  private long decodedBytes;
+  private int insertCount;
+  private int blindDeleteCount;
+
+  RequestedWrites(WriteBuffer buffer, InsertPlanner planner) {
+    this.buffer = buffer;
+    this.planner = planner;
+  }
+
+  /** Returns the plan that holds all the writes, if there is one. */
+  @Nullable InsertPlan findInsertPlan() {
+    return insertPlan;
+  }
+
+  List<RowWrite> getWrites() {
+    discardInsertPlan();
+    return writes;
+  }
+
+  void addWrite(RowWrite write) {
+    if (write instanceof RowWrite.Put put) {
+      byteCount += put.row().key().length + put.payload().length;
+      insertCount += put.oldRow() == null ? 1 : 0;
+    }
+
+    blindDeleteCount += write instanceof RowWrite.BlindDelete ? 1 : 0;
+
+    if (!addToInsertPlan(write)) {
+      getWrites().add(write);
+      decodedBytes += estimateDecodedBytes(write);
+    }
+    writeCount++;
+    if (insertPlan == null) {
+      buffer.checkCapacity(writeCount, byteCount, decodedBytes);
+    } else {
+      buffer.checkCapacity(writeCount, byteCount, insertPlan.getRequest());
+    }
+  }
+
+  private static long estimateDecodedBytes(RowWrite write) {
+    return write instanceof RowWrite.Put put
+        ? TransactionSize.estimateDecodedBytes(put.oldRow(), put.payload())
+            + TransactionSize.estimateDecodedBytes(put.row(), put.payload())
+        : TransactionSize.estimateDecodedBytes(write.getOldRow(), null);
+  }
+
+  boolean isEmpty() {
+    return writeCount == 0;
+  }
+
+  boolean hasOnlyInserts() {
+    return insertCount == writeCount;
+  }
+
+  boolean hasBlindDeletes() {
+    return blindDeleteCount > 0;
+  }
+
+  /** Returns whether blind deletes are combined with writes that may depend on the deleted rows. */
+  boolean mixesBlindDeletes() {
+    return blindDeleteCount > 0 && blindDeleteCount < writeCount;
+  }
+
+  boolean isWritten(byte[] rowKey) {
+    indexWrites();
+    return writtenKeys.contains(rowKey);
+  }
+
+  /** Returns the row that this statement has given a row key or a prefix in a UNIQUE index. */
+  @Nullable Row findNewRow(byte[] uniqueKey) {
+    indexWrites();
+    return newRowsByUniqueKey.get(uniqueKey);
+  }
+
+  private boolean addToInsertPlan(RowWrite write) {
+    if (!(write instanceof RowWrite.Put put && put.oldRow() == null)) {
+      return false;
+    }
+    if (writeCount == 0) {
+      insertPlan = planner.createPlan(put.table());
+    }
+    return insertPlan != null && insertPlan.addRow(put);
+  }
+
+  private void discardInsertPlan() {
+    if (insertPlan != null) {
+      writes.addAll(
+          insertPlan.listWrites(
+              write -> {
+                decodedBytes += estimateDecodedBytes(write);
+                buffer.checkCapacity(writeCount, byteCount, decodedBytes);
+              }));
+      insertPlan = null;
+    }
+  }
+
+  /** Most statements never look up their own writes, so the lookup maps are filled on demand. */
+  private void indexWrites() {
+    discardInsertPlan();
+    if (indexedWriteCount == 0 && !writes.isEmpty()) {
+      writtenKeys = new TreeSet<>(Bytes.ORDER);
+      newRowsByUniqueKey = new TreeMap<>(Bytes.ORDER);
+    }
+    for (; indexedWriteCount < writes.size(); indexedWriteCount++) {
+      RowWrite write = writes.get(indexedWriteCount);
+      writtenKeys.add(write.getKey());
+      if (write instanceof RowWrite.Put put) {
+        indexNewRow(put.table(), put.row());
+      }
+    }
+  }
+
+  private void indexNewRow(TableSchema table, Row row) {
+    writtenKeys.add(row.key());
+    newRowsByUniqueKey.put(row.key(), row);
+    for (IndexSchema index : table.getIndexes()) {
+      byte[] prefix =
+          index.isUnique() ? Edges.computeUniqueKey(index.getKeyCodec(), row.values()) : null;
+      if (prefix != null) {
+        newRowsByUniqueKey.put(prefix, row);
+      }
+    }
+  }
+}
