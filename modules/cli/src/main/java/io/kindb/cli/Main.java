@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
       StatusCommand.class,
       ConfigureCommand.class,
       DecommissionCommand.class,
+      RecoverCommand.class,
       CheckCommand.class,
       CheckRestartCommand.class,
       DumpCommand.class,

@@ -57,6 +57,11 @@ final class StatusCommand extends HostCommand {
             .forEach(problem -> printLine("Node %d is degraded: %s", node.nodeId(), problem));
       }
       status.placementWarnings().forEach(warning -> printLine("Warning: %s", warning));
+      for (int nodeId : status.listAwaitedNodeIds()) {
+        printLine(
+            "A recovery waits for node %1$d. Start it on its current data directory. If that is lost, run: kindb recover --host %2$s --lost-node %1$d",
+            nodeId, host);
+      }
       if (!status.hasMetadataLeader()) {
         throw new CommandException(
             "the node at %s reaches no metadata leader, so its settings and node list may be outdated",

@@ -40,6 +40,16 @@ public sealed interface AdminRequest {
   @Since(4)
   record StartDecommission(List<Integer> nodeIds) implements AdminRequest {}
 
+  /**
+   * Lets the groups without a leader recover without the stores of {@code lostNodeIds}. It needs no
+   * metadata leader. Yields {@code Done}.
+   *
+   * @param isForwarded whether another node has already sent this request to every member
+   */
+  @Tag(6)
+  @Since(5)
+  record Recover(List<Integer> lostNodeIds, boolean isForwarded) implements AdminRequest {}
+
   /** Yields {@code Status}. */
   @Tag(3)
   record GetStatus() implements AdminRequest {}

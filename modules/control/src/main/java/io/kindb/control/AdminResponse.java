@@ -41,6 +41,15 @@ public sealed interface AdminResponse {
       implements AdminResponse {
     public static final int UNKNOWN_MOVE_COUNT = -1;
 
+    /** Returns the nodes that must return, or be named in {@link AdminRequest.Recover}. */
+    public List<Integer> listAwaitedNodeIds() {
+      return nodes.stream()
+          .flatMap(node -> node.awaitedNodeIds().stream())
+          .distinct()
+          .sorted()
+          .toList();
+    }
+
     public boolean hasMetadataLeader() {
       return pendingMoveCount != UNKNOWN_MOVE_COUNT;
     }

@@ -1,6 +1,7 @@
 package io.kindb.control;
 
 import io.kindb.runtime.NodeAddress;
+import io.kindb.runtime.Since;
 import java.util.List;
 
 /**
@@ -11,6 +12,7 @@ import java.util.List;
  * @param metadataVoter whether the node is assigned to the metadata group
  * @param maxClusterVersion the newest cluster version that the node has reported to support
  * @param problems why a live node is degraded, such as {@code slow disk}
+ * @param awaitedNodeIds the nodes without whose stores some groups of this node cannot recover
  */
 public record NodeStatus(
     int nodeId,
@@ -22,4 +24,5 @@ public record NodeStatus(
     int leaderCount,
     boolean metadataVoter,
     int maxClusterVersion,
-    List<String> problems) {}
+    List<String> problems,
+    @Since(5) List<Integer> awaitedNodeIds) {}

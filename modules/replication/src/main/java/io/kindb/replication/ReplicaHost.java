@@ -58,6 +58,14 @@ public interface ReplicaHost {
   /** Returns the status of every replica on this loop, ordered by group id. */
   List<GroupStatus> listReplicas();
 
+  RecoveryStatus getRecoveryStatus();
+
+  /**
+   * Lets the groups that have no leader now recover without the stores of {@code nodeIds}. That
+   * loses the writes which only those stores hold, which exist only if another was rolled back.
+   */
+  void declareLost(List<Integer> nodeIds);
+
   HealthView getHealthView();
 
   /** Returns false if {@code nodeId} shares a group with this node and has stopped answering. */

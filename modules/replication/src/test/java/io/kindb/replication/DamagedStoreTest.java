@@ -2,12 +2,13 @@ package io.kindb.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Disk;
-import io.kindb.testing.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -18,11 +19,15 @@ final class DamagedStoreTest {
   private static final String SEGMENT_NAME = "wal/000000.wal";
   private static final int WRITE_COUNT = 10;
 
-  private final TestCluster cluster =
-      TestCluster.createWithGroups(3, 4, 1, ReplicationOptions.DEFAULT);
-  private final TestNode intactNode = cluster.getNode(1);
-  private final TestNode damagedNode = cluster.getNode(2);
-  private final TestNode laggingNode = cluster.getNode(3);
+  private TestCluster cluster;
+  private TestNode intactNode;
+  private TestNode damagedNode;
+  private TestNode laggingNode;
+
+  @BeforeEach
+  void createLatestCluster() {
+    createCluster(ClusterVersion.LATEST);
+  }
 
   static IntStream listLostByteCounts() {
     return IntStream.iterate(1, count -> count < 2_000, count -> count + 1 + count / 3);
@@ -64,9 +69,8 @@ final class DamagedStoreTest {
   }
 
   @Test
-  @ExpectedFailure("without an end marker, which 0.2.0 does not write, the loss is a torn write")
   void truncatedWalOfRelease3LosesNoWrite() {
-    damagedNode.clusterVersion = 3;
+    createCluster(/* clusterVersion= */ 3);
     assertNoWriteIsLost(
         disk -> {
           disk.listStamps("replication/wal-end").forEach(disk::deleteStamp);
@@ -134,6 +138,15 @@ final class DamagedStoreTest {
           .isEqualTo(1 + WRITE_COUNT + bootCount);
       voters.forEach(node -> node.machine.crash());
     }
+  }
+
+  private void createCluster(int clusterVersion) {
+    cluster =
+        TestCluster.createGroups(
+            new TestCluster(3, 4, ReplicationOptions.DEFAULT, clusterVersion), 1);
+    intactNode = cluster.getNode(1);
+    damagedNode = cluster.getNode(2);
+    laggingNode = cluster.getNode(3);
   }
 
   private static void acceptTruncation(Disk disk) {

@@ -2,9 +2,9 @@ package io.kindb.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.runtime.ClusterVersion;
-import io.kindb.testing.ExpectedFailure;
+import io.kindb.simulator.runtime.SimulatedNode;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
 /** Restarts after checkpoints have covered the entry at which node 2 diverged. */
@@ -53,7 +53,8 @@ final class DivergedRestartTest {
 
   @Test
   void majorityThatDetectedTheConflictServesAfterItsMarkersAreDeleted() {
-    divergeReplicas();
+    // The second election gives node 2 the highest term, so it leads and the others detect that.
+    divergeReplicas(/* lostElectionCount= */ 2);
     awaitCheckpoint();
     restartWithNodes(1, 2, 3);
     restartWithNodes(1, 3);
@@ -70,32 +71,39 @@ final class DivergedRestartTest {
   }
 
   @Test
-  @ExpectedFailure(
-      "a conflict that the leader has compacted before the first contact is not detected")
-  void groupRefusesIfTheHistoriesFirstMeetAfterACheckpoint() {
-    divergeReplicas();
-    restartWithNodes(1, 3);
+  void blockLevelRollbackStartsNoSecondHistory() {
+    rollBackFirstNode(/* lostElectionCount= */ 1, SimulatedNode::rollBackDisk);
     awaitCheckpoint();
+    assertThat(cluster.findLeader(0)).isNull();
 
     restartWithNodes(1, 2, 3);
+    cluster.write(0, 0);
+    cluster.awaitConvergence();
 
     assertThat(reportingNode.installedSnapshotCount).as("installedSnapshotCount").isZero();
   }
 
-  private void divergeReplicas() {
-    cluster.nodes.forEach(node -> node.clusterVersion = ClusterVersion.LATEST);
-    var image = cluster.getNode(1).machine.copyDisk();
-    restartWithNodes(1, 2);
-    awaitCheckpoint();
-    killNodes();
-    cluster.getNode(1).machine.rollBackDisk(image);
-    reportingNode.machine.getDisk().deleteFile("replication/peers");
-    restartWithNodes(1, 3);
+  /** Only a rollback that includes the restart record passes as a restart. */
+  private void divergeReplicas(int lostElectionCount) {
+    rollBackFirstNode(lostElectionCount, SimulatedNode::rollBackMachine);
     cluster.write(0, 0);
   }
 
+  private void rollBackFirstNode(
+      int lostElectionCount, BiConsumer<SimulatedNode, SimulatedNode.DiskImage> rollback) {
+    var image = cluster.getNode(1).machine.copyDisk();
+    for (int count = 0; count < lostElectionCount; count++) {
+      restartWithNodes(1, 2);
+    }
+    awaitCheckpoint();
+    killNodes();
+    rollback.accept(cluster.getNode(1).machine, image);
+    reportingNode.machine.getDisk().deleteFile("replication/peers");
+    restartWithNodes(1, 3);
+  }
+
   private void reportDivergence() {
-    divergeReplicas();
+    divergeReplicas(/* lostElectionCount= */ 1);
     restartWithNodes(1, 3);
     reportingNode.start();
     awaitCheckpoint();

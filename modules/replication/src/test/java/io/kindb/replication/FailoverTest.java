@@ -173,8 +173,8 @@ final class FailoverTest {
   }
 
   @Test
-  void servesFromAnyTwoNodesAfterAllThreeCrashed() {
-    cluster.nodes.forEach(node -> node.machine.crash());
+  void servesFromAnyTwoNodesAfterAllThreeWereKilled() {
+    cluster.nodes.forEach(node -> node.machine.kill());
     second.start();
     third.start();
     cluster.writeToAllGroups();

@@ -2,10 +2,8 @@ package io.kindb.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.runtime.NetworkConditions;
 import io.kindb.simulator.runtime.SimulatedNetwork;
-import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.SimulatedProcess;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
@@ -21,22 +19,22 @@ import java.util.stream.IntStream;
 final class FaultScenario {
   private record Target(List<Integer> voters, int leaderNodeId) {}
 
-  private static final int NODE_COUNT = 6;
-  private static final int RESTORED_NODE_ID = 1;
+  private static final int MIN_NODE_COUNT = 6;
+
   private static final int GROUP_COUNT = 6;
   private static final int FAULT_STEP_COUNT = 3_000;
 
   private final TestCluster cluster;
-  private final boolean isDiskRestored;
+  private final DiskFaults diskFaults;
   private final Simulation simulation;
   private final RandomGenerator random;
   private final List<Target> initialTargets = new ArrayList<>();
   private final List<Target> targets = new ArrayList<>();
 
-  /** With {@code isDiskRestored}, one node restarts once from an earlier copy of its disk. */
-  FaultScenario(long seed, boolean isDiskRestored) {
-    this.isDiskRestored = isDiskRestored;
-    cluster = new TestCluster(seed, NODE_COUNT, TestCluster.SMALL);
+  FaultScenario(long seed, int clusterVersion, DiskFaults diskFaults) {
+    this.diskFaults = diskFaults;
+    int nodeCount = Math.max(MIN_NODE_COUNT, 5 + diskFaults.nodeIds.size());
+    cluster = new TestCluster(seed, nodeCount, TestCluster.SMALL, clusterVersion);
     simulation = cluster.simulation;
     simulation.setPacingForced(seed % 3 == 0);
     random = simulation.getRandom();
@@ -47,12 +45,10 @@ final class FaultScenario {
     targets.addAll(initialTargets);
   }
 
-  /** Activates the latest cluster version on every node. */
-  FaultScenario upgradeNodes() {
-    for (TestNode node : cluster.nodes) {
-      node.clusterVersion = ClusterVersion.LATEST;
-      node.machine.getProcess().getClusterVersion().observeVersion(node.clusterVersion, "the test");
-    }
+  /** Activates the latest cluster version at a random time. */
+  FaultScenario scheduleUpgrade() {
+    simulation.schedule(
+        random.nextInt(12_000), () -> cluster.nodes.forEach(TestNode::activateLatestVersion));
     return this;
   }
 
@@ -60,9 +56,7 @@ final class FaultScenario {
   long run() {
     int faultInterval = random.nextInt(10, 150);
     int moveInterval = random.nextInt(10, 200);
-    if (isDiskRestored) {
-      simulation.schedule(random.nextInt(10_000), this::scheduleRestore);
-    }
+    diskFaults.scheduleFaults(cluster);
     for (int step = 0; step < FAULT_STEP_COUNT; step++) {
       runClient(drawNode(), random.nextInt(GROUP_COUNT));
       runController(drawNode(), random.nextInt(GROUP_COUNT));
@@ -79,9 +73,7 @@ final class FaultScenario {
     cluster.writeToAllGroups();
     cluster.awaitConvergence();
     assertThat(cluster.nodes)
-        .allMatch(
-            node ->
-                node.invalidStore == null || (isDiskRestored && node.nodeId == RESTORED_NODE_ID));
+        .allMatch(node -> node.invalidStore == null || diskFaults.nodeIds.contains(node.nodeId));
     return simulation.getTraceHash();
   }
 
@@ -91,10 +83,22 @@ final class FaultScenario {
       if (node.isLeading(groupId)) {
         TestStateMachine leader = node.getStateMachine(groupId);
         leader.read();
+        checkFollowerConfirmations(leader, groupId);
         if (!node.equals(reader)) {
           leader.write(
               cluster.createCommand(random.nextInt(200) == 0 ? 5_000 : random.nextInt(40)));
         }
+      }
+    }
+  }
+
+  private void checkFollowerConfirmations(TestStateMachine leader, int groupId) {
+    for (TestNode node : cluster.nodes) {
+      TestStateMachine follower = node.isActive() ? node.getStateMachine(groupId) : null;
+      if (follower != null && leader.isConfirmedBy(node.nodeId, follower)) {
+        assertThat(leader.getCommandCount())
+            .as("read of groupId=%d that nodeId=%d confirms", groupId, node.nodeId)
+            .isGreaterThanOrEqualTo(cluster.getHistory(groupId).getAcknowledgedCount());
       }
     }
   }
@@ -110,6 +114,13 @@ final class FaultScenario {
     host.reconfigureGroup(groupId, 0, target.voters, target.leaderNodeId);
     if (!target.voters.contains(node.nodeId) && random.nextInt(10) == 0) {
       host.verifyMembership(groupId, target.voters);
+    }
+    if (random.nextInt(10) == 0) {
+      // An override is safe if it waives no intact holder, or if no disk is rolled back.
+      host.declareLost(
+          diskFaults == DiskFaults.NONE
+              ? host.getRecoveryStatus().listAwaitedNodeIds()
+              : diskFaults.nodeIds);
     }
   }
 
@@ -139,18 +150,6 @@ final class FaultScenario {
       case 10, 11 -> startStoppedNodes();
       default -> network.heal();
     }
-  }
-
-  private void scheduleRestore() {
-    TestNode node = cluster.getNode(RESTORED_NODE_ID);
-    SimulatedNode.DiskImage image = node.machine.copyDisk();
-    simulation.schedule(
-        random.nextInt(random.nextBoolean() ? 10 : 2_000),
-        () -> {
-          node.machine.crash();
-          node.machine.restoreDisk(image);
-          node.start();
-        });
   }
 
   private void pauseBriefly(TestNode node) {
@@ -214,14 +213,16 @@ final class FaultScenario {
   }
 
   private Target drawTarget() {
-    var nodeIds = new ArrayList<>(IntStream.rangeClosed(1, NODE_COUNT).boxed().toList());
+    var nodeIds = new ArrayList<>(IntStream.rangeClosed(1, cluster.nodes.size()).boxed().toList());
     Collections.shuffle(nodeIds, random);
-    int minVoterCount = isDiskRestored ? 3 : 1;
-    int voterCount = random.nextInt(3) == 0 ? random.nextInt(minVoterCount, 6) : 3;
+    int minVoterCount =
+        Math.max(diskFaults.minVoterCount, diskFaults.nodeIds.contains(nodeIds.getFirst()) ? 2 : 1);
+    int voterCount =
+        random.nextInt(3) == 0 ? random.nextInt(minVoterCount, 6) : Math.max(3, minVoterCount);
     return new Target(nodeIds.stream().limit(voterCount).sorted().toList(), nodeIds.getFirst());
   }
 
   private TestNode drawNode() {
-    return cluster.nodes.get(random.nextInt(NODE_COUNT));
+    return cluster.nodes.get(random.nextInt(cluster.nodes.size()));
   }
 }

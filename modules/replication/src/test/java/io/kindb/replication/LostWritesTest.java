@@ -7,7 +7,6 @@ import io.kindb.runtime.Disk;
 import io.kindb.simulator.runtime.SimulatedNetwork;
 import io.kindb.simulator.runtime.SimulatedNode.DiskImage;
 import io.kindb.simulator.runtime.Simulation;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -49,7 +48,6 @@ final class LostWritesTest {
   }
 
   @Test
-  @ExpectedFailure("a block-level rollback passes as a restart while no peer can disprove it")
   void blockLevelRollbackFormsNoMajorityWithANodeThatMissedTheWrites() {
     assertNoServiceWithoutTheWrites(nodeB.machine::rollBackDisk);
   }
@@ -143,7 +141,7 @@ final class LostWritesTest {
     cluster.writeToAllGroups();
     simulation.runFor(2_000);
 
-    cluster.nodes.forEach(node -> node.machine.crash());
+    cluster.nodes.forEach(node -> node.machine.kill());
     nodeB.start();
     nodeC.start();
     cluster.writeToAllGroups();
@@ -175,7 +173,6 @@ final class LostWritesTest {
   }
 
   @Test
-  @ExpectedFailure("the leader removes both other voters before it detects that the node is down")
   void copyRejoinsAGroupThatShrankBeforeItsFailureWasDetected() {
     assertCopyRejoinsShrinkingGroup(/* moveDelayMillis= */ 0);
   }

@@ -1,5 +1,6 @@
 package io.kindb.replication;
 
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,11 +20,16 @@ final class TestCluster {
   private long targetVersion;
 
   TestCluster(long seed, int nodeCount, ReplicationOptions options) {
+    this(seed, nodeCount, options, ClusterVersion.LATEST);
+  }
+
+  TestCluster(long seed, int nodeCount, ReplicationOptions options, int clusterVersion) {
     simulation = new Simulation(seed);
     this.options = options;
     for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
       int loopCount = simulation.getRandom().nextInt(1, 4);
       nodes.add(new TestNode(this, nodeId, simulation.addNode(loopCount)));
+      nodes.getLast().clusterVersion = clusterVersion;
     }
     nodes.forEach(TestNode::start);
     simulation.runUntil(() -> nodes.stream().allMatch(TestNode::isActive));
@@ -32,7 +38,10 @@ final class TestCluster {
   /** Returns a cluster in which node 1 leads {@code groupCount} groups on nodes 1, 2 and 3. */
   static TestCluster createWithGroups(
       long seed, int nodeCount, int groupCount, ReplicationOptions options) {
-    var cluster = new TestCluster(seed, nodeCount, options);
+    return createGroups(new TestCluster(seed, nodeCount, options), groupCount);
+  }
+
+  static TestCluster createGroups(TestCluster cluster, int groupCount) {
     for (int groupId = 0; groupId < groupCount; groupId++) {
       for (TestNode node : cluster.nodes) {
         node.getHost(groupId).bootstrapGroup(groupId, List.of(1, 2, 3), 1);

@@ -22,7 +22,7 @@ final class TestNode {
   int installedSnapshotCount;
 
   /** The active version at the next start. */
-  int clusterVersion = ClusterVersion.OLDEST;
+  int clusterVersion;
 
   private final TestCluster cluster;
   private final Map<Integer, TestStateMachine> stateMachines = new HashMap<>();
@@ -59,6 +59,13 @@ final class TestNode {
     var pendingLoops = new AtomicInteger(process.getEventLoops().size());
     for (EventLoop loop : process.getEventLoops()) {
       loop.execute(() -> isRecovered = pendingLoops.decrementAndGet() == 0);
+    }
+  }
+
+  void activateLatestVersion() {
+    clusterVersion = ClusterVersion.LATEST;
+    if (machine.isRunning()) {
+      machine.getProcess().getClusterVersion().observeVersion(clusterVersion, "the test");
     }
   }
 

@@ -11,6 +11,8 @@ public enum ClusterFeature {
 
   /** The status of a cluster includes the warnings about its placement. */
   PLACEMENT_WARNINGS(5),
+  /** A store that cannot prove that it is current does not vote until it has rejoined. */
+  RESTART_RULE(5),
 
   /** The image lists the recent rewrites. An older metadata log is replayed without them. */
   RECENT_REWRITES(4),

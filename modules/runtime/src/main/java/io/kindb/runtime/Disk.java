@@ -77,4 +77,17 @@ public interface Disk {
   void renameStamp(String sourceName, String targetName);
 
   void syncDirectory(String directory);
+
+  /**
+   * Returns the content of a volatile file, or null if it is absent. Such a file is in the
+   * machine's memory, outside the data directory. It may disappear at any time, and does at a
+   * reboot.
+   */
+  byte @Nullable [] readVolatileFile(String name);
+
+  /**
+   * Overwrites a volatile file with a few bytes, as many as before. Has no effect if the machine
+   * cannot keep such files.
+   */
+  void writeVolatileFile(String name, byte[] content);
 }

@@ -24,4 +24,9 @@ public interface NodeRuntime {
   Disk getDisk();
 
   MemoryBudget getMemoryBudget();
+
+  /** A simulation sets this to test the restart rule on rollbacks that a peer could disprove. */
+  default boolean arePeerMarksIgnored() {
+    return false;
+  }
 }

@@ -4,6 +4,7 @@ import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.ClusterSettings;
+import io.kindb.control.async.Tasks;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.Topology;
 import io.kindb.control.membership.ClusterInitializer;
@@ -11,16 +12,25 @@ import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.UnreachableException;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 
 /** Answers an operator's requests, forwarding them to the metadata leader. Runs on loop 0. */
 record AdminService(
+    EventLoop loop,
     ClusterInitializer initializer,
     ImageStore store,
     MetadataClient client,
-    ClusterInspector inspector) {
+    ClusterInspector inspector,
+    Function<List<Integer>, Promise<AdminResponse>> recoveryHandler) {
+  private static final long BROADCAST_TIMEOUT_MILLIS = 2_000;
+  private static final AdminResponse NOT_JOINED =
+      new AdminResponse.Retry("the node has not joined a cluster");
+
   Promise<AdminResponse> handleRequest(AdminRequest request) {
     return switch (request) {
       case AdminRequest.Initialize initialize -> initializer.initializeCluster(initialize);
@@ -28,6 +38,8 @@ record AdminService(
           forwardRequest(new MetadataRequest.Decommission(nodeId));
       case AdminRequest.StartDecommission(List<Integer> nodeIds) ->
           forwardRequest(new MetadataRequest.StartDecommission(nodeIds));
+      case AdminRequest.Recover(List<Integer> lostNodeIds, boolean isForwarded) ->
+          isForwarded ? recoveryHandler.apply(lostNodeIds) : broadcastRecovery(lostNodeIds);
       case AdminRequest.GetStatus _ -> forwardRequest(new MetadataRequest.CountPendingMoves());
       case AdminRequest.Configure configure ->
           configure
@@ -38,9 +50,26 @@ record AdminService(
     };
   }
 
+  /** A node that misses the request keeps reporting its blocked recoveries. */
+  private Promise<AdminResponse> broadcastRecovery(List<Integer> lostNodeIds) {
+    if (store.findImage() == null) {
+      return Promise.of(NOT_JOINED);
+    }
+    var request = new AdminRequest.Recover(lostNodeIds, /* isForwarded= */ true);
+    Set<Integer> nodeIds = store.getTopology().members().keySet();
+    return Tasks.runForEach(
+            nodeIds,
+            nodeIds.size(),
+            nodeId ->
+                loop.getMessenger()
+                    .call(AdminRequest.SERVICE, nodeId, 0, request, BROADCAST_TIMEOUT_MILLIS)
+                    .handle(_ -> Promise.done(), _ -> Promise.done()))
+        .map(_ -> new AdminResponse.Done());
+  }
+
   private Promise<AdminResponse> forwardRequest(MetadataRequest request) {
     if (store.findImage() == null) {
-      return Promise.of(new AdminResponse.Retry("the node has not joined a cluster"));
+      return Promise.of(NOT_JOINED);
     }
     return client
         .send(request)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.AdminRequest;
+import io.kindb.control.AdminResponse;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.ControlOptions;
@@ -171,10 +172,12 @@ public final class ControlNode {
   public Promise<Integer> joinCluster(Supplier<@Nullable CommittedState> metadataReader) {
     var admin =
         new AdminService(
+            controlLoop,
             new ClusterInitializer(controlLoop, membership),
             store,
             getClient(controlLoop),
-            getInspector(controlLoop));
+            getInspector(controlLoop),
+            this::declareLost);
     controlLoop
         .getMessenger()
         .serve(AdminRequest.SERVICE, (_, request) -> admin.handleRequest(request));
@@ -268,12 +271,21 @@ public final class ControlNode {
   public Promise<Boolean> checkReadiness() {
     HealthView health = requireNonNull(replication).getHost(controlLoop).getHealthView();
     return collectReport(new NodeReport.Request(/* includePartitions= */ false))
-        .map(report -> !report.isIsolated() && !health.shouldDivertClients());
+        .map(
+            report ->
+                !report.isIsolated() && !report.isRejoining() && !health.shouldDivertClients());
   }
 
   private Promise<NodeReport> collectReport(NodeReport.Request request) {
     return NodeReport.collectReport(
         runtime, requireNonNull(replication), store.getSchemas(), isImageFresh(), request);
+  }
+
+  private Promise<AdminResponse> declareLost(List<Integer> nodeIds) {
+    ReplicationNode opened = replication;
+    return opened == null
+        ? Promise.of(new AdminResponse.Retry("the node has not opened its replicas"))
+        : opened.declareLost(nodeIds).map(_ -> new AdminResponse.Done());
   }
 
   private boolean isImageFresh() {

@@ -2,6 +2,7 @@ package io.kindb.control.node;
 
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.replication.GroupStatus;
+import io.kindb.replication.RecoveryStatus;
 import io.kindb.replication.Replica;
 import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.LoopCalls;
@@ -9,6 +10,7 @@ import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,22 +19,30 @@ import java.util.List;
  * What one node holds at the moment.
  *
  * @param ledPartitions the partitions that it leads; empty unless they were requested
+ * @param awaitedNodeIds as in {@link io.kindb.control.NodeStatus}
  */
 record NodeReport(
     long catalogVersion,
     int replicaCount,
     int leaderCount,
     List<GroupStatus> ledPartitions,
-    List<String> problems) {
+    List<String> problems,
+    @Since(5) List<Integer> awaitedNodeIds) {
   static final Service<Request, NodeReport> SERVICE =
       new Service<>(46, RecordCodec.create(Request.class), RecordCodec.create(NodeReport.class));
 
   private static final String ISOLATION_PROBLEM = "no contact with any leader";
+  private static final String REJOIN_PROBLEM = "replicas are rejoining their groups";
 
   record Request(boolean includePartitions) {}
 
   boolean isIsolated() {
     return problems.contains(ISOLATION_PROBLEM);
+  }
+
+  /** Returns whether the loss of another node would now block some of this node's groups. */
+  boolean isRejoining() {
+    return problems.contains(REJOIN_PROBLEM);
   }
 
   /** Collects the report from all loops. Called on loop 0. */
@@ -69,7 +79,24 @@ record NodeReport(
                   replicas.size(),
                   led.size(),
                   request.includePartitions() ? led : List.of(),
-                  problems);
-            });
+                  problems,
+                  List.of());
+            })
+        .then(report -> replication.collectRecoveryStatus().map(report::withRecoveryStatus));
+  }
+
+  private NodeReport withRecoveryStatus(RecoveryStatus status) {
+    var allProblems = new ArrayList<>(problems);
+    if (status.rejoiningCount() > 0) {
+      allProblems.add(REJOIN_PROBLEM);
+    }
+    List<Integer> nodeIds = status.listAwaitedNodeIds();
+    if (!nodeIds.isEmpty()) {
+      allProblems.add(
+          "the recovery of %d groups waits for nodes %s"
+              .formatted(status.awaitedNodeIdsByGroupId().size(), nodeIds));
+    }
+    return new NodeReport(
+        catalogVersion, replicaCount, leaderCount, ledPartitions, allProblems, nodeIds);
   }
 }

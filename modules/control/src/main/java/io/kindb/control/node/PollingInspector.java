@@ -105,7 +105,8 @@ final class PollingInspector implements ClusterInspector {
         member.state() == Member.State.LEAVING
             ? "decommissioning"
             : report == null ? "unreachable" : "live";
-    NodeReport counts = report == null ? new NodeReport(0, 0, 0, List.of(), List.of()) : report;
+    NodeReport counts =
+        report == null ? new NodeReport(0, 0, 0, List.of(), List.of(), List.of()) : report;
     return new NodeStatus(
         member.nodeId(),
         member.descriptor().address(),
@@ -116,7 +117,8 @@ final class PollingInspector implements ClusterInspector {
         counts.leaderCount(),
         topology.listMetadataNodeIds().contains(member.nodeId()),
         member.descriptor().maxClusterVersion(),
-        counts.problems());
+        counts.problems(),
+        counts.awaitedNodeIds());
   }
 
   /** If two nodes claim a partition, the one with the higher term is its leader. */

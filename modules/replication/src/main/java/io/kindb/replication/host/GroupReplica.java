@@ -65,11 +65,12 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   GroupReplica(LoopServices services, GroupSlot slot, RecoveredReplica recovered) {
     this.services = services;
     this.slot = slot;
-    RaftGroup.InitialState initial = recovered.createInitialState(services.isRestored);
+    RaftGroup.InitialState initial = recovered.createInitialState(slot.getTrust());
     log = initial.log();
     boolean isNewGroup = log.getLastIndex() == log.getCommittedConfiguration().index();
     leaderCommitIndex = isNewGroup ? 0 : Long.MAX_VALUE;
-    var effects = new ReplicaEffects(services, this, slot.journal, slot.groupId);
+
+    var effects = new ReplicaEffects(services, this, slot);
     raft = new RaftGroup(slot.groupId, services.localNodeId, effects, initial);
     if (services.isDraining) {
       raft.disableCampaigns();
@@ -215,7 +216,8 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
         log.getCommittedConfiguration(),
         stateMachine.serializeState(),
         log.getCachedEntries(appliedIndex + 1, Long.MAX_VALUE),
-        0);
+        0,
+        slot.getRecoveryState());
   }
 
   Promise<Boolean> reconfigure(

@@ -5,13 +5,16 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.replication.raft.EntryId;
 import io.kindb.replication.raft.RaftGroup;
 import io.kindb.replication.raft.RaftMessage;
+import io.kindb.replication.raft.StoreTrust;
 import io.kindb.replication.snapshot.GroupRange;
 import io.kindb.replication.snapshot.SnapshotHeader;
 import io.kindb.replication.store.CheckpointStore;
 import io.kindb.replication.store.GroupJournal;
 import io.kindb.replication.store.RecoveredReplica;
+import io.kindb.replication.store.RecoveryState;
 import io.kindb.replication.store.ReplicaImage;
 import io.kindb.replication.store.ReplicaImage.Phase;
+import io.kindb.replication.store.StoreIdentity;
 import io.kindb.runtime.Network;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,7 @@ final class GroupSlot {
   private final LoopServices services;
   private @Nullable GroupReplica replica;
   private @Nullable ReplicaImage inactiveImage;
+  private @Nullable RecoveryState recoveryState;
 
   // What the last checkpoint saved. A sequence of -1 forces the next one to save the slot.
   private long savedSequence = -1;
@@ -50,9 +54,32 @@ final class GroupSlot {
     return replica;
   }
 
+  @Nullable RecoveryState getRecoveryState() {
+    return recoveryState;
+  }
+
+  /** The store's suspicion also covers a replica that is created later: it may have had one. */
+  StoreTrust getTrust() {
+    long suspectBootId = services.node.identity().getSuspectBootId();
+    if (suspectBootId == 0) {
+      return services.fileTrust;
+    }
+    if (recoveryState != null && recoveryState.clearedBootId() == suspectBootId) {
+      return StoreTrust.PROVEN;
+    }
+    return services.fileTrust == StoreTrust.RESTORED ? StoreTrust.RESTORED : StoreTrust.UNPROVEN;
+  }
+
+  void saveRecoveryState(long reservedEpoch, boolean isSuspect, long commitIndex) {
+    long clearedBootId = isSuspect ? 0 : services.node.identity().getSuspectBootId();
+    recoveryState = new RecoveryState(reservedEpoch, clearedBootId);
+    journal.appendRecoveryState(recoveryState, commitIndex);
+  }
+
   /** Resumes from the durable state, and repeats an unfinished installation or erasure. */
   void recover(RecoveredReplica recovered) {
     ReplicaImage image = recovered.getImage();
+    recoveryState = recovered.getRecoveryState();
     if (recovered.isCheckpointed()) {
       savedSequence = image.sequence();
       savedAppliedIndex = image.appliedId().index();
@@ -65,8 +92,15 @@ final class GroupSlot {
     }
   }
 
+  /**
+   * A founder trusts the replicas of its first boot, or no group could start without all voters.
+   */
   void bootstrap(List<Integer> voters, int preferredLeaderNodeId) {
-    ReplicaImage image = ReplicaImage.createInitial(voters);
+    StoreIdentity identity = services.node.identity();
+    if (identity.isFirstBoot() && identity.getSuspectBootId() != 0) {
+      recoveryState = new RecoveryState(/* reservedEpoch= */ 0, identity.getSuspectBootId());
+    }
+    ReplicaImage image = ReplicaImage.createInitial(voters, recoveryState);
     journal.appendImage(image);
     var recovered = new RecoveredReplica(image, false);
     if (preferredLeaderNodeId == services.localNodeId) {
@@ -79,9 +113,9 @@ final class GroupSlot {
   void handleMessage(int sourceNodeId, RaftMessage message) {
     if (replica != null) {
       replica.handleMessage(sourceNodeId, message);
-    } else if (message.needsAbsenceReport() && isRemoved()) {
-      long term = Math.max(message.term(), requireNonNull(inactiveImage).term());
-      services.links.send(sourceNodeId, groupId, new RaftMessage.ReplicaAbsent(term));
+    } else if (isRemoved()) {
+      services.reportAbsence(
+          sourceNodeId, groupId, message, getTerm(), requireNonNull(inactiveImage).appliedId());
     }
   }
 
@@ -110,7 +144,8 @@ final class GroupSlot {
             header.configuration(),
             header.state(),
             List.of(),
-            fileId);
+            fileId,
+            recoveryState);
     deactivate(image, () -> loadSnapshot(image));
   }
 
@@ -125,7 +160,8 @@ final class GroupSlot {
             requireNonNull(replica).getLog().getCommittedConfiguration(),
             null,
             List.of(),
-            0);
+            0,
+            recoveryState);
     deactivate(image, () -> eraseKeys(image));
   }
 

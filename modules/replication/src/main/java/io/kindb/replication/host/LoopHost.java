@@ -3,10 +3,13 @@ package io.kindb.replication.host;
 import io.kindb.replication.GroupStatus;
 import io.kindb.replication.HealthView;
 import io.kindb.replication.InvalidStoreException;
+import io.kindb.replication.RecoveryStatus;
 import io.kindb.replication.ReplicaHost;
 import io.kindb.replication.ReplicaProblems;
 import io.kindb.replication.peer.PeerMonitor;
 import io.kindb.replication.raft.Leader;
+import io.kindb.replication.raft.RaftGroup;
+import io.kindb.replication.raft.StoreTrust;
 import io.kindb.replication.snapshot.SnapshotReceiver;
 import io.kindb.replication.store.CheckpointStore;
 import io.kindb.replication.store.RecoveredReplica;
@@ -18,6 +21,7 @@ import io.kindb.runtime.Unit;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +53,7 @@ public final class LoopHost implements ReplicaHost {
 
   /** Starts the replicas that belong to this loop. Blocks while they replay their logs. */
   public void start(RecoveredStore store) {
-    services.isRestored = store.identity().isRestored();
+
     try {
       store.replicas().forEach(this::recoverIfLocal);
     } catch (InvalidStoreException exception) {
@@ -77,7 +81,7 @@ public final class LoopHost implements ReplicaHost {
     pollWhile(RESTORE_POLL_MILLIS, this::isRestoreIncomplete)
         .onValue(
             _ -> {
-              services.isRestored = false;
+              services.fileTrust = StoreTrust.PROVEN;
               services.walWriter.runWhenDurable(() -> durable.complete(Unit.VALUE));
             });
     return durable;
@@ -149,6 +153,26 @@ public final class LoopHost implements ReplicaHost {
         .map(GroupReplica::getStatus)
         .sorted(Comparator.comparingInt(GroupStatus::groupId))
         .toList();
+  }
+
+  @Override
+  public RecoveryStatus getRecoveryStatus() {
+    int rejoiningCount = 0;
+    var awaitedNodeIds = new TreeMap<Integer, List<Integer>>();
+    for (GroupReplica replica : slots.listReplicas()) {
+      RaftGroup raft = replica.getRaft();
+      rejoiningCount += raft.isRejoining() ? 1 : 0;
+      List<Integer> nodeIds = raft.listAwaitedNodeIds();
+      if (!nodeIds.isEmpty()) {
+        awaitedNodeIds.put(replica.getGroupId(), nodeIds);
+      }
+    }
+    return new RecoveryStatus(rejoiningCount, awaitedNodeIds);
+  }
+
+  @Override
+  public void declareLost(List<Integer> nodeIds) {
+    slots.listReplicas().forEach(replica -> replica.getRaft().declareLost(nodeIds));
   }
 
   @Override

@@ -1,6 +1,9 @@
 package io.kindb.replication.host;
 
 import io.kindb.replication.peer.PeerLinks;
+import io.kindb.replication.raft.EntryId;
+import io.kindb.replication.raft.RaftMessage;
+import io.kindb.replication.raft.StoreTrust;
 import io.kindb.replication.snapshot.SnapshotSender;
 import io.kindb.replication.wal.WalWriter;
 import io.kindb.runtime.EventLoop;
@@ -19,8 +22,8 @@ final class LoopServices {
   final SnapshotSender snapshotSender;
   final SnapshotLoader snapshotLoader;
 
-  /** Whether the store was restored from a copy and some replica may not have caught up. */
-  boolean isRestored;
+  /** What the store's own files show, or PROVEN once every replica has caught up. */
+  StoreTrust fileTrust;
 
   /** Whether the node is shutting down and must not gain leaderships. */
   boolean isDraining;
@@ -32,6 +35,7 @@ final class LoopServices {
     this.node = node;
     this.loop = loop;
     this.links = links;
+    fileTrust = node.identity().getFileTrust();
     localNodeId = node.runtime().getNetwork().getLocalNodeId();
     session = node.storage().getSession(loop);
     walWriter = new WalWriter(node.wal(), node.storage(), loop);
@@ -39,5 +43,15 @@ final class LoopServices {
     entrySender = new EntrySender(node, loop, links);
     snapshotSender = new SnapshotSender(loop, session, node.options());
     snapshotLoader = new SnapshotLoader(loop, node.runtime().getDisk(), session);
+  }
+
+  /** Answers {@code request} for a group without a replica. */
+  void reportAbsence(
+      int nodeId, int groupId, RaftMessage request, long localTerm, EntryId removalId) {
+    RaftMessage response =
+        request.createAbsenceResponse(localTerm, removalId, node.identity().getBootId());
+    if (response != null) {
+      links.send(nodeId, groupId, response);
+    }
   }
 }

@@ -4,6 +4,7 @@ import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.StateMachine;
 import io.kindb.replication.store.DivergenceMarkers;
+import io.kindb.replication.store.StoreIdentity;
 import io.kindb.replication.wal.WriteAheadLog;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.storage.Storage;
@@ -15,6 +16,7 @@ public record NodeServices(
     Storage storage,
     ReplicationOptions options,
     WriteAheadLog wal,
+    StoreIdentity identity,
     DivergenceMarkers divergenceMarkers,
     StateMachine.Factory stateMachineFactory,
     Consumer<InvalidStoreException> invalidStoreListener) {

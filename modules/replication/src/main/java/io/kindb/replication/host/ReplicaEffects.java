@@ -12,14 +12,16 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaEffects implements RaftContext {
   private final LoopServices services;
   private final GroupReplica replica;
+  private final GroupSlot slot;
   private final GroupJournal journal;
   private final int groupId;
 
-  ReplicaEffects(LoopServices services, GroupReplica replica, GroupJournal journal, int groupId) {
+  ReplicaEffects(LoopServices services, GroupReplica replica, GroupSlot slot) {
     this.services = services;
     this.replica = replica;
-    this.journal = journal;
-    this.groupId = groupId;
+    this.slot = slot;
+    journal = slot.journal;
+    groupId = slot.groupId;
   }
 
   @Override
@@ -29,12 +31,13 @@ final class ReplicaEffects implements RaftContext {
 
   @Override
   public void sendWhenDurable(int nodeId, RaftMessage message) {
+    long peerBootId = services.links.getPeerBootId(nodeId);
     services.walWriter.runWhenDurable(
         () -> {
-          if (nodeId != services.localNodeId) {
-            send(nodeId, message);
-          } else if (!replica.isClosed()) {
+          if (nodeId == services.localNodeId && !replica.isClosed()) {
             replica.handleMessage(nodeId, message);
+          } else if (peerBootId == services.links.getPeerBootId(nodeId)) {
+            send(nodeId, message);
           }
         });
   }
@@ -47,6 +50,16 @@ final class ReplicaEffects implements RaftContext {
   @Override
   public void persistVote(long term, int votedForNodeId) {
     journal.appendVote(term, votedForNodeId);
+  }
+
+  @Override
+  public void persistRecoveryState(long reservedEpoch, boolean isSuspect, long commitIndex) {
+    slot.saveRecoveryState(reservedEpoch, isSuspect, commitIndex);
+  }
+
+  @Override
+  public long getBootId() {
+    return services.node.identity().getBootId();
   }
 
   @Override

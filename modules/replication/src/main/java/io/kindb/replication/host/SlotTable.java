@@ -51,8 +51,8 @@ final class SlotTable implements PeerLinks.Listener, SnapshotReceiver.Target {
     GroupSlot slot = slots.get(groupId);
     if (slot != null) {
       slot.handleMessage(sourceNodeId, message);
-    } else if (message.needsAbsenceReport()) {
-      services.links.send(sourceNodeId, groupId, new RaftMessage.ReplicaAbsent(message.term()));
+    } else {
+      services.reportAbsence(sourceNodeId, groupId, message, /* localTerm= */ 0, EntryId.NONE);
     }
   }
 

@@ -2,6 +2,7 @@ package io.kindb.replication.node;
 
 import io.kindb.replication.CommittedState;
 import io.kindb.replication.InvalidStoreException;
+import io.kindb.replication.RecoveryStatus;
 import io.kindb.replication.Replica;
 import io.kindb.replication.ReplicaHost;
 import io.kindb.replication.ReplicationOptions;
@@ -30,9 +31,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The replicas of one node, on all its event loops. Thread-safe. */
 public final class ReplicationNode implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationNode.class);
+
   private final NodeServices services;
   private final StoreIdentity identity;
   private final PeerMonitor monitor;
@@ -54,6 +59,7 @@ public final class ReplicationNode implements AutoCloseable {
             storage,
             options,
             store.wal(),
+            store.identity(),
             new DivergenceMarkers(runtime.getDisk()),
             factory,
             this::invalidate);
@@ -161,6 +167,25 @@ public final class ReplicationNode implements AutoCloseable {
   /** While the node warms up, it is a follower that others avoid. Called on loop 0. */
   public void setWarmingUp(boolean isWarmingUp) {
     monitor.setWarmingUp(isWarmingUp);
+  }
+
+  /** Called on loop 0. */
+  public Promise<RecoveryStatus> collectRecoveryStatus() {
+    return LoopCalls.callAll(
+            services.runtime(), index -> Promise.of(hosts.get(index).getRecoveryStatus()))
+        .map(RecoveryStatus::mergeAll);
+  }
+
+  /** Calls {@link ReplicaHost#declareLost} on every loop. Called on loop 0. */
+  public Promise<?> declareLost(List<Integer> nodeIds) {
+    LOGGER.warn(
+        "the operator lets the groups without a leader recover without nodeIds={}", nodeIds);
+    return LoopCalls.callAll(
+        services.runtime(),
+        index -> {
+          hosts.get(index).declareLost(nodeIds);
+          return Promise.done();
+        });
   }
 
   public ReplicaHost getHost(EventLoop loop) {

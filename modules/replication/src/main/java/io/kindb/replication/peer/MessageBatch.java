@@ -71,7 +71,8 @@ public final class MessageBatch implements Deferrable {
             entries,
             append.commitIndex(),
             append.replicatedIndex(),
-            append.isDeferrable()));
+            append.isDeferrable(),
+            append.reservedEpoch()));
     return last.payload();
   }
 

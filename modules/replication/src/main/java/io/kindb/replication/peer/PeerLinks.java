@@ -84,6 +84,12 @@ public final class PeerLinks {
     return liveLinks.containsKey(nodeId);
   }
 
+  /** Returns the boot id of the peer's process, or 0 if the link is not up. */
+  public long getPeerBootId(int nodeId) {
+    PeerLink link = liveLinks.get(nodeId);
+    return link == null ? 0 : link.boot.bootId;
+  }
+
   /** A link that is still being established is neither up nor failed. */
   public boolean hasFailed(int nodeId) {
     return failedNodeIds.contains(nodeId);

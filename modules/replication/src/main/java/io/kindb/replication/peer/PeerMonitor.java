@@ -42,6 +42,7 @@ public final class PeerMonitor {
   private final int timeoutTicks;
   private final WriteAheadLog wal;
   private final StoreIdentity identity;
+  private final boolean areMarksIgnored;
   private final PeerMarkFile markFile;
   private final Consumer<InvalidStoreException> invalidStoreListener;
   private final LoopWatchdog watchdog;
@@ -69,6 +70,7 @@ public final class PeerMonitor {
     wal = store.wal();
     healthMonitor = new HealthMonitor(runtime, wal, intervalMillis);
     identity = store.identity();
+    areMarksIgnored = runtime.arePeerMarksIgnored();
     this.invalidStoreListener = invalidStoreListener;
     markFile = new PeerMarkFile(runtime.getDisk());
     markFile.getSavedMarks().forEach((nodeId, mark) -> peers.put(nodeId, new PeerState(mark)));
@@ -152,7 +154,7 @@ public final class PeerMonitor {
 
   private boolean verifyHeartbeat(int nodeId, Heartbeat heartbeat) {
     StoreMark mark = heartbeat.recordedMark();
-    if (identity.hasHistory(mark.bootId(), mark.walPosition())) {
+    if (areMarksIgnored || identity.hasHistory(mark.bootId(), mark.walPosition())) {
       return true;
     }
     stop();

@@ -2,6 +2,7 @@ package io.kindb.replication.raft;
 
 import io.kindb.replication.raft.RaftMessage.Append;
 import io.kindb.replication.raft.RaftMessage.AppendAccepted;
+import io.kindb.replication.raft.RaftMessage.AppendStored;
 import io.kindb.replication.raft.RaftMessage.Diverged;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,8 @@ final class DivergenceGuard {
       case Append append when message.term() >= state.getTerm() -> findConflictingEntry(append);
       case AppendAccepted accepted when leadsTerm && accepted.matchIndex() > log.getLastIndex() ->
           "has acknowledged index=" + accepted.matchIndex();
+      case AppendStored stored when leadsTerm && stored.matchIndex() > log.getLastIndex() ->
+          "has stored index=" + stored.matchIndex();
       case Diverged _ when log.listMembers().contains(sourceNodeId) -> "has reported that";
       default -> null;
     };

@@ -1,6 +1,5 @@
 package io.kindb.replication.raft;
 
-import io.kindb.replication.Replica;
 import io.kindb.replication.raft.RaftMessage.LeaderQuery;
 import io.kindb.replication.raft.RaftMessage.VoteGranted;
 import io.kindb.replication.raft.RaftMessage.VoteRequest;
@@ -38,7 +37,6 @@ final class Election {
   private Phase phase = Phase.WAITING;
   private int remainingTicks;
   private int attemptCount;
-  private boolean isCampaignEnabled = true;
 
   /** The last term in which this replica requested votes, or zero once it knows a leader. */
   private long candidateTerm;
@@ -53,10 +51,6 @@ final class Election {
 
   boolean isCampaigning() {
     return phase != Phase.WAITING;
-  }
-
-  void disableCampaigns() {
-    isCampaignEnabled = false;
   }
 
   /** Ends the campaign because a leader is known. */
@@ -103,7 +97,7 @@ final class Election {
     postpone(MIN_TIMEOUT_TICKS);
     phase = Phase.VOTE;
     voteNodeIds.clear();
-    castVote(selectNextTerm(), state.localNodeId);
+    castVote(Terms.drawNextTerm(state.getTerm(), state.context.getRandom()), state.localNodeId);
     candidateTerm = state.getTerm();
     RaftMessage request = createRequest();
     for (int nodeId : getVoters()) {
@@ -170,26 +164,13 @@ final class Election {
     return candidateTerm == state.getTerm() && recordGrant(voteNodeIds, voterNodeId);
   }
 
-  /**
-   * The random bits keep a store that has lost a vote from voting in that term again, so {@link
-   * DivergenceGuard} can distinguish the two histories.
-   */
-  private long selectNextTerm() {
-    if (state.getTerm() < Replica.FIRST_ELECTED_TERM) {
-      return state.getTerm() + 1;
-    }
-    long electionNumber = (state.getTerm() >>> Replica.RANDOM_TERM_BITS) + 1;
-    return electionNumber << Replica.RANDOM_TERM_BITS
-        | state.context.getRandom().nextInt(1 << Replica.RANDOM_TERM_BITS);
-  }
-
   private void castVote(long term, int candidateNodeId) {
     state.saveVote(term, candidateNodeId);
     unsyncedVoteTerm = term;
     state.context.sendWhenDurable(state.localNodeId, new VoteGranted(term, false));
   }
 
-  private boolean isVoteUnsynced() {
+  boolean isVoteUnsynced() {
     return unsyncedVoteTerm == state.getTerm();
   }
 
@@ -205,7 +186,8 @@ final class Election {
    * log. It must campaign for the group to make progress, but its own vote does not count.
    */
   private boolean canLead() {
-    return isCampaignEnabled
+    return state.isCampaignEnabled
+        && !state.isSuspect
         && !state.isDiverged
         && restoreGuard.isSatisfiedBy(state.log.getLastEntryId())
         && (getVoters().contains(state.localNodeId)

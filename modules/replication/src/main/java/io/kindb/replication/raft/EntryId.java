@@ -5,6 +5,9 @@ import io.kindb.runtime.ByteWriter;
 
 /** Identifies a log entry. Of two logs, the one with the greater last id is more up to date. */
 public record EntryId(long term, long index) implements Comparable<EntryId> {
+  /** Precedes every entry. */
+  public static final EntryId NONE = new EntryId(0, 0);
+
   public void write(ByteWriter writer) {
     writer.writeVarLong(term);
     writer.writeVarLong(index);

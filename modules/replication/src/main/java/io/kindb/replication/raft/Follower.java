@@ -4,6 +4,7 @@ import io.kindb.replication.Configuration;
 import io.kindb.replication.raft.RaftMessage.Append;
 import io.kindb.replication.raft.RaftMessage.AppendAccepted;
 import io.kindb.replication.raft.RaftMessage.AppendRejected;
+import io.kindb.replication.raft.RaftMessage.AppendStored;
 import io.kindb.replication.raft.RaftMessage.LeaderQuery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Accepts the log of one leader in one term. Learners use it too. */
 final class Follower {
   private static final int COMMIT_QUERY_TICKS = 6;
+  private static final long NO_REJOIN = Long.MAX_VALUE;
 
   private final RaftState state;
   private final RaftLog log;
@@ -18,6 +20,9 @@ final class Follower {
 
   /** The log is known to agree with the leader's up to here. */
   private long matchIndex;
+
+  /** The first uncommitted {@link Rejoin} of this boot that the leader has sent. */
+  private long rejoinIndex = NO_REJOIN;
 
   private int stalledTicks;
   private @Nullable Configuration checkedConfiguration;
@@ -37,6 +42,7 @@ final class Follower {
     if (state.context.isDiskBacklogged()) {
       return;
     }
+    state.reserveEpoch(append.reservedEpoch());
     if (!log.matchesEntry(append.previousTerm(), append.previousIndex())) {
       rejectAppend(append);
       return;
@@ -49,20 +55,30 @@ final class Follower {
       if (!log.matchesEntry(entry.term(), index)) {
         state.saveEntry(index, entry);
       }
+      if (state.isSuspect) {
+        checkRejoin(index, entry);
+      }
     }
     // Only this leader creates entries of its term, so it has them unless the logs have diverged.
     boolean isCommitOfLeader = log.getTerm(log.getCommitIndex()) == state.getTerm();
     matchIndex = Math.max(matchIndex, Math.max(index, isCommitOfLeader ? log.getCommitIndex() : 0));
     advanceCommitIndex(append.commitIndex(), append.replicatedIndex());
     state.context.sendWhenDurable(
-        leaderNodeId, new AppendAccepted(state.getTerm(), matchIndex, append.isDeferrable()));
+        leaderNodeId,
+        state.isSuspect
+            ? new AppendStored(
+                state.getTerm(), matchIndex, state.context.getBootId(), rejoinIndex != NO_REJOIN)
+            : new AppendAccepted(state.getTerm(), matchIndex, append.isDeferrable()));
   }
 
   void advanceCommitIndex(long leaderCommitIndex, long replicatedIndex) {
     long commitIndex = Math.min(leaderCommitIndex, matchIndex);
     if (commitIndex > log.getCommitIndex()) {
-      log.advanceCommitIndex(commitIndex);
+      state.advanceCommitIndex(commitIndex);
       stalledTicks = 0;
+    }
+    if (state.isSuspect && commitIndex >= rejoinIndex) {
+      state.endSuspicion();
     }
     log.advanceReplicatedIndex(replicatedIndex);
   }
@@ -81,6 +97,15 @@ final class Follower {
   void tick() {
     if (needsTick() && ++stalledTicks % COMMIT_QUERY_TICKS == 0) {
       state.context.send(leaderNodeId, new LeaderQuery(state.getTerm()));
+    }
+  }
+
+  private void checkRejoin(long index, LogEntry entry) {
+    Rejoin rejoin = Rejoin.findForBoot(entry, state.localNodeId, state.context.getBootId());
+    if (rejoin != null && rejoin.isRecovery()) {
+      state.endSuspicion();
+    } else if (rejoin != null) {
+      rejoinIndex = Math.min(rejoinIndex, index);
     }
   }
 

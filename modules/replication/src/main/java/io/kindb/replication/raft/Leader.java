@@ -2,11 +2,14 @@ package io.kindb.replication.raft;
 
 import io.kindb.replication.Configuration;
 import io.kindb.replication.raft.RaftMessage.AppendAccepted;
+import io.kindb.replication.raft.RaftMessage.AppendStored;
 import io.kindb.replication.raft.RaftMessage.TimeoutNow;
 import io.kindb.runtime.Network;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +40,20 @@ public final class Leader {
   private @Nullable MemberProgress transferTarget;
   private int transferTicks;
 
-  Leader(RaftState state) {
+  /** {@code recovery} is the first entry of the winner of a {@link RecoveryElection}. */
+  Leader(RaftState state, @Nullable Rejoin recovery) {
     this.state = state;
     log = state.log;
     members = new Members(state);
     confirmer = new LeadershipConfirmer(state, members);
-    termStartIndex = appendEntry(LogEntry.Kind.NO_OP, new byte[0]);
+    termStartIndex =
+        appendEntry(LogEntry.Kind.NO_OP, recovery == null ? new byte[0] : recovery.encode());
     servingIndex = termStartIndex;
+    for (MemberProgress peer : members.getPeers()) {
+      if (recovery != null && recovery.bootIdsByNodeId().containsKey(peer.nodeId)) {
+        peer.rejoinIndex = termStartIndex;
+      }
+    }
   }
 
   /** Returns whether all earlier proposals are committed and no transfer is running. */
@@ -181,13 +191,34 @@ public final class Leader {
       peer.handleAccepted(matchIndex);
       peer.sendEntries();
     } else if (nodeId == state.localNodeId) {
-      members.local.matchIndex = matchIndex;
+      members.local.acknowledgedIndex = matchIndex;
     }
     advanceCommitIndex();
     advanceReplicatedIndex();
     if (peer != null && peer.equals(transferTarget)) {
       continueTransfer();
     }
+  }
+
+  /**
+   * Appends a {@link Rejoin} for a suspect that has none. It also needs a new one if it has passed
+   * the last without finding its boot there, after a restart or a snapshot.
+   */
+  void handleStored(MemberProgress peer, AppendStored stored) {
+    peer.handleStored(stored.matchIndex());
+    boolean needsRejoin =
+        !peer.isSuspect() || (!stored.hasRejoin() && stored.matchIndex() >= peer.rejoinIndex);
+    if (needsRejoin && stored.matchIndex() > peer.acknowledgedIndex && transferTarget == null) {
+      var bootIds = new TreeMap<>(Map.of(peer.nodeId, stored.bootId()));
+      peer.rejoinIndex =
+          appendEntry(LogEntry.Kind.NO_OP, new Rejoin(/* isRecovery= */ false, bootIds).encode());
+      flush();
+    }
+    peer.sendEntries();
+  }
+
+  boolean hasAvailableQuorum() {
+    return members.hasAvailableQuorum(log.getLatestConfiguration());
   }
 
   @Nullable MemberProgress findPeer(int nodeId) {
@@ -231,14 +262,14 @@ public final class Leader {
   }
 
   private void advanceCommitIndex() {
-    long index = members.computeQuorumValue(member -> member.matchIndex);
-    if (index > members.local.matchIndex && state.context.isDiskBacklogged()) {
+    long index = members.computeQuorumValue(member -> member.acknowledgedIndex);
+    if (index > members.local.acknowledgedIndex && state.context.isDiskBacklogged()) {
       // Slows the clients down, which bounds the memory that waits for the local disk.
-      index = members.local.matchIndex;
+      index = members.local.acknowledgedIndex;
     }
     if (index >= termStartIndex && index > log.getCommitIndex()) {
       long configurationIndex = log.getCommittedConfiguration().index();
-      log.advanceCommitIndex(index);
+      state.advanceCommitIndex(index);
       if (log.getCommittedConfiguration().index() != configurationIndex) {
         members.updateFromLog();
         members.probeLearners();

@@ -94,7 +94,8 @@ public final class LeadershipConfirmer {
     int requiredPeerCount = members.getRequiredPeerCount();
     for (int i = 0; i < requiredPeerCount; i++) {
       MemberProgress peer =
-          members.findCheapestPeer(member -> member.isVoter && member.requestedRound < sentRound);
+          members.findCheapestPeer(
+              member -> member.isVoter && !member.isSuspect() && member.requestedRound < sentRound);
       if (peer != null) {
         sendRequest(peer);
       }

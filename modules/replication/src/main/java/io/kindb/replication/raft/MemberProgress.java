@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Transitions: PIPELINING to PROBING on a rejection; PROBING to PIPELINING when a probe is
  * accepted; either to CATCHING_UP when the cache cannot serve the member, and back when that ends.
- * The leader's own instance only holds {@link #matchIndex}.
+ * The leader's own instance only holds {@link #acknowledgedIndex}.
  */
 final class MemberProgress {
   private enum Mode {
@@ -30,6 +30,13 @@ final class MemberProgress {
   final int nodeId;
   boolean isVoter;
   long matchIndex;
+
+  /** The part of {@link #matchIndex} that counts towards a majority. A suspect's does not. */
+  long acknowledgedIndex;
+
+  /** The {@link Rejoin} that the member needs before it acknowledges, or zero. */
+  long rejoinIndex;
+
   long requestedRound;
   long confirmedRound;
 
@@ -79,10 +86,15 @@ final class MemberProgress {
    */
   boolean isCaughtUp(long maxLag) {
     return mode != Mode.PROBING
+        && !isSuspect()
         && unansweredProbeCount <= 1
         && matchIndex >= log.getCommittedConfiguration().index()
         && matchIndex + maxLag >= log.getCommitIndex()
         && isReachable();
+  }
+
+  boolean isSuspect() {
+    return rejoinIndex != 0;
   }
 
   /** Sends new entries, as far as the window allows. */
@@ -139,7 +151,7 @@ final class MemberProgress {
 
   /** Returns whether new entries would be sent at once, and count towards a majority. */
   boolean canCommitEntries() {
-    return isVoter && mode == Mode.PIPELINING && isReachable();
+    return isVoter && !isSuspect() && mode == Mode.PIPELINING && isReachable();
   }
 
   /** Returns whether the member is a voter that has accepted an append of this leader. */
@@ -157,6 +169,12 @@ final class MemberProgress {
   }
 
   void handleAccepted(long index) {
+    acknowledgedIndex = Math.max(acknowledgedIndex, index);
+    rejoinIndex = 0;
+    handleStored(index);
+  }
+
+  void handleStored(long index) {
     unansweredProbeCount = 0;
     if (index > matchIndex) {
       matchIndex = index;
@@ -200,13 +218,14 @@ final class MemberProgress {
   /** Assumes nothing about the member's log any more, and cancels a catch-up. */
   void forgetLog() {
     matchIndex = 0;
+    acknowledgedIndex = 0;
     restoreRound = 0;
     resetToProbing();
   }
 
   boolean needsTick() {
     return switch (mode) {
-      case PIPELINING -> (matchIndex < log.getLastIndex() || isNoticeDue()) && isReachable();
+      case PIPELINING -> (acknowledgedIndex < log.getLastIndex() || isNoticeDue()) && isReachable();
       case PROBING -> isReachable();
       case CATCHING_UP -> false;
     };
@@ -290,6 +309,7 @@ final class MemberProgress {
         entries,
         sentCommitIndex,
         sentReplicatedIndex,
-        isDeferrable);
+        isDeferrable,
+        state.getPendingEpoch());
   }
 }

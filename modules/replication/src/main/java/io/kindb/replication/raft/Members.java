@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 final class Members {
   final MemberProgress local;
   private final RaftState state;
+  private final long termStartIndex;
   private MemberProgress[] peers = {};
   private Configuration configuration;
 
   Members(RaftState state) {
     this.state = state;
+    termStartIndex = state.log.getLastIndex() + 1;
     local = new MemberProgress(state, state.localNodeId, 0);
     configuration = state.log.getLatestConfiguration();
     updateFromLog();
@@ -43,6 +45,16 @@ final class Members {
   /** Returns how many peers make a majority of the voters together with the leader. */
   int getRequiredPeerCount() {
     return configuration.voters().size() / 2 + (local.isVoter ? 0 : 1);
+  }
+
+  /**
+   * Returns whether a majority of {@code voters} can acknowledge entries. A suspect cannot while it
+   * waits for the commit of its {@link Rejoin}, which a first entry of a term does not need.
+   */
+  boolean hasAvailableQuorum(Configuration voters) {
+    long effectiveIndex = Math.max(state.log.getCommitIndex(), termStartIndex);
+    return voters.hasQuorum(
+        nodeId -> state.isReachable(nodeId) && getMember(nodeId).rejoinIndex <= effectiveIndex);
   }
 
   /** Follows a change of either configuration, and notifies the members that it removed. */
@@ -120,11 +132,12 @@ final class Members {
     if (candidate <= best) {
       return best;
     }
-    IntPredicate hasReached =
-        nodeId ->
-            value.applyAsLong(nodeId == local.nodeId ? local : requireNonNull(findPeer(nodeId)))
-                >= candidate;
+    IntPredicate hasReached = nodeId -> value.applyAsLong(getMember(nodeId)) >= candidate;
     return configuration.hasQuorum(hasReached) ? candidate : best;
+  }
+
+  private MemberProgress getMember(int nodeId) {
+    return nodeId == local.nodeId ? local : requireNonNull(findPeer(nodeId));
   }
 
   private MemberProgress findOrCreatePeer(int nodeId) {

@@ -48,7 +48,7 @@ final class MembershipPlanner {
       }
       Configuration promotion = createPromotion(nodeId);
       if (requireNonNull(members.findPeer(nodeId)).isCaughtUp(MAX_PROMOTION_LAG)
-          && state.isQuorumReachable(promotion)) {
+          && members.hasAvailableQuorum(promotion)) {
         return promotion;
       }
     }
@@ -64,11 +64,12 @@ final class MembershipPlanner {
 
   /**
    * Returns whether {@code nodeId} is the leader, or has accepted an append since its link came up.
-   * A replica that its {@link RestoreGuard} suspends is reachable, but needs a quorum without it.
+   * A suspect or suspended replica is reachable, but needs a quorum without it.
    */
   private boolean hasAcceptedAppend(int nodeId) {
     return nodeId == state.localNodeId
-        || (state.isReachable(nodeId) && requireNonNull(members.findPeer(nodeId)).matchIndex > 0);
+        || (state.isReachable(nodeId)
+            && requireNonNull(members.findPeer(nodeId)).acknowledgedIndex > 0);
   }
 
   /**
@@ -101,14 +102,14 @@ final class MembershipPlanner {
       return null;
     }
     Configuration union = createConfiguration(current.voters(), listNonVoters());
-    return state.isQuorumReachable(union) ? union : null;
+    return members.hasAvailableQuorum(union) ? union : null;
   }
 
   private @Nullable Configuration planVoterRemoval(List<Integer> candidateIds) {
     return listRemovableVoters(candidateIds).stream()
         .filter(nodeId -> nodeId != state.localNodeId)
         .map(nodeId -> createConfiguration(removeNode(current.voters(), nodeId), listNonVoters()))
-        .filter(state::isQuorumReachable)
+        .filter(members::hasAvailableQuorum)
         .findFirst()
         .orElse(null);
   }

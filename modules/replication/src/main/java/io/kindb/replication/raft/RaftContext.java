@@ -8,13 +8,22 @@ public interface RaftContext {
   /** Sends at the end of the turn. The message is dropped if the peer is unreachable. */
   void send(int nodeId, RaftMessage message);
 
-  /** Sends once everything persisted so far is durable. {@code nodeId} may be the local node. */
+  /**
+   * Sends once everything persisted so far is durable, unless the peer has restarted by then.
+   * {@code nodeId} may be the local node.
+   */
   void sendWhenDurable(int nodeId, RaftMessage message);
 
   /** Persists an entry that replaces those from {@code index} on, and returns its WAL position. */
   long persistEntry(long index, LogEntry entry, long commitIndex);
 
   void persistVote(long term, int votedForNodeId);
+
+  /** Persists the state that a {@link RecoveryElection} needs after a restart. */
+  void persistRecoveryState(long reservedEpoch, boolean isSuspect, long commitIndex);
+
+  /** Returns the id of this process, which no other boot of the store has. */
+  long getBootId();
 
   /** Starts to record durably that this replica has detected a divergence. */
   void persistDivergence();

@@ -5,6 +5,7 @@ import io.kindb.replication.GroupStatus;
 import io.kindb.replication.raft.RaftMessage.Append;
 import io.kindb.replication.raft.RaftMessage.AppendAccepted;
 import io.kindb.replication.raft.RaftMessage.AppendRejected;
+import io.kindb.replication.raft.RaftMessage.AppendStored;
 import io.kindb.replication.raft.RaftMessage.CommitNotice;
 import io.kindb.replication.raft.RaftMessage.ConfirmRequest;
 import io.kindb.replication.raft.RaftMessage.ConfirmResponse;
@@ -13,6 +14,8 @@ import io.kindb.replication.raft.RaftMessage.LeaderQuery;
 import io.kindb.replication.raft.RaftMessage.LogQuery;
 import io.kindb.replication.raft.RaftMessage.LogReport;
 import io.kindb.replication.raft.RaftMessage.MembershipQuery;
+import io.kindb.replication.raft.RaftMessage.RecoveryGranted;
+import io.kindb.replication.raft.RaftMessage.RecoveryRequest;
 import io.kindb.replication.raft.RaftMessage.RemovalNotice;
 import io.kindb.replication.raft.RaftMessage.ReplicaAbsent;
 import io.kindb.replication.raft.RaftMessage.StaleTerm;
@@ -21,15 +24,17 @@ import io.kindb.replication.raft.RaftMessage.VoteGranted;
 import io.kindb.replication.raft.RaftMessage.VoteRequest;
 import io.kindb.runtime.Network;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's Raft protocol: the entry point for events, and the transitions between roles.
  *
  * <p>The replica has a {@link Leader}, or a {@link Follower} of a reachable leader, or neither, in
- * which case its {@link Election} runs. It leaves a leader when it sees a higher term, when the
- * leader's node becomes unreachable, or when that node itself asks for a leader or has no replica.
- * A leader steps down when it sees a higher term or cannot reach a majority.
+ * which case its {@link Election} and {@link RecoveryElection} run. It leaves a leader when it sees
+ * a higher term, when the leader's node becomes unreachable, or when that node itself asks for a
+ * leader or has no replica. A leader steps down when it sees a higher term or cannot reach a
+ * majority that is not suspect.
  */
 public final class RaftGroup {
   private final RaftState state;
@@ -37,21 +42,23 @@ public final class RaftGroup {
   private final RestoreGuard restoreGuard;
   private final DivergenceGuard divergenceGuard;
   private final Election election;
+  private final RecoveryElection recovery;
   private @Nullable Leader leader;
   private @Nullable Follower follower;
   private @Nullable EntryId removalId;
   private @Nullable Configuration checkedConfiguration;
 
-  /** The durable state of a replica, and whether its store was restored from a copy. */
-  public record InitialState(RaftLog log, long term, int votedForNodeId, boolean isRestored) {}
+  /** The durable state of a replica, and whether that is known to be current. */
+  public record InitialState(
+      RaftLog log, long term, int votedForNodeId, long reservedEpoch, StoreTrust trust) {}
 
   public RaftGroup(int groupId, int localNodeId, RaftContext context, InitialState initial) {
     log = initial.log();
-    state =
-        new RaftState(groupId, localNodeId, context, log, initial.term(), initial.votedForNodeId());
-    restoreGuard = new RestoreGuard(state, initial.isRestored());
+    state = new RaftState(groupId, localNodeId, context, initial);
+    restoreGuard = new RestoreGuard(state, initial.trust());
     divergenceGuard = new DivergenceGuard(state);
     election = new Election(state, restoreGuard);
+    recovery = new RecoveryElection(state, initial.trust() == StoreTrust.RESTORED);
   }
 
   /** Campaigns at once. */
@@ -71,16 +78,16 @@ public final class RaftGroup {
   }
 
   public void disableCampaigns() {
-    election.disableCampaigns();
+    state.isCampaignEnabled = false;
   }
 
   public long getTerm() {
     return state.getTerm();
   }
 
-  /** Returns the current term if the replica follows its leader, and 0 otherwise. */
+  /** Returns the current term if the replica follows its leader and may confirm it, or else 0. */
   public long getFollowedTerm() {
-    return follower == null ? 0 : state.getTerm();
+    return follower == null || state.isSuspect ? 0 : state.getTerm();
   }
 
   public int getVotedForNodeId() {
@@ -114,9 +121,26 @@ public final class RaftGroup {
     return state.isDiverged;
   }
 
+  /** Returns whether the replica is a suspect voter that a leader is about to readmit. */
+  public boolean isRejoining() {
+    return state.isSuspect && follower != null && getRole() == GroupStatus.Role.FOLLOWER;
+  }
+
+  /** Returns the nodes for which a recovery waits, unless {@link #declareLost} names them. */
+  public List<Integer> listAwaitedNodeIds() {
+    return isLeaderless() && !state.isDiverged ? recovery.listAwaitedNodeIds() : List.of();
+  }
+
+  /** Lets the current recovery, if there is one, finish without the stores of {@code nodeIds}. */
+  public void declareLost(Collection<Integer> nodeIds) {
+    if (isLeaderless()) {
+      recovery.declareLost(nodeIds);
+    }
+  }
+
   /** Returns whether the log may lack entries that were lost when the store was restored. */
   public boolean isRestoreIncomplete() {
-    return !restoreGuard.isSatisfiedBy(log.getLastEntryId());
+    return state.isSuspect || !restoreGuard.isSatisfiedBy(log.getLastEntryId());
   }
 
   /** Returns a committed entry as of which this replica is proven not to be a member, if any. */
@@ -142,6 +166,7 @@ public final class RaftGroup {
   }
 
   public void tick() {
+    restoreGuard.applyRestartRule();
     if (leader != null) {
       leader.tick();
       if (!leader.isServing() || log.hasUncommittedConfiguration()) {
@@ -153,6 +178,9 @@ public final class RaftGroup {
       restoreGuard.tick();
     } else {
       election.tick();
+      if (!election.isVoteUnsynced()) {
+        recovery.tick();
+      }
     }
   }
 
@@ -164,6 +192,7 @@ public final class RaftGroup {
       peer.sendProbe();
     }
     election.repeatPreVote(nodeId);
+    recovery.resetBackoff();
   }
 
   public void handlePeerDown(int nodeId) {
@@ -182,6 +211,7 @@ public final class RaftGroup {
       abandonLeader();
       return;
     }
+    restoreGuard.applyRestartRule();
     if (message.term() > state.getTerm()) {
       state.saveVote(message.term(), Network.NO_NODE);
       abandonLeader();
@@ -208,14 +238,17 @@ public final class RaftGroup {
       }
       case CommitNotice notice ->
           followLeader(source).advanceCommitIndex(notice.commitIndex(), notice.replicatedIndex());
+      case ConfirmRequest _ when state.isSuspect -> {}
       case ConfirmRequest request ->
           state.context.send(source, new ConfirmResponse(request.term(), request.round()));
       case ReplicaAbsent _ when isFollowing(source) -> abandonLeader();
-      case ConfirmResponse _, AppendRejected _, ReplicaAbsent _ -> handleResponse(source, message);
+      case ConfirmResponse _, AppendStored _, AppendRejected _, ReplicaAbsent _ ->
+          handleResponse(source, message);
+      case VoteRequest _ when state.isSuspect -> handleLeaderlessPeer(source);
       case VoteRequest request -> handleVoteRequest(source, request);
       case VoteGranted granted -> {
         if (election.handleGrant(source, granted.isPreVote())) {
-          becomeLeader();
+          becomeLeader(/* recoveryEntry= */ null);
         }
       }
       case TimeoutNow _ -> {
@@ -227,7 +260,14 @@ public final class RaftGroup {
         handleLeaderlessPeer(source);
         election.repeatPreVote(source);
       }
-      case MembershipQuery _, RemovalNotice _, LogQuery _, LogReport _, StaleTerm _, Diverged _ ->
+      case MembershipQuery _,
+          RemovalNotice _,
+          LogQuery _,
+          LogReport _,
+          StaleTerm _,
+          Diverged _,
+          RecoveryRequest _,
+          RecoveryGranted _ ->
           handleInAnyTerm(source, message);
     }
   }
@@ -239,6 +279,9 @@ public final class RaftGroup {
     }
     if (response instanceof ConfirmResponse confirmation) {
       leader.getConfirmer().handleResponse(peer, confirmation.round());
+    } else if (response instanceof AppendStored stored) {
+      leader.handleStored(peer, stored);
+      checkQuorum();
     } else if (response instanceof AppendRejected rejected) {
       peer.handleRejected(rejected.previousIndex(), rejected.hint());
     } else {
@@ -253,6 +296,18 @@ public final class RaftGroup {
       case RemovalNotice notice -> handleRemovalNotice(notice.committedId());
       case LogQuery _ -> reportLog(source);
       case LogReport report -> restoreGuard.handleReport(source, report);
+      case RecoveryRequest request -> {
+        if (confirmNoLeader(source)) {
+          recovery.handleRequest(source, request);
+        }
+      }
+      case RecoveryGranted grant when isLeaderless() -> {
+        Rejoin firstEntry = recovery.handleGrant(source, grant);
+        if (firstEntry != null) {
+          becomeLeader(firstEntry);
+          state.endSuspicion();
+        }
+      }
       case Append _, ConfirmRequest _, TimeoutNow _, VoteRequest _, LeaderQuery _ -> {
         if (message.term() < state.getTerm()) {
           state.context.send(source, new StaleTerm(state.getTerm()));
@@ -262,6 +317,8 @@ public final class RaftGroup {
         }
       }
       case AppendAccepted _,
+          AppendStored _,
+          RecoveryGranted _,
           AppendRejected _,
           CommitNotice _,
           ConfirmResponse _,
@@ -282,15 +339,19 @@ public final class RaftGroup {
   private void handleVoteRequest(int source, VoteRequest request) {
     if (!request.isPreVote()) {
       election.handleVoteRequest(source, request.lastEntryId());
-      return;
+    } else if (confirmNoLeader(source)) {
+      election.handlePreVoteRequest(source, request.lastEntryId());
     }
-    handleLeaderlessPeer(source);
+  }
+
+  /** Returns whether this replica knows no leader, now that {@code candidateNodeId} knows none. */
+  private boolean confirmNoLeader(int candidateNodeId) {
+    handleLeaderlessPeer(candidateNodeId);
     if (follower != null) {
       // The leader's replica may have been removed while its node stayed up.
       state.context.send(follower.getLeaderNodeId(), new LeaderQuery(state.getTerm()));
-    } else if (leader == null) {
-      election.handlePreVoteRequest(source, request.lastEntryId());
     }
+    return isLeaderless();
   }
 
   private void handleLeaderlessPeer(int nodeId) {
@@ -327,19 +388,21 @@ public final class RaftGroup {
   private Follower followLeader(int nodeId) {
     if (follower == null) {
       election.finish();
+      recovery.finish();
       follower = new Follower(state, nodeId);
     }
     return follower;
   }
 
-  private void becomeLeader() {
+  private void becomeLeader(@Nullable Rejoin recoveryEntry) {
     election.finish();
-    leader = new Leader(state);
+    recovery.finish();
+    leader = new Leader(state, recoveryEntry);
     leader.flush();
   }
 
   private void checkQuorum() {
-    if (!state.isQuorumReachable(log.getLatestConfiguration())) {
+    if (leader != null && !leader.hasAvailableQuorum()) {
       abandonLeader();
     }
   }
@@ -351,6 +414,10 @@ public final class RaftGroup {
     leader = null;
     follower = null;
     election.postpone(0);
+  }
+
+  private boolean isLeaderless() {
+    return leader == null && follower == null;
   }
 
   private boolean isFollowing(int nodeId) {

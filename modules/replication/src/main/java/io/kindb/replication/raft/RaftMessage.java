@@ -1,7 +1,9 @@
 package io.kindb.replication.raft;
 
 import io.kindb.runtime.Deferrable;
+import io.kindb.runtime.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message between two replicas of one group. */
 public sealed interface RaftMessage extends Deferrable {
@@ -13,12 +15,23 @@ public sealed interface RaftMessage extends Deferrable {
     return false;
   }
 
-  /** Returns whether a node without a replica answers this with {@link ReplicaAbsent}. */
-  default boolean needsAbsenceReport() {
-    return this instanceof Append
-        || this instanceof ConfirmRequest
-        || this instanceof TimeoutNow
-        || this instanceof LeaderQuery;
+  /**
+   * Returns the response of a node without a replica, or null. A voter lacks its replica only after
+   * its removal or a rollback, so it is no intact holder, and its grant needs no durable state.
+   *
+   * @param localTerm the last term of a removed replica, or 0
+   * @param removalId the committed entry that proved the removal, or {@link EntryId#NONE}
+   */
+  default @Nullable RaftMessage createAbsenceResponse(
+      long localTerm, EntryId removalId, long bootId) {
+    long term = Math.max(term(), localTerm);
+    return switch (this) {
+      case Append _, ConfirmRequest _, TimeoutNow _, LeaderQuery _ -> new ReplicaAbsent(term);
+      case RecoveryRequest request when request.lastEntryId().compareTo(removalId) >= 0 ->
+          new RecoveryGranted(
+              term, request.round(), request.epoch(), bootId, /* isSuspect= */ true);
+      default -> null;
+    };
   }
 
   record VoteRequest(long term, boolean isPreVote, EntryId lastEntryId) implements RaftMessage {}
@@ -29,6 +42,9 @@ public sealed interface RaftMessage extends Deferrable {
   /**
    * Carries the entries after {@code previousIndex}. Without entries it is a probe. It is
    * deferrable if other members are expected to commit the entries.
+   *
+   * @param reservedEpoch the leader's reserved epoch if that exceeds the epoch of {@code term}, or
+   *     0. It keeps a voter that is added later from reserving that epoch again.
    */
   record Append(
       long term,
@@ -37,7 +53,8 @@ public sealed interface RaftMessage extends Deferrable {
       List<LogEntry> entries,
       long commitIndex,
       long replicatedIndex,
-      boolean isDeferrable)
+      boolean isDeferrable,
+      long reservedEpoch)
       implements RaftMessage {}
 
   /**
@@ -49,6 +66,14 @@ public sealed interface RaftMessage extends Deferrable {
       this(term, matchIndex, /* isDeferrable= */ false);
     }
   }
+
+  /**
+   * A suspect's response in place of {@link AppendAccepted}. It counts towards no majority.
+   *
+   * @param hasRejoin whether the sender has an uncommitted {@link Rejoin} that names {@code bootId}
+   */
+  record AppendStored(long term, long matchIndex, long bootId, boolean hasRejoin)
+      implements RaftMessage {}
 
   /** The sender lacks {@code previousIndex}. The logs cannot agree beyond {@code hint}. */
   record AppendRejected(long term, long previousIndex, EntryId hint) implements RaftMessage {}
@@ -85,6 +110,23 @@ public sealed interface RaftMessage extends Deferrable {
 
   /** The group's replicas disagree about a committed entry. Sent from cluster version 4 on. */
   record Diverged(long term) implements RaftMessage {}
+
+  /** The rounds of a {@link RecoveryElection}. */
+  enum RecoveryRound {
+    @Tag(0)
+    POLL,
+    @Tag(1)
+    RESERVE,
+    @Tag(2)
+    VOTE
+  }
+
+  record RecoveryRequest(long term, RecoveryRound round, long epoch, EntryId lastEntryId)
+      implements RaftMessage {}
+
+  /** {@code epoch} is the highest that the sender knows. A refusal is not sent. */
+  record RecoveryGranted(long term, RecoveryRound round, long epoch, long bootId, boolean isSuspect)
+      implements RaftMessage {}
 
   /** Sent by a replica whose store was restored from a copy. */
   record LogQuery(long term) implements RaftMessage {}

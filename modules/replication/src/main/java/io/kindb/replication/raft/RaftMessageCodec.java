@@ -3,6 +3,7 @@ package io.kindb.replication.raft;
 import io.kindb.replication.raft.RaftMessage.Append;
 import io.kindb.replication.raft.RaftMessage.AppendAccepted;
 import io.kindb.replication.raft.RaftMessage.AppendRejected;
+import io.kindb.replication.raft.RaftMessage.AppendStored;
 import io.kindb.replication.raft.RaftMessage.CommitNotice;
 import io.kindb.replication.raft.RaftMessage.ConfirmRequest;
 import io.kindb.replication.raft.RaftMessage.ConfirmResponse;
@@ -11,6 +12,9 @@ import io.kindb.replication.raft.RaftMessage.LeaderQuery;
 import io.kindb.replication.raft.RaftMessage.LogQuery;
 import io.kindb.replication.raft.RaftMessage.LogReport;
 import io.kindb.replication.raft.RaftMessage.MembershipQuery;
+import io.kindb.replication.raft.RaftMessage.RecoveryGranted;
+import io.kindb.replication.raft.RaftMessage.RecoveryRequest;
+import io.kindb.replication.raft.RaftMessage.RecoveryRound;
 import io.kindb.replication.raft.RaftMessage.RemovalNotice;
 import io.kindb.replication.raft.RaftMessage.ReplicaAbsent;
 import io.kindb.replication.raft.RaftMessage.StaleTerm;
@@ -20,6 +24,7 @@ import io.kindb.replication.raft.RaftMessage.VoteRequest;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Codec;
+import io.kindb.runtime.codec.RecordCodec;
 
 /** The wire format of {@link RaftMessage}: a tag, the term, then the other fields in order. */
 public enum RaftMessageCodec implements Codec<RaftMessage> {
@@ -42,6 +47,12 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
   private static final int LOG_REPORT = 15;
   private static final int MEMBERSHIP_QUERY = 16;
   private static final int DIVERGED = 17;
+  private static final int APPEND_WITH_EPOCH = 18;
+  private static final int APPEND_STORED = 19;
+  private static final int RECOVERY_REQUEST = 20;
+  private static final int RECOVERY_GRANTED = 21;
+
+  private static final Codec<RecoveryRound> ROUND_CODEC = RecordCodec.create(RecoveryRound.class);
 
   @Override
   public void write(ByteWriter writer, RaftMessage message) {
@@ -82,6 +93,22 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
         lastEntryId.write(writeHeader(writer, LOG_REPORT, term));
         writer.writeBoolean(isConfirmedLeader);
       }
+      case AppendStored stored -> {
+        writeHeader(writer, APPEND_STORED, stored.term()).writeVarLong(stored.matchIndex());
+        writer.writeLong(stored.bootId());
+        writer.writeBoolean(stored.hasRejoin());
+      }
+      case RecoveryRequest request -> {
+        ROUND_CODEC.write(writeHeader(writer, RECOVERY_REQUEST, request.term()), request.round());
+        writer.writeVarLong(request.epoch());
+        request.lastEntryId().write(writer);
+      }
+      case RecoveryGranted grant -> {
+        ROUND_CODEC.write(writeHeader(writer, RECOVERY_GRANTED, grant.term()), grant.round());
+        writer.writeVarLong(grant.epoch());
+        writer.writeLong(grant.bootId());
+        writer.writeBoolean(grant.isSuspect());
+      }
     }
   }
 
@@ -90,7 +117,9 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
     int tag = reader.readByte();
     long term = reader.readVarLong();
     return switch (tag) {
-      case APPEND -> readAppend(reader, term);
+      case APPEND, APPEND_WITH_EPOCH -> readAppend(reader, term, tag == APPEND_WITH_EPOCH);
+      case APPEND_STORED ->
+          new AppendStored(term, reader.readVarLong(), reader.readLong(), reader.readBoolean());
       case APPEND_ACCEPTED -> new AppendAccepted(term, reader.readVarLong(), reader.readBoolean());
       case APPEND_REJECTED -> new AppendRejected(term, reader.readVarLong(), EntryId.read(reader));
       case COMMIT_NOTICE -> new CommitNotice(term, reader.readVarLong(), reader.readVarLong());
@@ -107,6 +136,16 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
       case REPLICA_ABSENT -> new ReplicaAbsent(term);
       case LOG_QUERY -> new LogQuery(term);
       case LOG_REPORT -> new LogReport(term, EntryId.read(reader), reader.readBoolean());
+      case RECOVERY_REQUEST ->
+          new RecoveryRequest(
+              term, ROUND_CODEC.read(reader), reader.readVarLong(), EntryId.read(reader));
+      case RECOVERY_GRANTED ->
+          new RecoveryGranted(
+              term,
+              ROUND_CODEC.read(reader),
+              reader.readVarLong(),
+              reader.readLong(),
+              reader.readBoolean());
       default -> throw new IllegalArgumentException("unknown Raft message tag=" + tag);
     };
   }
@@ -118,16 +157,20 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
   }
 
   private static void writeAppend(ByteWriter writer, Append append) {
-    writeHeader(writer, APPEND, append.term());
+    boolean hasEpoch = append.reservedEpoch() != 0;
+    writeHeader(writer, hasEpoch ? APPEND_WITH_EPOCH : APPEND, append.term());
     writer.writeVarLong(append.previousIndex());
     writer.writeVarLong(append.previousTerm());
     LogEntry.writeList(writer, append.entries());
     writer.writeVarLong(append.commitIndex());
     writer.writeVarLong(append.replicatedIndex());
     writer.writeBoolean(append.isDeferrable());
+    if (hasEpoch) {
+      writer.writeVarLong(append.reservedEpoch());
+    }
   }
 
-  private static Append readAppend(ByteReader reader, long term) {
+  private static Append readAppend(ByteReader reader, long term, boolean hasEpoch) {
     return new Append(
         term,
         reader.readVarLong(),
@@ -135,6 +178,7 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
         LogEntry.readList(reader),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        hasEpoch ? reader.readVarLong() : 0);
   }
 }

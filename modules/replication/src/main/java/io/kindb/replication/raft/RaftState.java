@@ -2,7 +2,7 @@ package io.kindb.replication.raft;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
 
-import io.kindb.replication.Configuration;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Network;
 import java.util.Collection;
 
@@ -13,23 +13,36 @@ final class RaftState {
   final RaftContext context;
   final RaftLog log;
 
+  /**
+   * Whether the replica may have forgotten votes or entries. It then stores entries, but does not
+   * acknowledge them, confirm reads or take part in an {@link Election}, until a {@link Rejoin}.
+   */
+  boolean isSuspect;
+
   /** Whether the {@link RestoreGuard} keeps the replica out of the protocol. */
   boolean isSuspended;
 
   /** Whether the {@link DivergenceGuard} has taken the replica out of the protocol. */
   boolean isDiverged;
 
+  boolean isCampaignEnabled = true;
+
   private long term;
   private int votedForNodeId;
+  private long reservedEpoch;
 
-  RaftState(
-      int groupId, int localNodeId, RaftContext context, RaftLog log, long term, int votedFor) {
+  RaftState(int groupId, int localNodeId, RaftContext context, RaftGroup.InitialState initial) {
     this.groupId = groupId;
     this.localNodeId = localNodeId;
     this.context = context;
-    this.log = log;
-    this.term = term;
-    this.votedForNodeId = votedFor;
+    log = initial.log();
+    term = initial.term();
+    votedForNodeId = initial.votedForNodeId();
+    reservedEpoch = initial.reservedEpoch();
+  }
+
+  boolean isRestartRuleActive() {
+    return ClusterFeature.RESTART_RULE.isActiveIn(context.getClusterVersion());
   }
 
   long getTerm() {
@@ -53,16 +66,45 @@ final class RaftState {
     context.persistVote(term, nodeId);
   }
 
+  long getKnownEpoch() {
+    return Math.max(reservedEpoch, Terms.getEpoch(term));
+  }
+
+  /** Returns the reserved epoch if it exceeds that of the term, and 0 otherwise. */
+  long getPendingEpoch() {
+    return reservedEpoch > Terms.getEpoch(term) ? reservedEpoch : 0;
+  }
+
+  /** Reserves {@code epoch} if it exceeds every known one. Returns whether it did. */
+  boolean reserveEpoch(long epoch) {
+    if (epoch <= getKnownEpoch()) {
+      return false;
+    }
+    reservedEpoch = epoch;
+    saveRecoveryState();
+    return true;
+  }
+
+  void endSuspicion() {
+    isSuspect = false;
+    saveRecoveryState();
+  }
+
+  /** The commit of a configuration is persisted, so that no recovery waits for a removed voter. */
+  void advanceCommitIndex(long index) {
+    long configurationIndex = log.getCommittedConfiguration().index();
+    log.advanceCommitIndex(index);
+    if (log.getCommittedConfiguration().index() != configurationIndex && isRestartRuleActive()) {
+      saveRecoveryState();
+    }
+  }
+
   void saveEntry(long index, LogEntry entry) {
     log.putEntry(index, entry, context.persistEntry(index, entry, log.getCommitIndex()));
   }
 
   boolean isReachable(int nodeId) {
     return nodeId == localNodeId || context.isReachable(nodeId);
-  }
-
-  boolean isQuorumReachable(Configuration configuration) {
-    return configuration.hasQuorum(this::isReachable);
   }
 
   void sendToPeers(Collection<Integer> nodeIds, RaftMessage message) {
@@ -75,5 +117,9 @@ final class RaftState {
 
   void sendRemovalNotice(int nodeId) {
     context.send(nodeId, new RaftMessage.RemovalNotice(term, log.getEntryId(log.getCommitIndex())));
+  }
+
+  private void saveRecoveryState() {
+    context.persistRecoveryState(reservedEpoch, isSuspect, log.getCommitIndex());
   }
 }

@@ -8,7 +8,8 @@ import java.util.TreeSet;
 
 /**
  * Keeps a replica whose store was restored from a copy from contradicting promises that it has
- * forgotten (I4).
+ * forgotten (I4), until the cluster activates the restart rule. From then on the replica is
+ * {@linkplain RaftState#isSuspect suspect} instead.
  *
  * <p>Every term and entry that the replica helped to decide is known to some other member of each
  * majority. The replica therefore takes no part until every other voter has reported its term and
@@ -21,13 +22,25 @@ final class RestoreGuard {
   private static final int QUERY_INTERVAL_TICKS = 4;
 
   private final RaftState state;
+  private final StoreTrust trust;
   private final Set<Integer> reportingNodeIds = new TreeSet<>();
-  private EntryId requiredEntryId = new EntryId(0, 0);
+  private EntryId requiredEntryId = EntryId.NONE;
   private int tickCount;
 
-  RestoreGuard(RaftState state, boolean isRestored) {
+  RestoreGuard(RaftState state, StoreTrust trust) {
     this.state = state;
-    state.isSuspended = isRestored && !hasEnoughReports();
+    this.trust = trust;
+    state.isSuspended =
+        trust != StoreTrust.PROVEN && (state.isRestartRuleActive() || !hasEnoughReports());
+    applyRestartRule();
+  }
+
+  /** Turns a suspension into suspicion if the restart rule is active. */
+  void applyRestartRule() {
+    if (state.isSuspended && state.isRestartRuleActive()) {
+      state.isSuspended = false;
+      state.isSuspect = true;
+    }
   }
 
   /**
@@ -63,12 +76,13 @@ final class RestoreGuard {
   }
 
   /**
-   * A majority is insufficient, because each other voter may have been restored too. A sole voter
-   * cannot know that it still is one, so it needs a confirmed leader.
+   * A majority is insufficient, because each other voter may have been restored too. A restored
+   * sole voter cannot know that it still is one, so it needs a confirmed leader.
    */
   private boolean hasEnoughReports() {
     int otherVoterCount = getVoters().size() - (getVoters().contains(state.localNodeId) ? 1 : 0);
-    return reportingNodeIds.size() >= Math.max(otherVoterCount, 1);
+    return reportingNodeIds.size()
+        >= Math.max(otherVoterCount, trust == StoreTrust.RESTORED ? 1 : 0);
   }
 
   private List<Integer> getVoters() {

@@ -35,7 +35,7 @@ public final class CheckpointStore {
     byte[] key = Arrays.copyOf(IMAGE_PREFIX, IMAGE_PREFIX.length + Integer.BYTES);
     Bytes.setInt(key, IMAGE_PREFIX.length, groupId);
     session.submitGroup(groupId);
-    session.put(key, ReplicaImage.FORMAT.encode(image));
+    session.put(key, image.encode());
   }
 
   /** Records {@code position} in storage, so that recovery notices storage that is older. */
@@ -72,8 +72,7 @@ public final class CheckpointStore {
         Bytes.computePrefixEnd(IMAGE_PREFIX),
         /* descending= */ false,
         (key, value) -> {
-          consumer.accept(
-              Bytes.getInt(key, IMAGE_PREFIX.length), ReplicaImage.FORMAT.decode(value));
+          consumer.accept(Bytes.getInt(key, IMAGE_PREFIX.length), ReplicaImage.decode(value));
           return true;
         });
   }

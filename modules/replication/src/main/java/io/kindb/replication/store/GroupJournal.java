@@ -17,6 +17,7 @@ public final class GroupJournal {
   static final int ENTRY = 1;
   static final int VOTE = 2;
   static final int IMAGE = 3;
+  static final int RECOVERY_STATE = 4;
 
   private static final byte[] NO_PAYLOAD = {};
 
@@ -51,12 +52,20 @@ public final class GroupJournal {
     wal.finishRecord(NO_PAYLOAD);
   }
 
+  public void appendRecoveryState(RecoveryState state, long commitIndex) {
+    ByteWriter writer = beginRecord(RECOVERY_STATE);
+    writer.writeVarLong(state.reservedEpoch());
+    writer.writeLong(state.clearedBootId());
+    writer.writeVarLong(commitIndex);
+    wal.finishRecord(NO_PAYLOAD);
+  }
+
   /** Replaces the group's whole state. The image must carry the next sequence number. */
   public void appendImage(ReplicaImage image) {
     beginRecord(IMAGE);
     checkInvariant(
         image.sequence() == sequence, "image sequence=%d, expected %d", image.sequence(), sequence);
-    wal.finishRecord(ReplicaImage.FORMAT.encode(image));
+    wal.finishRecord(image.encode());
   }
 
   /** Blocks to read the entry at a durable {@code position}. Returns null if it was reclaimed. */

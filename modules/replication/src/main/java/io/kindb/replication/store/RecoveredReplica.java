@@ -6,9 +6,11 @@ import io.kindb.replication.CommittedState;
 import io.kindb.replication.raft.LogEntry;
 import io.kindb.replication.raft.RaftGroup;
 import io.kindb.replication.raft.RaftLog;
+import io.kindb.replication.raft.StoreTrust;
 import io.kindb.replication.wal.WriteAheadLog;
 import io.kindb.runtime.ByteReader;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's durable state: an image, and the WAL records that have been replayed on top of it.
@@ -20,6 +22,7 @@ public final class RecoveredReplica {
   private long sequence;
   private long term;
   private int votedForNodeId;
+  private @Nullable RecoveryState recoveryState;
 
   public RecoveredReplica(ReplicaImage image, boolean isImageCheckpointed) {
     this.image = image;
@@ -27,6 +30,7 @@ public final class RecoveredReplica {
     sequence = image.sequence();
     term = image.term();
     votedForNodeId = image.votedForNodeId();
+    recoveryState = image.recoveryState();
     log = new RaftLog(image.appliedId(), image.configuration());
     for (LogEntry entry : image.unappliedEntries()) {
       log.putEntry(log.getLastIndex() + 1, entry, RaftLog.NO_POSITION);
@@ -46,8 +50,13 @@ public final class RecoveredReplica {
     return isImageCheckpointed && sequence == image.sequence();
   }
 
-  public RaftGroup.InitialState createInitialState(boolean isRestored) {
-    return new RaftGroup.InitialState(log, term, votedForNodeId, isRestored);
+  public @Nullable RecoveryState getRecoveryState() {
+    return recoveryState;
+  }
+
+  public RaftGroup.InitialState createInitialState(StoreTrust trust) {
+    long reservedEpoch = recoveryState == null ? 0 : recoveryState.reservedEpoch();
+    return new RaftGroup.InitialState(log, term, votedForNodeId, reservedEpoch, trust);
   }
 
   /** Blocks to read a committed entry after the image's applied index. */
@@ -84,5 +93,11 @@ public final class RecoveredReplica {
     sequence++;
     term = body.readVarLong();
     votedForNodeId = body.readVarInt();
+  }
+
+  void replayRecoveryState(ByteReader body) {
+    sequence++;
+    recoveryState = new RecoveryState(body.readVarLong(), body.readLong());
+    log.advanceCommitIndex(body.readVarLong());
   }
 }

@@ -37,7 +37,7 @@ public record RecoveredStore(
     try {
       StoreIdentity identity =
           StoreIdentity.recordBoot(disk, random, wal.getDurablePosition(), clusterVersion);
-      wal.setSyncListener(identity.getEndMarker()::advancePosition);
+      wal.setSyncListener(identity::recordSync);
       return new RecoveredStore(wal, identity, replayPosition, replicas);
     } catch (RuntimeException exception) {
       wal.close();
@@ -110,8 +110,9 @@ public record RecoveredStore(
     switch (type) {
       case GroupJournal.ENTRY -> requireNonNull(replica).replayEntry(position, content);
       case GroupJournal.VOTE -> requireNonNull(replica).replayVote(content);
+      case GroupJournal.RECOVERY_STATE -> requireNonNull(replica).replayRecoveryState(content);
       case GroupJournal.IMAGE -> {
-        ReplicaImage image = ReplicaImage.FORMAT.decode(content.readRaw(content.getRemaining()));
+        ReplicaImage image = ReplicaImage.decode(content.readRaw(content.getRemaining()));
         replicas.put(groupId, new RecoveredReplica(image, false));
       }
       default -> throw new IllegalStateException("unknown WAL record type=" + type);

@@ -4,6 +4,7 @@ import io.kindb.replication.Configuration;
 import io.kindb.replication.raft.EntryId;
 import io.kindb.replication.raft.LogEntry;
 import io.kindb.runtime.Network;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param state the state machine's serialized state, or null if it is new or removed
  * @param unappliedEntries the entries after {@code appliedId}, so that they pin no WAL segment
  * @param snapshotFileId in phase INSTALLING, the file that holds the group's storage keys
+ * @param recoveryState null unless the restart rule has given the group one
  */
 public record ReplicaImage(
     Phase phase,
@@ -27,8 +29,13 @@ public record ReplicaImage(
     Configuration configuration,
     byte @Nullable [] state,
     List<LogEntry> unappliedEntries,
-    long snapshotFileId) {
-  static final SealedCodec<ReplicaImage> FORMAT = new SealedCodec<>(ReplicaImage.class, 1);
+    long snapshotFileId,
+    @Since(5) @Nullable RecoveryState recoveryState) {
+  private static final SealedCodec<ReplicaImage> FORMAT = new SealedCodec<>(ReplicaImage.class, 5);
+
+  /** Release 0.3.0 reads only this format, and a node may return to it during an upgrade. */
+  private static final SealedCodec<ReplicaImage> FIRST_FORMAT =
+      new SealedCodec<>(ReplicaImage.class, 1);
 
   /**
    * Transitions: ACTIVE to ERASING to REMOVED; none, ACTIVE or REMOVED to INSTALLING to ACTIVE.
@@ -46,10 +53,28 @@ public record ReplicaImage(
   }
 
   /** Returns the image of a new group, whose first entry is its committed configuration. */
-  public static ReplicaImage createInitial(List<Integer> voters) {
+  public static ReplicaImage createInitial(
+      List<Integer> voters, @Nullable RecoveryState recoveryState) {
     var configuration = new Configuration(1, voters.stream().sorted().toList(), List.of(), 0);
     return new ReplicaImage(
-        Phase.ACTIVE, 1, 1, Network.NO_NODE, new EntryId(1, 1), configuration, null, List.of(), 0);
+        Phase.ACTIVE,
+        1,
+        1,
+        Network.NO_NODE,
+        new EntryId(1, 1),
+        configuration,
+        null,
+        List.of(),
+        0,
+        recoveryState);
+  }
+
+  static ReplicaImage decode(byte[] bytes) {
+    return FORMAT.decode(bytes);
+  }
+
+  byte[] encode() {
+    return (recoveryState == null ? FIRST_FORMAT : FORMAT).encode(this);
   }
 
   public ReplicaImage withPhase(Phase newPhase) {
@@ -62,6 +87,7 @@ public record ReplicaImage(
         configuration,
         state,
         unappliedEntries,
-        snapshotFileId);
+        snapshotFileId,
+        recoveryState);
   }
 }

@@ -1,5 +1,6 @@
 package io.kindb.replication.store;
 
+import io.kindb.replication.raft.StoreTrust;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -28,7 +29,7 @@ public final class StampRenewer {
   /** {@code awaitCatchUp} is called for a restored store, which is complete once that succeeds. */
   public void start(Supplier<Promise<?>> awaitCatchUp) {
     scheduleMarkerSync();
-    if (!identity.isRestored()) {
+    if (identity.getFileTrust() == StoreTrust.PROVEN) {
       scheduleRenewal();
       return;
     }

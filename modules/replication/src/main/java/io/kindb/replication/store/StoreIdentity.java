@@ -3,6 +3,7 @@ package io.kindb.replication.store;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.replication.InvalidStoreException;
+import io.kindb.replication.raft.StoreTrust;
 import io.kindb.replication.wal.WriteAheadLog;
 import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Disk;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * <p>A boot id is a counter in the upper half and a random number in the lower, so a disk that was
  * rolled back does not repeat one.
  *
+ * <p>A boot that does not match the {@link RestartRecord} makes every replica of the store suspect.
+ * The history records that before the record is replaced, so a restart does not end the suspicion.
+ *
  * <p>A restore from a copy is recognized by the {@link WalEndMarker}, and by the <em>stamp</em>
  * whose name and fingerprint the history records. The stamp is replaced under a new name at each
  * boot and periodically, so a restore has to create the copy's stamp again, which changes its
@@ -31,13 +35,27 @@ public final class StoreIdentity {
   /** {@code startPosition} is the end of the WAL that the boot recovered. */
   record Boot(long bootId, long startPosition) {}
 
-  /** {@code fingerprint} is that of the stamp. Version 1 used the salt file, as stamp 0. */
-  record History(long fingerprint, List<Boot> boots, @Since(2) long stampNumber) {}
+  /**
+   * The content of the history file.
+   *
+   * @param fingerprint that of the stamp. Version 1 used the salt file, as stamp 0.
+   * @param suspectBootId see {@link #getSuspectBootId}
+   */
+  record History(
+      long fingerprint,
+      List<Boot> boots,
+      @Since(2) long stampNumber,
+      @Since(5) long suspectBootId) {}
 
   record Salt(int value) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreIdentity.class);
-  private static final SealedCodec<History> HISTORY_FORMAT = new SealedCodec<>(History.class, 2);
+  private static final SealedCodec<History> HISTORY_FORMAT = new SealedCodec<>(History.class, 5);
+
+  /** Release 0.3.0 reads only this format, and a node may return to it during an upgrade. */
+  private static final SealedCodec<History> SECOND_HISTORY_FORMAT =
+      new SealedCodec<>(History.class, 2);
+
   private static final SealedCodec<Salt> SALT_FORMAT = new SealedCodec<>(Salt.class, 1);
   private static final String HISTORY_FILE = "replication/boots";
   private static final String SALT_FILE = "replication/identity";
@@ -56,8 +74,10 @@ public final class StoreIdentity {
 
   private final Disk disk;
   private final WalEndMarker endMarker;
+  private final RestartRecord restartRecord;
   private final List<Boot> boots;
-  private final boolean isRestored;
+  private final StoreTrust fileTrust;
+  private final long suspectBootId;
   private long stampNumber;
   private volatile boolean hasUnreportedRestore;
 
@@ -65,12 +85,18 @@ public final class StoreIdentity {
   private boolean isComplete;
 
   private StoreIdentity(
-      Disk disk, WalEndMarker endMarker, List<Boot> boots, boolean isRestored, long stampNumber) {
+      Disk disk,
+      WalEndMarker endMarker,
+      RestartRecord restartRecord,
+      History history,
+      StoreTrust fileTrust) {
     this.disk = disk;
     this.endMarker = endMarker;
-    this.boots = boots;
-    this.isRestored = isRestored;
-    this.stampNumber = stampNumber;
+    this.restartRecord = restartRecord;
+    this.fileTrust = fileTrust;
+    boots = history.boots;
+    stampNumber = history.stampNumber;
+    suspectBootId = history.suspectBootId;
     hasUnreportedRestore = disk.readFile(RESTORE_FILE) != null;
   }
 
@@ -113,8 +139,52 @@ public final class StoreIdentity {
     if (previous == null && walPosition > 0) {
       throw new InvalidStoreException(HISTORY_FILE + " is missing");
     }
-    var boots = new ArrayList<Boot>(previous == null ? List.of() : previous.boots);
+    List<Boot> boots =
+        addBoot(disk, previous == null ? List.of() : previous.boots, random, walPosition);
     var endMarker = new WalEndMarker(disk);
+    boolean isMarkerIntact =
+        endMarker.verifyPosition(walPosition)
+            || (!ClusterFeature.WAL_END_MARKER.isActiveIn(clusterVersion) && endMarker.isAbsent());
+
+    var restartRecord = new RestartRecord(disk, readOrCreateSalt(disk, random));
+    StoreTrust fileTrust =
+        previous == null
+            ? StoreTrust.PROVEN
+            : examineFiles(disk, previous, endMarker, isMarkerIntact);
+    boolean isCurrent =
+        previous != null
+            && fileTrust == StoreTrust.PROVEN
+            && restartRecord.matchesStore(previous.boots.getLast().bootId, walPosition);
+    long suspectBootId = previous == null ? 0 : previous.suspectBootId;
+    if (isAssumedComplete(disk)) {
+      suspectBootId = 0;
+    } else if (!isCurrent
+        && (suspectBootId != 0 || ClusterFeature.RESTART_RULE.isActiveIn(clusterVersion))) {
+      suspectBootId = boots.getLast().bootId;
+      LOGGER.info(
+          "the store is not proven to be current, as after a reboot, so each replica rejoins its group before it votes");
+    }
+    var history =
+        new History(
+            NO_FINGERPRINT, boots, previous == null ? 0 : previous.stampNumber, suspectBootId);
+    var identity = new StoreIdentity(disk, endMarker, restartRecord, history, fileTrust);
+    // The history records a suspicion before the marker ends it, and a first boot after it exists.
+    if (fileTrust != StoreTrust.PROVEN) {
+      identity.writeHistory(NO_FINGERPRINT);
+      endMarker.initializePosition(walPosition);
+    } else {
+      endMarker.initializePosition(walPosition);
+      identity.replaceStamp();
+    }
+    restartRecord.writePosition(identity.getBootId(), walPosition);
+    disk.deleteFile(OVERRIDE_FILE);
+    return identity;
+  }
+
+  /** Returns {@code previousBoots} and a new one that starts at {@code walPosition}. */
+  private static List<Boot> addBoot(
+      Disk disk, List<Boot> previousBoots, RandomGenerator random, long walPosition) {
+    var boots = new ArrayList<>(previousBoots);
     if (isTruncationAccepted(disk)) {
       boots.replaceAll(boot -> new Boot(boot.bootId, Math.min(boot.startPosition, walPosition)));
     }
@@ -123,29 +193,12 @@ public final class StoreIdentity {
           "WAL ends at position=%d, before the previous boot's position=%d"
               .formatted(walPosition, boots.getLast().startPosition));
     }
-    boolean isMarkerIntact =
-        endMarker.verifyPosition(walPosition)
-            || (!ClusterFeature.WAL_END_MARKER.isActiveIn(clusterVersion) && endMarker.isAbsent());
     long bootNumber = boots.isEmpty() ? 1 : getBootNumber(boots.getLast().bootId) + 1;
     boots.add(new Boot(bootNumber << 32 | Integer.toUnsignedLong(random.nextInt()), walPosition));
     if (boots.size() > MAX_BOOT_COUNT) {
       boots.removeFirst();
     }
-    boolean isRestored =
-        previous != null && detectRestore(disk, previous, endMarker, isMarkerIntact);
-    var identity =
-        new StoreIdentity(
-            disk, endMarker, boots, isRestored, previous == null ? 0 : previous.stampNumber);
-    // The history records a suspicion before the marker ends it, and a first boot after it exists.
-    if (isRestored) {
-      identity.writeHistory(NO_FINGERPRINT);
-      endMarker.initializePosition(walPosition);
-    } else {
-      endMarker.initializePosition(walPosition);
-      identity.replaceStamp();
-    }
-    disk.deleteFile(OVERRIDE_FILE);
-    return identity;
+    return boots;
   }
 
   /**
@@ -161,38 +214,60 @@ public final class StoreIdentity {
   }
 
   /** A hard link shares the fingerprint, so a store without an end marker must have no link. */
-  private static boolean detectRestore(
+  private static StoreTrust examineFiles(
       Disk disk, History history, WalEndMarker endMarker, boolean isMarkerIntact) {
     String stampName = getStampName(history.stampNumber);
     if (isMarkerIntact
         && disk.hasFingerprint(stampName, history.fingerprint)
         && !(endMarker.isAbsent() && disk.isHardLinked(stampName))) {
-      return false;
+      // Without a marker, which release 0.2.0 did not write, a truncation resembles a torn write.
+      return endMarker.isAbsent() && !isAssumedComplete(disk)
+          ? StoreTrust.UNPROVEN
+          : StoreTrust.PROVEN;
     }
     disk.replaceFile(RESTORE_FILE, new byte[0]);
-    if (disk.readFile(OVERRIDE_FILE) != null) {
+    if (isAssumedComplete(disk)) {
       LOGGER.warn(
           "the store may be a copy, but is taken as complete because {} exists", OVERRIDE_FILE);
-      return false;
+      return StoreTrust.PROVEN;
     }
     LOGGER.warn(
         "the store may have been restored from a copy, because {} is not the file that this node"
-            + " created. Each replica takes no part until a majority of its partition's other"
-            + " replicas has answered. If those are lost or do not exist, and this store has"
+            + " created. Each replica votes only once its leader, or all other replicas of its"
+            + " partition, have answered. If those are lost or do not exist, and this store has"
             + " lost no write,"
             + " create the file {} in the data directory and restart the node",
         isMarkerIntact ? stampName : WalEndMarker.DIRECTORY,
         OVERRIDE_FILE);
-    return true;
+    return StoreTrust.RESTORED;
+  }
+
+  private static boolean isAssumedComplete(Disk disk) {
+    return disk.readFile(OVERRIDE_FILE) != null;
   }
 
   public long getBootId() {
     return boots.getLast().bootId;
   }
 
-  /** Returns whether the store was restored from a copy, and had not caught up before this boot. */
-  public boolean isRestored() {
-    return isRestored;
+  public boolean isFirstBoot() {
+    return getBootNumber(getBootId()) == 1;
+  }
+
+  /** Returns what the files showed at this boot. A copy stays RESTORED until it has caught up. */
+  public StoreTrust getFileTrust() {
+    return fileTrust;
+  }
+
+  /** Returns the last boot that could not prove the store to be current, or 0. */
+  public long getSuspectBootId() {
+    return suspectBootId;
+  }
+
+  /** Blocks to record the end of a synced frame, before anything in it is acknowledged. */
+  void recordSync(long walPosition) {
+    endMarker.advancePosition(walPosition);
+    restartRecord.writePosition(getBootId(), walPosition);
   }
 
   public boolean hasUnreportedRestore() {
@@ -234,8 +309,9 @@ public final class StoreIdentity {
   }
 
   private synchronized void writeHistory(long fingerprint) {
+    SealedCodec<History> format = suspectBootId == 0 ? SECOND_HISTORY_FORMAT : HISTORY_FORMAT;
     disk.replaceFile(
-        HISTORY_FILE, HISTORY_FORMAT.encode(new History(fingerprint, boots, stampNumber)));
+        HISTORY_FILE, format.encode(new History(fingerprint, boots, stampNumber, suspectBootId)));
   }
 
   private static String getStampName(long stampNumber) {

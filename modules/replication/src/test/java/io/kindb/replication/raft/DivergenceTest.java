@@ -20,7 +20,7 @@ final class DivergenceTest {
     commitEntriesOfTerm2();
     replica.log.compactThrough(compactedIndex);
 
-    replica.group.handleMessage(3, new Append(3, 2, 2, List.of(createCommand(3)), 1, 0, false));
+    replica.group.handleMessage(3, new Append(3, 2, 2, List.of(createCommand(3)), 1, 0, false, 0));
     replica.syncDisk();
 
     assertThat(replica.takeMessages(3)).containsExactly(new RaftMessage.Diverged(2));
@@ -33,7 +33,7 @@ final class DivergenceTest {
   void followerDoesNotAcknowledgeCommittedEntriesThatTheLeaderHasNotNamed() {
     commitEntriesOfTerm2();
 
-    replica.group.handleMessage(3, new Append(3, 2, 2, List.of(), 1, 0, false));
+    replica.group.handleMessage(3, new Append(3, 2, 2, List.of(), 1, 0, false, 0));
     replica.syncDisk();
 
     assertThat(replica.takeMessages(3)).containsExactly(new AppendAccepted(3, 2));
@@ -102,7 +102,7 @@ final class DivergenceTest {
     commitEntriesOfTerm2();
 
     var otherEntry = new LogEntry(2, LogEntry.Kind.COMMAND, new byte[] {1});
-    replica.group.handleMessage(3, new Append(2, 3, 2, List.of(otherEntry), 4, 0, false));
+    replica.group.handleMessage(3, new Append(2, 3, 2, List.of(otherEntry), 4, 0, false, 0));
     replica.syncDisk();
 
     assertThat(replica.takeMessages(3)).containsExactly(new RaftMessage.Diverged(2));

@@ -132,7 +132,7 @@ final class RaftGroupTest {
     var replica = new ScriptedReplica(1, 2, 3);
     replica.receiveEntries(2, 2, 1, createCommand(2));
     replica.receiveEntries(2, 4, 1, createCommand(4), createCommand(4), createCommand(4));
-    replica.group.handleMessage(3, new RaftMessage.Append(5, 5, 3, List.of(), 1, 0, false));
+    replica.group.handleMessage(3, new RaftMessage.Append(5, 5, 3, List.of(), 1, 0, false, 0));
     replica.syncDisk();
     assertThat(replica.takeMessages(3))
         .containsExactly(new RaftMessage.AppendRejected(5, 5, new EntryId(2, 2)));
@@ -143,7 +143,7 @@ final class RaftGroupTest {
     var replica = new ScriptedReplica(1, 2, 3);
     replica.receiveEntries(2, 2, 1, createConfiguration(2, 2, 1, 2));
     replica.group.handleMessage(
-        3, new RaftMessage.Append(3, 1, 1, List.of(createCommand(3)), 1, 0, false));
+        3, new RaftMessage.Append(3, 1, 1, List.of(createCommand(3)), 1, 0, false, 0));
     assertThat(replica.log.getLatestConfiguration().voters()).containsExactly(1, 2, 3);
   }
 

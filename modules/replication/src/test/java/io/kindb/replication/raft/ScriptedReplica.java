@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
-/** A Raft core on node 1 whose peers are played by a test. Its disk syncs when the test says so. */
+/** A Raft core whose peers are played by a test. Its disk syncs when the test says so. */
 final class ScriptedReplica implements RaftContext {
   record Sent(int nodeId, RaftMessage message) {}
 
@@ -17,12 +17,17 @@ final class ScriptedReplica implements RaftContext {
   final RaftGroup group;
   final List<Integer> slowNodeIds = new ArrayList<>();
   boolean areFramesCostly;
+  boolean arePeersReachable = true;
   private final List<Sent> sentMessages = new ArrayList<>();
   private final List<Sent> unsyncedMessages = new ArrayList<>();
   private final RandomGenerator random;
+  private final int clusterVersion;
+  private final int localNodeId;
+  private final long bootId;
+  private long reservedEpoch;
   private long walPosition;
 
-  /** Starts in term 1, after the committed entry 1 that names {@code voters}. */
+  /** Starts on node 1 in term 1, after the committed entry 1 that names {@code voters}. */
   ScriptedReplica(Integer... voters) {
     this(/* isRestored= */ false, List.of(voters));
   }
@@ -32,9 +37,31 @@ final class ScriptedReplica implements RaftContext {
   }
 
   ScriptedReplica(boolean isRestored, List<Integer> voters, long term, long seed) {
-    random = new SplittableRandom(seed);
-    log = new RaftLog(new EntryId(1, 1), new Configuration(1, voters, List.of(), 0));
-    group = new RaftGroup(0, NODE_ID, this, new RaftGroup.InitialState(log, term, 0, isRestored));
+    // RestoreGuard acts only before the restart rule is active.
+    this(
+        NODE_ID,
+        seed,
+        isRestored ? ClusterVersion.OLDEST : ClusterVersion.LATEST,
+        new RaftGroup.InitialState(
+            createLog(voters), term, 0, 0, isRestored ? StoreTrust.RESTORED : StoreTrust.PROVEN));
+  }
+
+  ScriptedReplica(int nodeId, long bootId, int clusterVersion, RaftGroup.InitialState initial) {
+    this.bootId = bootId;
+    this.clusterVersion = clusterVersion;
+    localNodeId = nodeId;
+    random = new SplittableRandom(bootId);
+    log = initial.log();
+    reservedEpoch = initial.reservedEpoch();
+    group = new RaftGroup(0, nodeId, this, initial);
+  }
+
+  static RaftLog createLog(List<Integer> voters) {
+    return new RaftLog(new EntryId(1, 1), new Configuration(1, voters, List.of(), 0));
+  }
+
+  long getPersistedEpoch() {
+    return reservedEpoch;
   }
 
   static LogEntry createCommand(long term) {
@@ -53,7 +80,7 @@ final class ScriptedReplica implements RaftContext {
     group.handleMessage(
         leaderNodeId,
         new RaftMessage.Append(
-            term, last.index(), last.term(), List.of(entries), commitIndex, 0, false));
+            term, last.index(), last.term(), List.of(entries), commitIndex, 0, false, 0));
   }
 
   /** Campaigns with the support of {@code nodeIds}. Returns the leadership, or null. */
@@ -77,8 +104,8 @@ final class ScriptedReplica implements RaftContext {
   void syncDisk() {
     while (!unsyncedMessages.isEmpty()) {
       Sent sent = unsyncedMessages.removeFirst();
-      if (sent.nodeId == NODE_ID) {
-        group.handleMessage(NODE_ID, sent.message);
+      if (sent.nodeId == localNodeId) {
+        group.handleMessage(localNodeId, sent.message);
       } else {
         sentMessages.add(sent);
       }
@@ -87,8 +114,14 @@ final class ScriptedReplica implements RaftContext {
 
   /** Returns the messages to {@code nodeId} since the previous call, and forgets all others. */
   List<RaftMessage> takeMessages(int nodeId) {
-    List<RaftMessage> messages =
-        sentMessages.stream().filter(sent -> sent.nodeId == nodeId).map(Sent::message).toList();
+    return takeAllMessages().stream()
+        .filter(sent -> sent.nodeId == nodeId)
+        .map(Sent::message)
+        .toList();
+  }
+
+  List<Sent> takeAllMessages() {
+    List<Sent> messages = List.copyOf(sentMessages);
     sentMessages.clear();
     return messages;
   }
@@ -114,6 +147,16 @@ final class ScriptedReplica implements RaftContext {
   }
 
   @Override
+  public void persistRecoveryState(long reservedEpoch, boolean isSuspect, long commitIndex) {
+    this.reservedEpoch = reservedEpoch;
+  }
+
+  @Override
+  public long getBootId() {
+    return bootId;
+  }
+
+  @Override
   public void persistDivergence() {}
 
   @Override
@@ -128,7 +171,7 @@ final class ScriptedReplica implements RaftContext {
 
   @Override
   public boolean isReachable(int nodeId) {
-    return true;
+    return arePeersReachable;
   }
 
   @Override
@@ -168,6 +211,6 @@ final class ScriptedReplica implements RaftContext {
 
   @Override
   public int getClusterVersion() {
-    return ClusterVersion.LATEST;
+    return clusterVersion;
   }
 }

@@ -79,7 +79,7 @@ final class StandbyTest {
   @Test
   void acknowledgementIsDeferrableIfItsAppendWas() {
     replica.group.handleMessage(
-        2, new RaftMessage.Append(1, 1, 1, List.of(createCommand(1)), 1, 0, true));
+        2, new RaftMessage.Append(1, 1, 1, List.of(createCommand(1)), 1, 0, true, 0));
     replica.receiveEntries(2, 1, 1, createCommand(1));
     replica.syncDisk();
     assertThat(replica.takeMessages(2))

@@ -1,5 +1,8 @@
 package io.kindb.replication.store;
 
+import static io.kindb.replication.raft.StoreTrust.PROVEN;
+import static io.kindb.replication.raft.StoreTrust.RESTORED;
+import static io.kindb.replication.raft.StoreTrust.UNPROVEN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -64,7 +67,7 @@ class StoreIdentityTest {
       } catch (CrashException _) {
         // The next boot examines what the interrupted one left.
       }
-      assertThat(recordBoot().isRestored()).as("after callCount=%d", callCount).isFalse();
+      assertThat(recordBoot().getFileTrust()).as("after callCount=%d", callCount).isEqualTo(PROVEN);
       assertThat(disk.listStamps("replication/stamps")).hasSize(1);
     }
   }
@@ -76,11 +79,11 @@ class StoreIdentityTest {
     recordBoot();
     overwriteChangedFiles(copy);
 
-    assertThat(recordBoot().isRestored()).isTrue();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(RESTORED);
     StoreIdentity secondBoot = recordBoot();
-    assertThat(secondBoot.isRestored()).isTrue();
+    assertThat(secondBoot.getFileTrust()).isEqualTo(RESTORED);
     secondBoot.replaceStamp();
-    assertThat(recordBoot().isRestored()).isFalse();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(PROVEN);
   }
 
   @Test
@@ -91,10 +94,10 @@ class StoreIdentityTest {
     overwriteChangedFiles(copy);
     Files.createFile(directory.resolve("assume-complete"));
 
-    assertThat(recordBoot().isRestored()).isFalse();
-    assertThat(recordBoot().isRestored()).isFalse();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(PROVEN);
+    assertThat(recordBoot().getFileTrust()).isEqualTo(PROVEN);
     overwriteChangedFiles(copy);
-    assertThat(recordBoot().isRestored()).isTrue();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(RESTORED);
   }
 
   private void writeHistoryOfVersion1() throws IOException {
@@ -103,7 +106,7 @@ class StoreIdentityTest {
         Long.rotateLeft((Long) Files.getAttribute(saltFile, "unix:ino"), 32)
             ^ ((FileTime) Files.getAttribute(saltFile, "unix:ctime")).to(TimeUnit.NANOSECONDS);
     var history =
-        new StoreIdentity.History(fingerprint, List.of(new StoreIdentity.Boot(1L << 32, 0)), 0);
+        new StoreIdentity.History(fingerprint, List.of(new StoreIdentity.Boot(1L << 32, 0)), 0, 0);
     disk.replaceFile(
         "replication/boots", new SealedCodec<>(StoreIdentity.History.class, 1).encode(history));
   }
@@ -123,7 +126,7 @@ class StoreIdentityTest {
   @Test
   void saltOfVersion1MayBeOlderThanItsDirectory() throws Exception {
     createStoreOfVersion1WithAnOlderSalt();
-    assertThat(recordBoot().isRestored()).isFalse();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(UNPROVEN);
   }
 
   @Test
@@ -131,17 +134,19 @@ class StoreIdentityTest {
     createStoreOfVersion1WithAnOlderSalt();
     openHardLinkCopy(copy);
     Files.delete(directory.resolve("replication/identity"));
-    assertThat(recordBoot().isRestored()).isTrue();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(RESTORED);
   }
 
   @Test
-  void storeOfVersion1IsCompleteButItsCopyIsSuspected() throws Exception {
+  void storeOfVersion1IsNoCopyButItsCopyIsSuspected() throws Exception {
     writeHistoryOfVersion1();
     Map<Path, byte[]> copy = readFiles();
 
-    assertThat(recordBoot().isRestored()).isFalse();
+    StoreIdentity identity = recordBoot();
+    assertThat(identity.getFileTrust()).isEqualTo(UNPROVEN);
+    identity.replaceStamp();
     overwriteChangedFiles(copy);
-    assertThat(recordBoot().isRestored()).isTrue();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(RESTORED);
   }
 
   @Test
@@ -160,14 +165,14 @@ class StoreIdentityTest {
   void copyOfHardLinksIsSuspected(@TempDir Path copy) throws Exception {
     recordBoot();
     openHardLinkCopy(copy);
-    assertThat(recordBoot().isRestored()).isTrue();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(RESTORED);
   }
 
   @Test
   void copyOfHardLinksWithoutAnEndMarkerIsSuspected(@TempDir Path copy) throws Exception {
     createStoreWithoutEndMarker();
     openHardLinkCopy(copy);
-    assertThat(recordBoot().isRestored()).isTrue();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(RESTORED);
   }
 
   /** Release 0.2.0 unlinks a stamp without invalidating it, which leaves the copy one link. */
@@ -177,7 +182,7 @@ class StoreIdentityTest {
     createStoreWithoutEndMarker();
     openHardLinkCopy(copy);
     Files.delete(directory.resolve("replication/stamps/1"));
-    assertThat(recordBoot().isRestored()).isTrue();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(RESTORED);
   }
 
   @Test
@@ -185,7 +190,7 @@ class StoreIdentityTest {
     createStoreWithoutEndMarker();
     Path stamp = directory.resolve("replication/stamps/1");
     Files.createLink(stamp, Files.move(stamp, copy.resolve("1")));
-    assertThat(recordBoot().isRestored()).isTrue();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(RESTORED);
   }
 
   @Test
@@ -197,7 +202,7 @@ class StoreIdentityTest {
         attributes.creationTime().compareTo(attributes.lastModifiedTime()) > 0,
         "without birth times, chmod changes the fingerprint");
     runFileCommand("chmod", "-R", "g+w", directory.toString());
-    assertThat(recordBoot().isRestored()).isFalse();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(UNPROVEN);
   }
 
   private void createStoreWithoutEndMarker() {
@@ -226,18 +231,18 @@ class StoreIdentityTest {
     Thread.sleep(FILE_TIME_DELAY_MILLIS);
     Files.createDirectory(directory.resolve(copiedName));
 
-    assertThat(recordBoot().isRestored()).isTrue();
-    assertThat(recordBoot().isRestored()).isTrue();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(RESTORED);
+    assertThat(recordBoot().getFileTrust()).isEqualTo(RESTORED);
   }
 
   @Test
   void absentMarkerIsSuspectedOnceEveryStoreHasOne() {
     recordBoot();
     disk.listStamps(WalEndMarker.DIRECTORY).forEach(disk::deleteStamp);
-    assertThat(StoreIdentity.recordBoot(disk, random, 0, 3).isRestored()).isFalse();
+    assertThat(StoreIdentity.recordBoot(disk, random, 0, 3).getFileTrust()).isEqualTo(UNPROVEN);
 
     disk.listStamps(WalEndMarker.DIRECTORY).forEach(disk::deleteStamp);
-    assertThat(StoreIdentity.recordBoot(disk, random, 0, 4).isRestored()).isTrue();
+    assertThat(StoreIdentity.recordBoot(disk, random, 0, 4).getFileTrust()).isEqualTo(RESTORED);
   }
 
   @Test
@@ -249,7 +254,7 @@ class StoreIdentityTest {
 
     disk.listStamps("replication/stamps").forEach(disk::deleteStamp);
 
-    assertThat(recordBoot().isRestored()).isTrue();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(RESTORED);
     assertThat(recordBoot().hasHistory(firstBootId, 50)).isFalse();
   }
 
@@ -262,7 +267,7 @@ class StoreIdentityTest {
 
     disk.listStamps("replication/stamps").forEach(disk::deleteStamp);
     recordBoot().recordStop();
-    assertThat(recordBoot().isRestored()).isTrue();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(RESTORED);
   }
 
   @Test
@@ -274,7 +279,7 @@ class StoreIdentityTest {
     disk.listFiles("replication/stamps").forEach(disk::deleteFile);
     overwriteChangedFiles(copy);
 
-    assertThat(recordBoot().isRestored()).isTrue();
+    assertThat(recordBoot().getFileTrust()).isEqualTo(RESTORED);
   }
 
   /** Overlayfs cannot rename a directory of a lower layer. */

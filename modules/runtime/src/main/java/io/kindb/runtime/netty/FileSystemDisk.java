@@ -39,6 +39,7 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
 
   private final Path root;
   private final FileChannel lockChannel;
+  private final VolatileDirectory volatileDirectory = VolatileDirectory.createDefault();
   private final AtomicLong temporaryFileCount = new AtomicLong();
 
   private FileSystemDisk(Path root, FileChannel lockChannel) {
@@ -248,8 +249,19 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public byte @Nullable [] readVolatileFile(String name) {
+    return volatileDirectory.readFile(name);
+  }
+
+  @Override
+  public void writeVolatileFile(String name, byte[] content) {
+    volatileDirectory.writeFile(name, content);
+  }
+
+  @Override
   public void close() {
     try {
+      volatileDirectory.close();
       lockChannel.close();
     } catch (IOException exception) {
       throw createFailure("unlock", root, exception);

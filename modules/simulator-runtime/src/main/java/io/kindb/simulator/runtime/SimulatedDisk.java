@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kindb.runtime.Disk;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -28,11 +29,15 @@ final class SimulatedDisk implements Disk {
   /** The renamed stamps, with the names that they have after a power loss. */
   private final NavigableMap<String, String> syncedNamesByName = new TreeMap<>();
 
+  /** The memory of the machine, which outlives its disks. */
+  private final Map<String, byte[]> volatileFiles;
+
   private long remainingOperationCount = Long.MAX_VALUE;
   private boolean accessForbidden;
 
-  SimulatedDisk(RandomGenerator random) {
+  SimulatedDisk(RandomGenerator random, Map<String, byte[]> volatileFiles) {
     this.random = random;
+    this.volatileFiles = volatileFiles;
   }
 
   @Override
@@ -121,6 +126,17 @@ final class SimulatedDisk implements Disk {
     listFiles(directory).forEach(syncedNamesByName::remove);
   }
 
+  @Override
+  public byte @Nullable [] readVolatileFile(String name) {
+    return volatileFiles.get(name);
+  }
+
+  @Override
+  public void writeVolatileFile(String name, byte[] content) {
+    countOperation();
+    volatileFiles.put(name, content.clone());
+  }
+
   void loseUnsyncedWrites() {
     syncedNamesByName.forEach(
         (name, syncedName) ->
@@ -131,7 +147,7 @@ final class SimulatedDisk implements Disk {
 
   /** A copied file has the fingerprint of the file of its name in {@code origin}, or a new one. */
   SimulatedDisk copy(RandomGenerator copyRandom, SimulatedDisk origin) {
-    var copy = new SimulatedDisk(copyRandom);
+    var copy = new SimulatedDisk(copyRandom, origin.volatileFiles);
     filesByName.forEach(
         (name, file) -> {
           SimulatedFile original = origin.filesByName.get(name);

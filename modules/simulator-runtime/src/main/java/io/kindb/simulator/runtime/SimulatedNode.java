@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.NodeAddress;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +22,13 @@ public final class SimulatedNode {
   public static final class DiskImage {
     private final SimulatedDisk disk;
     private final ImmutableTree storageContent;
+    private final Map<String, byte[]> volatileFiles;
 
-    private DiskImage(SimulatedDisk disk, ImmutableTree storageContent) {
+    private DiskImage(
+        SimulatedDisk disk, ImmutableTree storageContent, Map<String, byte[]> volatileFiles) {
       this.disk = disk;
       this.storageContent = storageContent;
+      this.volatileFiles = new TreeMap<>(volatileFiles);
     }
   }
 
@@ -37,6 +42,7 @@ public final class SimulatedNode {
   private NodeAddress address;
   private final SplittableRandom random;
   private final long sessionTierBytes;
+  private final Map<String, byte[]> volatileFiles = new TreeMap<>();
   private int loopCount;
   private SimulatedDisk disk;
   private ImmutableTree storageContent = ImmutableTree.EMPTY;
@@ -54,7 +60,7 @@ public final class SimulatedNode {
     this.address = new NodeAddress("node" + index, 5433);
     this.loopCount = loopCount;
     this.random = random;
-    this.disk = new SimulatedDisk(random);
+    this.disk = new SimulatedDisk(random, volatileFiles);
     sessionTierBytes =
         MIN_SESSION_TIER_BYTES << new SplittableRandom(simulation.getSeed() + index).nextInt(8);
   }
@@ -95,10 +101,14 @@ public final class SimulatedNode {
     return process;
   }
 
-  /** Cuts the power: unsynced writes are lost or torn, and peers may notice only by timeouts. */
+  /**
+   * Cuts the power: unsynced writes are lost or torn, volatile files are lost, and peers may notice
+   * only by timeouts.
+   */
   public void crash() {
     stopProcess(/* notifyPeers= */ random.nextBoolean());
     disk.loseUnsyncedWrites();
+    volatileFiles.clear();
   }
 
   /** Like SIGKILL: connections are reset, and file writes survive, although still unsynced. */
@@ -117,7 +127,7 @@ public final class SimulatedNode {
 
   public void wipeDisk() {
     checkStopped();
-    disk = new SimulatedDisk(random);
+    disk = new SimulatedDisk(random, volatileFiles);
     storageContent = ImmutableTree.EMPTY;
   }
 
@@ -125,12 +135,13 @@ public final class SimulatedNode {
   public DiskImage copyDisk() {
     return new DiskImage(
         disk.copy(random, disk),
-        process == null ? storageContent : process.getStorage().getDurableContent());
+        process == null ? storageContent : process.getStorage().getDurableContent(),
+        volatileFiles);
   }
 
   /** Restores {@code image} into an emptied directory, so every file has a new fingerprint. */
   public void restoreDisk(DiskImage image) {
-    replaceDisk(image, new SimulatedDisk(random));
+    replaceDisk(image, new SimulatedDisk(random, volatileFiles));
   }
 
   /** Restores {@code image} as {@code rsync --inplace} does: existing files keep their identity. */
@@ -141,6 +152,14 @@ public final class SimulatedNode {
   /** Restores {@code image} at the block level, which preserves the files' fingerprints. */
   public void rollBackDisk(DiskImage image) {
     replaceDisk(image, image.disk);
+  }
+
+  /**
+   * Restores {@code image} with its volatile files, as the resumption of a virtual machine does.
+   */
+  public void rollBackMachine(DiskImage image) {
+    rollBackDisk(image);
+    volatileFiles.putAll(image.volatileFiles);
   }
 
   /** Returns the disk, for a test that inspects or corrupts files. */

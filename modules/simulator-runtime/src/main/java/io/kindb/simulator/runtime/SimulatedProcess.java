@@ -89,6 +89,11 @@ public final class SimulatedProcess implements NodeContext {
   }
 
   @Override
+  public boolean arePeerMarksIgnored() {
+    return simulation.arePeerMarksIgnored();
+  }
+
+  @Override
   public SimulatedTransport getTransport() {
     return transport;
   }

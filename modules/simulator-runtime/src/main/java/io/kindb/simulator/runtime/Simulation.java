@@ -37,6 +37,7 @@ public final class Simulation {
   private Function<Object, @Nullable Object> callOverride = _ -> null;
   private boolean isPacingForced;
   private long nowNanos;
+  private boolean arePeerMarksIgnored;
   private long scheduledEventCount;
   private long traceHash;
 
@@ -70,6 +71,17 @@ public final class Simulation {
 
   boolean isPacingForced() {
     return isPacingForced;
+  }
+
+  /**
+   * Makes every rollback silent: no node discards its store because a peer has seen a later one.
+   */
+  public void ignorePeerMarks() {
+    arePeerMarksIgnored = true;
+  }
+
+  boolean arePeerMarksIgnored() {
+    return arePeerMarksIgnored;
   }
 
   public void setCallObserver(CallObserver observer) {

@@ -92,8 +92,19 @@ public final class SimulatedCluster {
       int partitionCount,
       CascadeThresholds thresholds,
       int clusterVersion) {
-    return start(
-        seed, nodeCount, partitionCount, /* maxLoopCount= */ 3, thresholds, clusterVersion);
+    return startWithReplicas(
+        seed, nodeCount, partitionCount, REPLICA_COUNT, thresholds, clusterVersion);
+  }
+
+  public static SimulatedCluster startWithReplicas(
+      long seed,
+      int nodeCount,
+      int partitionCount,
+      int replicaCount,
+      CascadeThresholds thresholds,
+      int clusterVersion) {
+    var request = new AdminRequest.Initialize(partitionCount, replicaCount, nodeCount);
+    return start(seed, request, /* maxLoopCount= */ 3, thresholds, clusterVersion);
   }
 
   /** Returns a cluster whose nodes have one event loop each, as on two cores. */
@@ -108,8 +119,7 @@ public final class SimulatedCluster {
       long seed, int nodeCount, int partitionCount, int clusterVersion) {
     return start(
         seed,
-        nodeCount,
-        partitionCount,
+        new AdminRequest.Initialize(partitionCount, REPLICA_COUNT, nodeCount),
         /* maxLoopCount= */ 1,
         CascadeThresholds.DEFAULT,
         clusterVersion);
@@ -117,18 +127,15 @@ public final class SimulatedCluster {
 
   private static SimulatedCluster start(
       long seed,
-      int nodeCount,
-      int partitionCount,
+      AdminRequest.Initialize request,
       int maxLoopCount,
       CascadeThresholds thresholds,
       int clusterVersion) {
+    int nodeCount = request.minimumNodeCount();
     var cluster = new SimulatedCluster(new Simulation(seed), nodeCount, maxLoopCount, thresholds);
     cluster.machines.forEach(machine -> machine.setMaxClusterVersion(clusterVersion));
     IntStream.range(0, nodeCount).forEach(cluster::startNode);
-    AdminResponse response =
-        cluster.simulation.await(
-            cluster.callAdmin(
-                new AdminRequest.Initialize(partitionCount, REPLICA_COUNT, nodeCount)));
+    AdminResponse response = cluster.simulation.await(cluster.callAdmin(request));
     checkInvariant(response instanceof AdminResponse.Initialized, "init answered %s", response);
     cluster.waitUntilReady();
     return cluster;

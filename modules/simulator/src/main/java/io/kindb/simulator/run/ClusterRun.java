@@ -40,6 +40,7 @@ public final class ClusterRun {
   private static final long POLL_MILLIS = 100;
 
   private final Scenario scenario;
+  private final int replicaCount;
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final RunStatistics statistics = new RunStatistics();
@@ -51,19 +52,22 @@ public final class ClusterRun {
     this.scenario = scenario;
     var sizes = new SplittableRandom(seed);
     int partitionCount = sizes.nextInt(4, 17);
+    replicaCount =
+        scenario == Scenario.FAULTS && seed % 7 == 0 ? 5 : SimulatedCluster.REPLICA_COUNT;
     cluster =
-        SimulatedCluster.start(
+        SimulatedCluster.startWithReplicas(
             seed,
-            sizes.nextInt(3, 5),
+            replicaCount + sizes.nextInt(2),
             partitionCount,
+            replicaCount,
             drawThresholds(new Choices(sizes)),
             scenario == Scenario.FAULTS && seed % 4 == 0
                 ? ClusterVersion.OLDEST
                 : ClusterVersion.LATEST);
-    new RarePathCounter(cluster, partitionCount, statistics).start();
+    new RarePathCounter(cluster, partitionCount, replicaCount, statistics).start();
     simulation = cluster.getSimulation();
     simulation.setPacingForced(sizes.nextInt(4) == 0);
-    faults = new FaultInjector(cluster, statistics);
+    faults = new FaultInjector(cluster, replicaCount, statistics);
     workloads = WorkloadMix.drawWorkloads(scenario, cluster, faults, statistics);
     workloads.forEach(
         workload -> statistics.countEvent("seeds with " + workload.getClass().getSimpleName()));
@@ -203,7 +207,7 @@ public final class ClusterRun {
                     node.state().equals("live")
                         || !(readyNodeIds.contains(node.nodeId()) || node.metadataVoter()))
         && status.nodes().stream().mapToInt(NodeStatus::replicaCount).sum()
-            == status.partitionCount() * SimulatedCluster.REPLICA_COUNT;
+            == status.partitionCount() * replicaCount;
   }
 
   private AdminResponse fetchStatus() {

@@ -17,8 +17,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Injects overlapping faults at random times. Any number of nodes may be down at once, but at most
- * one disk is lost or rolled back in a run, because the promises cover only a minority of replicas.
+ * Injects overlapping faults at random times. Any number of nodes may be down at once, but only a
+ * minority of replicas loses writes.
  */
 final class FaultInjector {
   private static final int MAX_NODE_COUNT = 6;
@@ -44,12 +44,13 @@ final class FaultInjector {
   private final NetworkConditions baseConditions;
   private final int initialNodeCount;
   private final RollingUpgrade upgrade;
+  private final DiskFaultInjector diskFaults;
   private final Set<Integer> longOutageIndexes = new HashSet<>();
-  private boolean diskFaultInjected;
+
   private int decommissionedIndex = -1;
   private boolean stopped;
 
-  FaultInjector(SimulatedCluster cluster, RunStatistics statistics) {
+  FaultInjector(SimulatedCluster cluster, int replicaCount, RunStatistics statistics) {
     this.cluster = cluster;
     this.statistics = statistics;
     simulation = cluster.getSimulation();
@@ -57,6 +58,7 @@ final class FaultInjector {
     baseConditions = BASE_CONDITIONS.get(random.nextInt(BASE_CONDITIONS.size()));
     initialNodeCount = cluster.getNodeCount();
     upgrade = new RollingUpgrade(cluster, statistics);
+    diskFaults = new DiskFaultInjector(cluster, replicaCount, statistics);
   }
 
   /**
@@ -72,6 +74,7 @@ final class FaultInjector {
       upgrade.start();
     }
     startBaseConditions();
+    diskFaults.start();
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), this::addNode);
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), () -> crashNode(drawNode()));
     scheduleFault(random.nextInt(500, 5_000));
@@ -115,6 +118,7 @@ final class FaultInjector {
   void stop() {
     stopped = true;
     upgrade.stop();
+    diskFaults.stop();
     simulation.getNetwork().heal();
     simulation.getNetwork().setConditions(NetworkConditions.RELIABLE);
     for (int nodeIndex = 0; nodeIndex < cluster.getNodeCount(); nodeIndex++) {
@@ -165,7 +169,7 @@ final class FaultInjector {
       }
       case 12 -> addNode();
       case 13 -> decommissionNode(nodeIndex);
-      case 14 -> injectDiskFault(nodeIndex);
+      case 14 -> diskFaults.injectDetectableFault(nodeIndex);
       case 15 ->
           injectTemporaryFault(
               "fault: slow disk",
@@ -266,31 +270,6 @@ final class FaultInjector {
       statistics.countEvent("fault: decommission");
       cluster.callAdmin(new AdminRequest.Decommission(cluster.getNodeId(nodeIndex)));
     }
-  }
-
-  /** Wipes a disk now, or later restores the copy that is taken now. */
-  private void injectDiskFault(int nodeIndex) {
-    if (diskFaultInjected || !cluster.isReady(nodeIndex)) {
-      return;
-    }
-    diskFaultInjected = true;
-    SimulatedNode machine = cluster.getMachine(nodeIndex);
-    SimulatedNode.DiskImage image = machine.copyDisk();
-    boolean wipe = random.nextBoolean();
-    statistics.countEvent(wipe ? "fault: empty disk" : "fault: old disk");
-    simulation.schedule(
-        random.nextInt(MAX_FAULT_MILLIS),
-        () -> {
-          if (!stopped && !cluster.isRemoved(nodeIndex)) {
-            cluster.crashNode(nodeIndex);
-            if (wipe) {
-              machine.wipeDisk();
-            } else {
-              machine.restoreDisk(image);
-            }
-            cluster.startNode(nodeIndex);
-          }
-        });
   }
 
   private void injectTemporaryFault(String name, Runnable begin, Runnable end) {

@@ -40,15 +40,18 @@ final class RarePathCounter implements CallObserver {
 
   private final SimulatedCluster cluster;
   private final int partitionCount;
+  private final int replicaCount;
   private final RunStatistics statistics;
   private final Map<StepKey, StepRoute> routesByStep = new HashMap<>();
   private final Set<TransactionId> wideIds = new HashSet<>();
   private final Set<TransactionId> recoveredIds = new HashSet<>();
   private final Set<Placement> placements = new HashSet<>();
 
-  RarePathCounter(SimulatedCluster cluster, int partitionCount, RunStatistics statistics) {
+  RarePathCounter(
+      SimulatedCluster cluster, int partitionCount, int replicaCount, RunStatistics statistics) {
     this.cluster = cluster;
     this.partitionCount = partitionCount;
+    this.replicaCount = replicaCount;
     this.statistics = statistics;
   }
 
@@ -116,8 +119,7 @@ final class RarePathCounter implements CallObserver {
       statistics.countEvent("path: cascade step");
       countIf(!firstRoute.equals(route), "path: cascade step across a leader change");
       countIf(
-          view != null
-              && view.getReplicaNodeIds(partitionId).length > SimulatedCluster.REPLICA_COUNT,
+          view != null && view.getReplicaNodeIds(partitionId).length > replicaCount,
           "path: cascade step during a move");
     }
   }
@@ -176,7 +178,7 @@ final class RarePathCounter implements CallObserver {
     var settled = new ArrayList<Placement>();
     for (int partitionId = 1; view != null && partitionId <= partitionCount; partitionId++) {
       int[] nodeIds = view.getReplicaNodeIds(partitionId);
-      if (nodeIds.length == SimulatedCluster.REPLICA_COUNT) {
+      if (nodeIds.length == replicaCount) {
         settled.add(
             new Placement(partitionId, Arrays.stream(nodeIds).boxed().collect(Collectors.toSet())));
       }

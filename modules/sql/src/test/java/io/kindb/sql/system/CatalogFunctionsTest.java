@@ -158,6 +158,7 @@ class CatalogFunctionsTest {
                   1,
                   true,
                   2,
+                  List.of(),
                   List.of())));
     }
 
