@@ -105,6 +105,15 @@ class ArchitectureTest {
   }
 
   @Test
+  void binderAndOptimizerShareOnlyTheLogicalPlan() {
+    slices()
+        .matching("io.kindb.sql.(bind|optimize)")
+        .should()
+        .notDependOnEachOther()
+        .check(CLASSES);
+  }
+
+  @Test
   void cascadeReachesTheLeaderOnlyThroughItsInterface() {
     noClasses()
         .that()

@@ -1,5 +1,6 @@
 package io.kindb.sql.expression;
 
+import io.kindb.catalog.Column;
 import io.kindb.sql.type.SqlType;
 import org.jspecify.annotations.Nullable;
 
@@ -8,5 +9,11 @@ public record BoundColumn(int index, SqlType type, int typeModifier) implements 
   @Override
   public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
     return row[index];
+  }
+
+  /** Returns {@code column} in a row that holds its table from {@code offset} on. */
+  public static BoundColumn of(Column column, int offset) {
+    return new BoundColumn(
+        offset + column.id(), SqlType.of(column.type()), column.type().modifier());
   }
 }

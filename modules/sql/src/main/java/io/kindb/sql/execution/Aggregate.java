@@ -36,11 +36,6 @@ public record Aggregate(
 
   private record Group(@Nullable Object[] row, List<Accumulator> accumulators) {}
 
-  public Aggregate withInput(Operator newInput) {
-    return new Aggregate(
-        newInput, inputColumnCount, keys, calls, resultIndexes, retained, deterministic);
-  }
-
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     if (calls.stream().anyMatch(AggregateCall::dependsOnInputOrder)) {

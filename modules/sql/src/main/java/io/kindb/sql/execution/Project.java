@@ -13,15 +13,6 @@ public record Project(Operator input, List<BoundExpression> expressions) impleme
   /**
    * Projects {@code input}, unless its rows already start with the values of {@code expressions}.
    */
-  public static Operator of(Operator input, List<BoundExpression> expressions) {
-    for (int index = 0; index < expressions.size(); index++) {
-      if (!(expressions.get(index) instanceof BoundColumn column && column.index() == index)) {
-        return new Project(input, List.copyOf(expressions));
-      }
-    }
-    return input;
-  }
-
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     return openBelow(frame, rowLimit, List.of());

@@ -2,9 +2,6 @@ package io.kindb.sql.execution;
 
 /** Orders its input in memory. Under a small row limit it keeps only the first rows. */
 public record Sort(Operator input, RowOrder order) implements Operator {
-  public static Operator of(Operator input, RowOrder order) {
-    return order.keys().isEmpty() ? input : new Sort(input, order);
-  }
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {

@@ -25,6 +25,7 @@ public final class StatementExecution {
   private final ExecutionServices services;
   private final Invocation invocation;
   private final List<Slot> slots;
+  private List<Operator> subplans = List.of();
   private final Frame rootFrame;
   private SessionInputs inputs;
   private @Nullable Boolean readsOwnSequenceValues;
@@ -173,6 +174,14 @@ public final class StatementExecution {
 
   Invocation getInvocation() {
     return invocation;
+  }
+
+  public void setSubplans(List<Operator> subplans) {
+    this.subplans = subplans;
+  }
+
+  Operator getSubplan(int index) {
+    return subplans.get(index);
   }
 
   List<Slot> getSlots() {

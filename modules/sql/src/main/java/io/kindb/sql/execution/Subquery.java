@@ -13,12 +13,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A subquery in an expression. One without {@code operands} runs once for the whole statement.
  *
+ * @param planIndex the index of the query among its statement's subplans
  * @param type the type of the value; for {@link Kind#SET}, that of its elements
- * @param operands the values of the enclosing row that {@code query} reads as its arguments
- * @param effects those of one run of {@code query}
+ * @param operands the values of the enclosing row that the query reads as its arguments
+ * @param effects those of one run of the query
  */
 public record Subquery(
-    Kind kind, Operator query, SqlType type, List<BoundExpression> operands, Effects effects)
+    Kind kind, int planIndex, SqlType type, List<BoundExpression> operands, Effects effects)
     implements Slot.Deferred {
   /** How the value is derived from the first column of the rows. */
   public enum Kind {
@@ -39,6 +40,7 @@ public record Subquery(
   }
 
   private Promise<Optional<Object>> runQuery(Frame frame) {
+    Operator query = frame.getExecution().getSubplan(planIndex);
     return switch (kind) {
       case EXISTS ->
           query.openMeasured(frame, 1).readBatch().map(batch -> Optional.of(!batch.isEmpty()));

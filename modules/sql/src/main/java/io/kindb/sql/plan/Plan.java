@@ -2,14 +2,17 @@ package io.kindb.sql.plan;
 
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
+import io.kindb.sql.bind.OutputColumn;
 import io.kindb.sql.copy.CopyFormat;
 import io.kindb.sql.execution.Effects;
 import io.kindb.sql.execution.ExplainAnalyze;
+import io.kindb.sql.execution.LockRows;
 import io.kindb.sql.execution.Modifications;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.execution.Values;
+import io.kindb.sql.logical.Command;
 import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.TableAccess;
 import io.kindb.transaction.UnlockedReads;
@@ -24,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param schema the one that the plan is valid for, or null if it is valid for all
  * @param columns null if the rows are only counted
  * @param copyFormat non-null for COPY TO
+ * @param subplans those of the subqueries in {@code slots}
+ * @param soleReader the result of {@link LockRows#findSoleReader} for {@code root}
  * @param prefersLiterals whether a parameter may keep the plan from using a partial or expression
  *     index
  * @param usesTables whether the statement names a stored table
@@ -37,6 +42,8 @@ public record Plan(
     @Nullable List<OutputColumn> columns,
     @Nullable CopyFormat copyFormat,
     Operator root,
+    List<Operator> subplans,
+    @Nullable LockRows soleReader,
     List<Slot> slots,
     boolean prefersLiterals,
     boolean usesTables,

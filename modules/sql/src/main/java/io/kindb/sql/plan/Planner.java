@@ -7,6 +7,8 @@ import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
+import io.kindb.sql.bind.BindContext;
+import io.kindb.sql.bind.WithItem;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.system.SystemRelations;
@@ -37,16 +39,18 @@ public final class Planner {
       NameScope scope,
       Supplier<Schema> schemaSupplier) {
     var context =
-        new PlanContext(functions, systemRelations, parameterTypes, scope, schemaSupplier);
-    Plan plan = new StatementPlanner(context).planStatement(statement);
-    return context.getWithItems().isEmpty() ? plan : inlineItems(statement, context, plan);
+        new BindContext(functions, systemRelations, parameterTypes, scope, schemaSupplier);
+    var builder = new PlanBuilder(context, statement);
+    return context.getWithItems().isEmpty()
+        ? builder.buildPlan()
+        : inlineItems(statement, context, builder);
   }
 
   /**
-   * Plans {@code statement} again if {@code context}, which gave {@code plan}, has a {@link
+   * Binds {@code statement} again if {@code context}, which {@code builder} has used, has a {@link
    * WithItem} to inline.
    */
-  private static Plan inlineItems(Statement statement, PlanContext context, Plan plan) {
+  private static Plan inlineItems(Statement statement, BindContext context, PlanBuilder builder) {
     List<WithItem> items = context.getWithItems();
     if (items.stream().anyMatch(item -> item.needsInlining() && !item.canInline())) {
       throw SqlException.createUnsupported(
@@ -55,15 +59,15 @@ public final class Planner {
     List<WithItem> inlined = items.stream().filter(WithItem::canInline).toList();
     try {
       return inlined.isEmpty()
-          ? plan
-          : new StatementPlanner(context.createInliningContext(inlined)).planStatement(statement);
+          ? builder.buildPlan()
+          : new PlanBuilder(context.createInliningContext(inlined), statement).buildPlan();
     } catch (SqlException error) {
       // Inlining nests the items, and can so exceed a limit that they meet one by one.
       if (error.getSqlState() != SqlState.STATEMENT_TOO_COMPLEX
           || items.stream().anyMatch(WithItem::needsInlining)) {
         throw error;
       }
-      return plan;
+      return builder.buildPlan();
     }
   }
 }

@@ -1,7 +1,7 @@
 package io.kindb.sql.session;
 
+import io.kindb.sql.bind.OutputColumn;
 import io.kindb.sql.expression.ParameterTypes;
-import io.kindb.sql.plan.OutputColumn;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;

@@ -10,6 +10,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.bind.OutputColumn;
 import io.kindb.sql.execution.CopyInput;
 import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.execution.Invocation;
@@ -17,8 +18,7 @@ import io.kindb.sql.execution.LockRows;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.RowSource;
 import io.kindb.sql.execution.StatementExecution;
-import io.kindb.sql.plan.Command;
-import io.kindb.sql.plan.OutputColumn;
+import io.kindb.sql.logical.Command;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.ColumnBackfill;
@@ -218,7 +218,8 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
 
   private Promise<Unit> executePlan(Plan plan, Invocation invocation) {
     var execution = new StatementExecution(services, invocation, plan.slots());
-    execution.setSoleReader(LockRows.findSoleReader(plan.root()));
+    execution.setSoleReader(plan.soleReader());
+    execution.setSubplans(plan.subplans());
     boolean hasRowLimit =
         getResolver().getRequestedRowCount() != Operator.NO_LIMIT
             && !state.getBlock().isAutocommit()

@@ -1,0 +1,337 @@
+package io.kindb.sql.bind;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.EnumType;
+import io.kindb.catalog.NameScope;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.Query;
+import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.execution.Effects;
+import io.kindb.sql.execution.Slot;
+import io.kindb.sql.expression.BindingScope;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
+import io.kindb.sql.expression.CallResolver;
+import io.kindb.sql.expression.ComparisonBinder;
+import io.kindb.sql.expression.ComparisonOperator;
+import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.expression.TypeCoercer;
+import io.kindb.sql.logical.IndexBindings;
+import io.kindb.sql.logical.LogicalPlan;
+import io.kindb.sql.logical.SlotTable;
+import io.kindb.sql.system.SystemRelations;
+import io.kindb.sql.system.VirtualTable;
+import io.kindb.sql.type.SqlType;
+import io.kindb.transaction.UnlockedReads;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What the binding of one statement reads, and the slots that it defines. */
+public final class BindContext {
+  /** Bounds the height of the operator tree, and with it the stack depth of its execution. */
+  private static final int MAX_STACKED_OPERATOR_COUNT = 200;
+
+  private static final int MAX_REBINDING_COUNT = 5000;
+
+  private final FunctionRegistry functions;
+  private final SystemRelations systemRelations;
+  private final ParameterTypes parameterTypes;
+  private final NameScope nameScope;
+  private final Supplier<Schema> schemaSupplier;
+  private final ExpressionBinder binder;
+  private final IndexBindings indexes;
+  private final SlotTable slots = new SlotTable();
+  private final List<LogicalPlan> subplans = new ArrayList<>();
+  private @Nullable Schema schema;
+  private final List<WithItem> withItems = new ArrayList<>();
+  private final Set<Query.CommonTable> inlinedItems =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+  private final RecursionState recursion = new RecursionState();
+
+  private final SemiJoinKeys semiJoinKeys = new SemiJoinKeys(slots);
+  private final IdentityHashMap<BoundExpression, UnlockedReads.TableColumnId>
+      unlockedColumnsByValue = new IdentityHashMap<>();
+  private final Set<UnlockedReads.TableColumnId> usedUnlockedColumns = new HashSet<>();
+  private boolean readsUnlockedRows;
+  private int effectCount;
+  private boolean changesSettings;
+
+  private final Set<TableSchema> resolvedTables = new LinkedHashSet<>();
+  private int lockingClauseCount;
+
+  private boolean usesTables;
+  private int stackedOperatorCount;
+  private int rebindingCount;
+
+  public BindContext(
+      FunctionRegistry functions,
+      SystemRelations systemRelations,
+      ParameterTypes parameterTypes,
+      NameScope nameScope,
+      Supplier<Schema> schemaSupplier) {
+    this.nameScope = nameScope;
+    this.functions = functions;
+    indexes = new IndexBindings(functions);
+    this.systemRelations = systemRelations;
+    this.parameterTypes = parameterTypes;
+    this.schemaSupplier = schemaSupplier;
+    binder = createBinder(functions, BindingScope.EMPTY);
+  }
+
+  ExpressionBinder createBinder(FunctionRegistry registry, BindingScope scope) {
+    return new ExpressionBinder(registry, parameterTypes, scope);
+  }
+
+  List<EnumType> getEnumTypes() {
+    return getCatalog().listEnumTypes();
+  }
+
+  NameScope getNameScope() {
+    return nameScope;
+  }
+
+  /** Returns the catalog of the session's database. */
+  Catalog getCatalog() {
+    return getSchema().getCatalog(nameScope.databaseId());
+  }
+
+  @Nullable TableSchema findTable(QualifiedName name) {
+    return nameScope.findObject(
+        name.schema(), namespace -> getSchema().findTable(namespace, name.name()));
+  }
+
+  TypeCoercer getCoercer() {
+    return binder.getCoercer();
+  }
+
+  ComparisonBinder getComparisons() {
+    return binder.getComparisons();
+  }
+
+  CallResolver getCalls() {
+    return binder.getCalls();
+  }
+
+  /** Returns {@code value} with a known type, or throws 42883 if that type has no equality. */
+  BoundExpression requireComparable(BoundExpression value) {
+    BoundExpression resolved = getCoercer().resolveUnknown(value);
+    getComparisons().bindComparison(ComparisonOperator.EQUAL, resolved, resolved);
+    return resolved;
+  }
+
+  FunctionRegistry getFunctions() {
+    return functions;
+  }
+
+  public ParameterTypes getParameterTypes() {
+    return parameterTypes;
+  }
+
+  /** Returns the schema, and makes the plan depend on its version. */
+  public Schema getSchema() {
+    if (schema == null) {
+      schema = schemaSupplier.get();
+    }
+    return schema;
+  }
+
+  /** Returns the schema if the plan depends on it. */
+  public @Nullable Schema findUsedSchema() {
+    return parameterTypes.hasEnumType() ? getSchema() : schema;
+  }
+
+  @Nullable VirtualTable findSystemFunction(Expression.FunctionCall call) {
+    return systemRelations.findTableFunction(call);
+  }
+
+  @Nullable VirtualTable findSystemTable(QualifiedName name) {
+    VirtualTable table = systemRelations.findTable(name);
+    usesTables |= table != null && table.isStreamed();
+    return table;
+  }
+
+  TableSchema resolveTable(QualifiedName name) {
+    usesTables = true;
+    if (findSystemTable(name) != null) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: \"" + name + "\" is a system relation");
+    }
+    TableSchema table = findTable(name);
+    if (table == null && CatalogRelation.findRelation(getCatalog(), nameScope, name) != null) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
+    }
+    if (table == null) {
+      throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+    }
+    resolvedTables.add(table);
+    return table;
+  }
+
+  BoundSlot addSlot(Slot slot, SqlType type, int typeModifier) {
+
+    effectCount += Effects.isCall(slot) ? 1 : 0;
+    return slots.addSlot(slot, type, typeModifier);
+  }
+
+  SemiJoinKeys getSemiJoinKeys() {
+    return semiJoinKeys;
+  }
+
+  /** Records a relation that is neither the statement's target nor under a locking clause. */
+  void recordUnlockedRead(List<OutputColumn> storedColumns) {
+    readsUnlockedRows = true;
+    for (OutputColumn column : storedColumns) {
+      unlockedColumnsByValue.put(
+          column.value(),
+          new UnlockedReads.TableColumnId(column.tableId(), column.columnNumber() - 1));
+    }
+  }
+
+  void recordColumnUse(OutputColumn column) {
+
+    UnlockedReads.TableColumnId id = unlockedColumnsByValue.get(column.value());
+    if (id != null) {
+      usedUnlockedColumns.add(id);
+    }
+  }
+
+  public UnlockedReads getUnlockedReads() {
+    return new UnlockedReads(readsUnlockedRows, Set.copyOf(usedUnlockedColumns));
+  }
+
+  public IndexBindings getIndexes() {
+    return indexes;
+  }
+
+  public SlotTable getSlots() {
+    return slots;
+  }
+
+  /** Adds the plan of a subquery in an expression, and returns its index. */
+  int addSubplan(LogicalPlan plan) {
+    subplans.add(plan);
+    return subplans.size() - 1;
+  }
+
+  public List<LogicalPlan> getSubplans() {
+    return subplans;
+  }
+
+  void addWithItem(WithItem item) {
+    withItems.add(item);
+  }
+
+  public List<WithItem> getWithItems() {
+    return withItems;
+  }
+
+  /** Returns a context for planning the statement again, with {@code items} inlined. */
+  public BindContext createInliningContext(List<WithItem> items) {
+    var context =
+        new BindContext(functions, systemRelations, parameterTypes, nameScope, schemaSupplier);
+    items.forEach(item -> context.inlinedItems.add(item.getItem()));
+    return context;
+  }
+
+  boolean isInlined(Query.CommonTable item) {
+    return inlinedItems.contains(item);
+  }
+
+  RecursionState getRecursion() {
+    return recursion;
+  }
+
+  /** Counts a call or a lock that must not be evaluated more or less often than the query says. */
+  void countEffect() {
+    effectCount++;
+  }
+
+  void recordSettingChange() {
+    changesSettings = true;
+  }
+
+  public boolean changesSettings() {
+    return changesSettings;
+  }
+
+  int getEffectCount() {
+    return effectCount;
+  }
+
+  /** Counts a FROM item, a set operation or a window call, each of which may nest the others. */
+  void countStackedOperator() {
+    if (++stackedOperatorCount > MAX_STACKED_OPERATOR_COUNT) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "a statement can have at most %d FROM items, set operations and window calls"
+              .formatted(MAX_STACKED_OPERATOR_COUNT));
+    }
+  }
+
+  /** Plans a subquery of an expression. Its operators do not stack with those of later ones. */
+  BoundQuery planSubquery(Environment environment, Query query) {
+    int enclosingCount = stackedOperatorCount;
+    BoundQuery plan =
+        recursion.excludeWorkingTable(
+            "within a subquery", () -> QueryBinder.planQuery(environment, query));
+    stackedOperatorCount = enclosingCount;
+    return plan;
+  }
+
+  /** Counts an expression that is bound twice. Such work doubles with each level of nesting. */
+  void countRebinding() {
+    if (++rebindingCount > MAX_REBINDING_COUNT) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX, "the statement has too many nested aggregates");
+    }
+  }
+
+  void recordRowLock() {
+    lockingClauseCount++;
+    effectCount++;
+  }
+
+  public boolean usesTables() {
+    return usesTables;
+  }
+
+  public List<TableSchema> listTables() {
+    return List.copyOf(resolvedTables);
+  }
+
+  boolean locksRows() {
+    return lockingClauseCount > 0;
+  }
+
+  public int getLockingClauseCount() {
+    return lockingClauseCount;
+  }
+
+  /** Returns a supplier of the effects of all that is planned between now and its call. */
+  Supplier<Effects> recordEffects() {
+    int firstSlotIndex = slots.listSlots().size();
+    int firstClauseIndex = lockingClauseCount;
+    return () ->
+        new Effects(
+            slots.listSlots().subList(firstSlotIndex, slots.listSlots().size()).stream()
+                .filter(Effects::isCall)
+                .toList(),
+            IntStream.range(firstClauseIndex, lockingClauseCount).boxed().toList());
+  }
+}

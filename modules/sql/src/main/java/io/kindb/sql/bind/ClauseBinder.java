@@ -1,0 +1,178 @@
+package io.kindb.sql.bind;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.EnumType;
+import io.kindb.catalog.SqlException;
+import io.kindb.sql.ast.ColumnNames;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.Query;
+import io.kindb.sql.ast.SelectItem;
+import io.kindb.sql.expression.BindingScope;
+import io.kindb.sql.expression.BoundAnd;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.type.ModifiedType;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the expressions of one clause: it resolves columns, subqueries and calls that need a plan.
+ */
+final class ClauseBinder {
+  private static final String ROW_SUBQUERY_COMPARISON = "comparing a row with a subquery";
+
+  private final Scope scope;
+  private final ExpressionBinder binder;
+  private final CallBinder callBinder;
+  private final KeyExpressions keys;
+
+  /** Creates the binder of a clause that allows no aggregate, window or set-returning call. */
+  ClauseBinder(Scope scope, String clause) {
+    this(scope, clause, new CallCollector(0), EnumSet.noneOf(CallBinder.Kind.class));
+  }
+
+  ClauseBinder(Scope scope, String clause, CallCollector calls, Set<CallBinder.Kind> allowedKinds) {
+    this(scope, clause, calls, allowedKinds, new KeyExpressions(List.of(), /* grouped= */ false));
+  }
+
+  /** Creates a binder that adds the calls of {@code allowedKinds} to {@code calls}. */
+  ClauseBinder(
+      Scope scope,
+      String clause,
+      CallCollector calls,
+      Set<CallBinder.Kind> allowedKinds,
+      KeyExpressions keys) {
+    this(
+        scope,
+        clause,
+        calls,
+        allowedKinds,
+        keys,
+        scope.environment().context()::getEnumTypes,
+        scope.environment().context().getFunctions());
+  }
+
+  /**
+   * Creates the binder of a stored expression, which names the enum types of its {@code columns}.
+   */
+  ClauseBinder(Scope scope, String clause, List<Column> columns, FunctionRegistry functions) {
+    this(
+        scope,
+        clause,
+        new CallCollector(0),
+        EnumSet.noneOf(CallBinder.Kind.class),
+        new KeyExpressions(List.of(), /* grouped= */ false),
+        () -> Column.listEnumTypes(columns),
+        functions);
+  }
+
+  private ClauseBinder(
+      Scope scope,
+      String clause,
+      CallCollector calls,
+      Set<CallBinder.Kind> allowedKinds,
+      KeyExpressions keys,
+      Supplier<List<EnumType>> enumTypes,
+      FunctionRegistry functions) {
+    this.keys = keys;
+    this.scope = scope;
+    BindingScope nodes = this::interceptNode;
+    binder = getContext().createBinder(functions, nodes.withEnumTypes(enumTypes));
+    callBinder = new CallBinder(scope, clause, calls, allowedKinds);
+  }
+
+  BindContext getContext() {
+    return scope.environment().context();
+  }
+
+  Scope getScope() {
+    return scope;
+  }
+
+  BoundExpression bindExpression(Expression expression) {
+    return binder.bind(expression);
+  }
+
+  /** Binds a key of GROUP BY, ORDER BY or DISTINCT ON. */
+  BoundExpression bindKey(Expression key) {
+    return keys.bindKey(scope, key, () -> binder.bind(key));
+  }
+
+  CallCollector getCalls() {
+    return callBinder.calls();
+  }
+
+  /** Binds the argument of {@code construct}, which requires {@code type}. */
+  BoundExpression bindArgument(Expression expression, SqlType type, String construct) {
+    return binder.getCoercer().coerceArgument(binder.bind(expression), type, construct);
+  }
+
+  /** Returns the predicates whose conjunction is {@code condition}, or none if that is null. */
+  List<BoundExpression> bindConjuncts(@Nullable Expression condition) {
+    return condition == null
+        ? List.of()
+        : BoundAnd.splitConjuncts(binder.bindCondition(condition, callBinder.clause()));
+  }
+
+  /** Binds a select list or RETURNING list, and expands its stars. */
+  List<OutputColumn> bindItems(List<SelectItem> items) {
+    var columns = new ArrayList<OutputColumn>();
+    for (SelectItem item : items) {
+      switch (item.expression()) {
+        case Expression.Star star -> columns.addAll(scope.expandStar(star));
+        case Expression.ColumnReference reference ->
+            columns.add(scope.resolveColumn(reference).withName(ColumnNames.deriveName(item)));
+        default ->
+            columns.add(
+                new OutputColumn(
+                    ColumnNames.deriveName(item),
+                    keys.recordItem(item.expression(), binder.bind(item.expression())),
+                    0,
+                    0,
+                    item.expression() instanceof Expression.Cast cast
+                        && ModifiedType.resolve(cast.type(), getContext()::getEnumTypes).modifier()
+                            < 0));
+      }
+    }
+    return columns;
+  }
+
+  private @Nullable BoundExpression interceptNode(Expression node) {
+    return switch (node) {
+      case Expression.ColumnReference reference -> scope.resolveColumn(reference).value();
+      case Expression.Star(QualifiedName table) when table != null ->
+          scope.resolveRow(table).value();
+      case Expression.FunctionCall call -> callBinder.bindCall(call, binder);
+      case Expression.Exists(Query query) ->
+          keys.bindNode(node, () -> new SubqueryBinder(this, query).bindExists());
+      case Expression.ScalarSubquery(Query query) ->
+          keys.bindNode(node, () -> new SubqueryBinder(this, query).bindScalar());
+      case Expression.ArraySubquery(Query query) ->
+          keys.bindNode(node, () -> new SubqueryBinder(this, query).bindArray());
+      case Expression.SubqueryComparison comparison ->
+          keys.bindNode(node, () -> bindSubqueryComparison(comparison));
+      case Expression.BinaryOperation(
+              _,
+              Expression.RowConstructor _,
+              Expression.ScalarSubquery _) ->
+          throw SqlException.createUnsupported(ROW_SUBQUERY_COMPARISON);
+      default -> null;
+    };
+  }
+
+  private BoundExpression bindSubqueryComparison(Expression.SubqueryComparison comparison) {
+    BoundExpression left = binder.bind(comparison.left());
+    if (left.type().isRow()) {
+      throw SqlException.createUnsupported(ROW_SUBQUERY_COMPARISON);
+    }
+    return new SubqueryBinder(this, comparison.query())
+        .bindComparison(comparison.operator(), comparison.all(), left);
+  }
+}

@@ -1,0 +1,331 @@
+package io.kindb.sql.bind;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
+import io.kindb.sql.ast.FromItem;
+import io.kindb.sql.ast.Query;
+import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.ddl.TableColumn;
+import io.kindb.sql.execution.ColumnRange;
+import io.kindb.sql.execution.Effects;
+import io.kindb.sql.execution.TableSource;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundConstant;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.logical.JoinTree;
+import io.kindb.sql.logical.LogicalPlan.ProjectNode;
+import io.kindb.sql.logical.LogicalPlan.ValuesNode;
+import io.kindb.sql.logical.LogicalPlan.VirtualScanNode;
+import io.kindb.sql.system.SystemRelations;
+import io.kindb.sql.system.VirtualTable;
+import io.kindb.sql.type.PostgresList;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the items of one FROM clause, and assigns each its columns in the block's rows. */
+final class FromBinder {
+  /** Some items of the clause, with the names that they provide. */
+  record Items(JoinTree tree, Scope scope) {}
+
+  private final Environment environment;
+  private final BindContext context;
+  private final Query.@Nullable RowLock lock;
+  private final Map<String, JoinTree.Stored> lockedTables = new LinkedHashMap<>();
+  private int columnCount;
+  private boolean readsWorkingTable;
+
+  /** Whether the item that is being bound is on the nullable side of an outer join. */
+  private boolean nullable;
+
+  FromBinder(Environment environment, Query.@Nullable RowLock lock) {
+    this.environment = environment;
+    this.lock = lock;
+    context = environment.context();
+  }
+
+  /** Binds the comma-separated {@code items}, of which there may be none. */
+  Items bindClause(List<FromItem> items) {
+    Scope empty = Scope.createEmpty(environment);
+    if (items.isEmpty()) {
+      return new Items(
+          new JoinTree.Derived(ValuesNode.ONE_EMPTY_ROW, List.of(), allocateRange(0)), empty);
+    }
+    return addItems(bindItem(items.getFirst(), empty), items.subList(1, items.size()));
+  }
+
+  /** Binds the target of an UPDATE or DELETE, which comes first in the row, and the other items. */
+  Items bindTarget(TableSchema table, @Nullable String alias, List<FromItem> items) {
+    var source = new TableSource(table, true);
+    var tree = new JoinTree.Stored(source, allocateRange(source.getColumnCount()));
+    String name = alias != null ? alias : table.getTable().name();
+    return addItems(
+        new Items(
+            tree,
+            Scope.createForRelation(
+                environment,
+                new Scope.Relation(
+                    table.getTable().namespace().schemaName(),
+                    name,
+                    OutputColumn.listColumns(table.getTable(), 0),
+                    TableColumn.SYSTEM_COLUMN_NAMES))),
+        items);
+  }
+
+  boolean readsWorkingTable() {
+    return readsWorkingTable;
+  }
+
+  int getColumnCount() {
+    return columnCount;
+  }
+
+  /** Returns the tables that the locking clause applies to. */
+  Collection<JoinTree.Stored> getLockedTables() {
+    for (String name : lock == null ? List.<String>of() : lock.tableNames()) {
+      if (!lockedTables.containsKey(name)) {
+        throw new SqlException(
+            SqlState.UNDEFINED_TABLE,
+            "relation \"" + name + "\" in FOR UPDATE clause not found in FROM clause");
+      }
+    }
+    return lockedTables.values();
+  }
+
+  private Items addItems(Items first, List<FromItem> items) {
+    Items joined = first;
+    for (FromItem item : items) {
+      Items next = bindItem(item, joined.scope);
+      joined =
+          new Items(
+              new JoinTree.Joined(FromItem.Join.Type.INNER, joined.tree, next.tree, List.of()),
+              joined.scope.combine(next.scope));
+    }
+    return joined;
+  }
+
+  /** {@code lateralScope} holds the items before {@code item}. */
+  private Items bindItem(FromItem item, Scope lateralScope) {
+    Supplier<Effects> effects = context.recordEffects();
+    Items items = dispatchItem(item, lateralScope);
+    return items.tree instanceof JoinTree.Derived derived && !effects.get().calls().isEmpty()
+        ? new Items(
+            new JoinTree.Derived(
+                derived.plan(), derived.arguments(), derived.range(), /* hasCalls= */ true),
+            items.scope)
+        : items;
+  }
+
+  private Items dispatchItem(FromItem item, Scope lateralScope) {
+    return switch (item) {
+      case FromItem.Relation relation -> bindRelation(relation);
+      case FromItem.DerivedTable table -> {
+        Environment nested = table.lateral() ? Environment.createNested(lateralScope) : environment;
+        BoundQuery plan = QueryBinder.planQuery(nested, table.query()).resolveUnknownTypes(context);
+        yield addDerived(plan, table.lateral() ? nested.getArguments() : List.of(), table.alias());
+      }
+      case FromItem.TableFunction function ->
+          bindFunction(function, Environment.createNested(lateralScope));
+      case FromItem.Join join -> bindJoin(join, lateralScope);
+    };
+  }
+
+  private Items bindRelation(FromItem.Relation relation) {
+    FromItem.Alias alias =
+        relation.alias() != null
+            ? relation.alias()
+            : new FromItem.Alias(relation.name().name(), List.of());
+    CommonTable commonTable = environment.findCommonTable(relation.name());
+    if (commonTable != null) {
+      readsWorkingTable |= commonTable instanceof RecursiveBinder;
+      return addDerived(commonTable.planReference(environment), List.of(), alias);
+    }
+    VirtualTable virtualTable = context.findSystemTable(relation.name());
+    if (virtualTable != null) {
+      return addDerived(
+          planVirtualTable(virtualTable),
+          List.of(),
+          alias,
+          PostgresList.RELATIONS.getValues(virtualTable.getName().toString()));
+    }
+    if (context.findTable(relation.name()) == null) {
+      SystemRelations.refuseUnsupportedRelation(relation.name());
+      if (CatalogRelation.findRelation(
+              context.getCatalog(), context.getNameScope(), relation.name())
+          instanceof CatalogRelation.OfSequence) {
+        throw SqlException.createUnsupported("a sequence in FROM")
+            .withField(SqlException.Field.HINT, "Read kindb.sequences.");
+      }
+    }
+    var source = new TableSource(context.resolveTable(relation.name()), isLocked(alias));
+    var tree = new JoinTree.Stored(source, allocateRange(source.getColumnCount()));
+    Table table = source.table().getTable();
+    List<OutputColumn> columns = OutputColumn.listColumns(table, tree.range().start());
+    if (source.includesHandle()) {
+      lockedTables.put(alias.name(), tree);
+    } else {
+      context.recordUnlockedRead(columns);
+    }
+    return createItems(
+        tree,
+        table.namespace().schemaName(),
+        alias,
+        columns,
+        TableColumn.SYSTEM_COLUMN_NAMES,
+        BoundColumn.of(
+            table.columns().get(table.primaryKeyColumnIds().getFirst()), tree.range().start()));
+  }
+
+  private BoundQuery planVirtualTable(VirtualTable table) {
+    context.recordUnlockedRead(List.of());
+    List<OutputColumn> columns =
+        table.getColumns().stream()
+            .map(column -> OutputColumn.of(column.name(), new BoundColumn(0, column.type(), -1)))
+            .toList();
+    return BoundQuery.of(new VirtualScanNode(table), columns);
+  }
+
+  private Items bindFunction(FromItem.TableFunction function, Environment nested) {
+    String name =
+        function.alias() != null ? function.alias().name() : function.call().name().name();
+    FromItem.Alias alias =
+        function.alias() != null ? function.alias() : new FromItem.Alias(name, List.of());
+    VirtualTable virtualTable = context.findSystemFunction(function.call());
+    if (virtualTable != null && !function.withOrdinality()) {
+      return addDerived(planVirtualTable(virtualTable), List.of(), alias);
+    }
+    var calls = new CallCollector(0);
+    var binder =
+        new ClauseBinder(
+            Scope.createEmpty(nested),
+            "functions in FROM",
+            calls,
+            EnumSet.of(CallBinder.Kind.SET_RETURNING));
+    var outputs = new ArrayList<>(TableFunctionColumns.bindColumns(binder, function.call(), name));
+    if (function.withOrdinality()) {
+      outputs.add(OutputColumn.of("ordinality", calls.addOrdinality()));
+    }
+    BoundQuery plan =
+        BoundQuery.project(calls.planSetCalls(ValuesNode.ONE_EMPTY_ROW, 0, List.of()), outputs)
+            .resolveUnknownTypes(context);
+    Items items = addDerived(plan, nested.getArguments(), alias);
+    return outputs.size() > 1 ? items : new Items(items.tree, items.scope.withScalarRow());
+  }
+
+  private Items addDerived(BoundQuery plan, List<BoundExpression> arguments, FromItem.Alias alias) {
+    return addDerived(plan, arguments, alias, List.of());
+  }
+
+  private Items addDerived(
+      BoundQuery plan,
+      List<BoundExpression> arguments,
+      FromItem.Alias alias,
+      List<String> unsupportedNames) {
+    if (isLocked(alias)) {
+      throw SqlException.createUnsupported("FOR UPDATE or FOR SHARE of anything but a table");
+    }
+    List<OutputColumn> columns = plan.columns();
+    var values = new ArrayList<>(plan.getValues());
+    if (nullable) {
+      values.add(BoundConstant.TRUE);
+    }
+    ColumnRange range = allocateRange(values.size());
+    return createItems(
+        new JoinTree.Derived(
+            nullable ? new ProjectNode(plan.root(), values) : plan.root(), arguments, range),
+        null,
+        alias,
+        IntStream.range(0, columns.size())
+            .mapToObj(index -> columns.get(index).moveTo(range.start() + index))
+            .toList(),
+        unsupportedNames,
+        new BoundColumn(range.end() - 1, SqlType.BOOLEAN, -1));
+  }
+
+  private Items createItems(
+      JoinTree tree,
+      @Nullable String schemaName,
+      FromItem.Alias alias,
+      List<OutputColumn> columns,
+      List<String> unsupportedNames,
+      BoundExpression presence) {
+    return new Items(
+        tree,
+        Scope.createForRelation(
+            environment,
+            new Scope.Relation(
+                schemaName,
+                alias.name(),
+                Scope.renameColumns(alias.name(), columns, alias.columnNames()),
+                unsupportedNames,
+                false,
+                nullable ? presence : null)));
+  }
+
+  private boolean isLocked(FromItem.Alias alias) {
+    return lock != null
+        && (lock.tableNames().isEmpty() || lock.tableNames().contains(alias.name()));
+  }
+
+  private Items bindJoin(FromItem.Join join, Scope lateralScope) {
+    boolean full = join.type() == FromItem.Join.Type.FULL;
+    Items left =
+        bindSide(join.left(), lateralScope, full || join.type() == FromItem.Join.Type.RIGHT);
+    Items right =
+        bindSide(
+            join.right(),
+            lateralScope.combine(left.scope),
+            full || join.type() == FromItem.Join.Type.LEFT);
+    var using = new UsingClause(join, left.scope, right.scope);
+    Scope scope = using.getScope();
+    List<BoundExpression> conditions =
+        join.condition() == null
+            ? using.getConditions()
+            : new ClauseBinder(scope, "JOIN conditions").bindConjuncts(join.condition());
+    JoinTree.Joined tree =
+        join.type() == FromItem.Join.Type.RIGHT
+            ? new JoinTree.Joined(FromItem.Join.Type.LEFT, right.tree, left.tree, conditions)
+            : new JoinTree.Joined(join.type(), left.tree, right.tree, conditions);
+    if (tree.type() != FromItem.Join.Type.INNER) {
+      checkNotLocked(tree.type() == FromItem.Join.Type.FULL ? tree : tree.right());
+    }
+    return new Items(tree, scope);
+  }
+
+  private Items bindSide(FromItem item, Scope lateralScope, boolean nullableSide) {
+    boolean enclosingNullable = nullable;
+    nullable |= nullableSide;
+    Items items =
+        nullableSide
+            ? context
+                .getRecursion()
+                .excludeWorkingTable("within an outer join", () -> bindItem(item, lateralScope))
+            : bindItem(item, lateralScope);
+    nullable = enclosingNullable;
+    return items;
+  }
+
+  private void checkNotLocked(JoinTree nullableSide) {
+    if (lockedTables.values().stream()
+        .anyMatch(table -> nullableSide.range().contains(table.range().start()))) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "FOR UPDATE cannot be applied to the nullable side of an outer join");
+    }
+  }
+
+  private ColumnRange allocateRange(int count) {
+    context.countStackedOperator();
+    columnCount += count;
+    return new ColumnRange(columnCount - count, columnCount);
+  }
+}

@@ -1,0 +1,237 @@
+package io.kindb.sql.logical;
+
+import io.kindb.sql.execution.Slot;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundComparison;
+import io.kindb.sql.expression.BoundConstant;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundInList;
+import io.kindb.sql.expression.BoundSlot;
+import io.kindb.sql.logical.LogicalPlan.AggregateNode;
+import io.kindb.sql.logical.LogicalPlan.AppendNode;
+import io.kindb.sql.logical.LogicalPlan.DistinctNode;
+import io.kindb.sql.logical.LogicalPlan.FilterNode;
+import io.kindb.sql.logical.LogicalPlan.JoinBlock;
+import io.kindb.sql.logical.LogicalPlan.LockRowsNode;
+import io.kindb.sql.logical.LogicalPlan.ProjectNode;
+import io.kindb.sql.logical.LogicalPlan.SortNode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Keeps a derived table from reading and computing what the enclosing query discards. As in
+ * PostgreSQL, a select-list expression then raises no error for a row that the enclosing WHERE
+ * excludes, or in a column that nothing reads.
+ */
+public record DerivedTableRewriter(SlotTable slots, JoinTree.Derived table) {
+  /** Replaces a {@code block} that reads one derived table with that table's plan. */
+  public static LogicalPlan mergeSoleTable(SlotTable slots, JoinBlock block) {
+    if (!(block.tree() instanceof JoinTree.Derived table)
+        || !table.arguments().isEmpty()
+        || block.conjuncts().stream().anyMatch(slots::readsOnlyOuterColumns)) {
+      return block;
+    }
+    var rewriter = new DerivedTableRewriter(slots, table);
+    List<BoundExpression> pushed = rewriter.selectConjuncts(block.conjuncts());
+    Map<Boolean, List<BoundExpression>> keptByVolatility =
+        Conjuncts.removeAll(block.conjuncts(), pushed).stream()
+            .collect(Collectors.partitioningBy(slots::isVolatile));
+    return FilterNode.of(
+        FilterNode.of(
+            rewriter.planRows(pushed, block.readColumns()),
+            keptByVolatility.getOrDefault(false, List.of())),
+        keptByVolatility.getOrDefault(true, List.of()));
+  }
+
+  /** Returns those of {@code conjuncts} that {@link #planRows} can apply. */
+  public List<BoundExpression> selectConjuncts(List<BoundExpression> conjuncts) {
+    // A lateral table runs in a frame of its own, which lacks the enclosing frame's slots.
+    return conjuncts.stream()
+        .filter(
+            conjunct ->
+                slots.readsOnly(conjunct, table.getColumns())
+                    && !slots.collectColumns(List.of(conjunct)).isEmpty()
+                    && isRepeatable(conjunct)
+                    && (table.arguments().isEmpty()
+                        || !conjunct.containsMatch(BoundSlot.class::isInstance)))
+        .toList();
+  }
+
+  /**
+   * Returns the table's rows that satisfy {@code conjuncts}. Only {@code readColumns} need values.
+   */
+  public LogicalPlan planRows(List<BoundExpression> conjuncts, BitSet readColumns) {
+    int offset = table.range().start();
+    List<BoundExpression> predicates =
+        conjuncts.stream()
+            .map(
+                conjunct ->
+                    replaceColumns(
+                        conjunct,
+                        column ->
+                            new BoundColumn(
+                                column.index() - offset, column.type(), column.typeModifier())))
+            .toList();
+    return pushFilter(
+        pruneColumns(table.plan(), readColumns.get(offset, table.range().end())), predicates);
+  }
+
+  private LogicalPlan pushFilter(LogicalPlan plan, List<BoundExpression> predicates) {
+    if (predicates.isEmpty()) {
+      return plan;
+    }
+
+    return switch (plan) {
+      case JoinBlock block ->
+          block.tree() instanceof JoinTree.Derived
+              ? FilterNode.of(block, predicates)
+              : new JoinBlock(
+                  block.tree(),
+                  Stream.concat(block.conjuncts().stream(), predicates.stream()).toList(),
+                  block.readColumns(),
+                  block.order());
+      case SortNode sort ->
+          new SortNode(pushFilter(sort.input(), predicates), sort.order(), sort.isBlockOrder());
+      case AppendNode append ->
+          new AppendNode(
+              append.inputs().stream().map(input -> pushFilter(input, predicates)).toList());
+      case DistinctNode distinct -> {
+        BitSet keyColumns = slots.collectColumns(List.copyOf(distinct.columns()));
+        List<BoundExpression> pushed =
+            predicates.stream()
+                .filter(predicate -> slots.readsOnly(predicate, keyColumns))
+                .toList();
+        yield FilterNode.of(
+            new DistinctNode(pushFilter(distinct.input(), pushed), distinct.columns()),
+            predicates.stream().filter(predicate -> !pushed.contains(predicate)).toList());
+      }
+      case ProjectNode project -> pushThroughProjection(project, predicates);
+
+      case FilterNode filter -> pushThroughFilter(filter, predicates);
+      case AggregateNode aggregate -> pushThroughGrouping(aggregate, predicates);
+      case LockRowsNode locking ->
+          new LockRowsNode(
+              pushFilter(locking.input(), predicates),
+              locking.locker().addConditions(predicates),
+              locking.mode(),
+              locking.policy(),
+              locking.ordered());
+      default -> FilterNode.of(plan, predicates);
+    };
+  }
+
+  /**
+   * Only a predicate on copied columns and constants moves down. Substituting computed values would
+   * evaluate them twice, and could double a predicate's size at each level.
+   */
+  private LogicalPlan pushThroughProjection(ProjectNode project, List<BoundExpression> predicates) {
+    var pushed = new ArrayList<BoundExpression>();
+    var kept = new ArrayList<BoundExpression>();
+    for (BoundExpression predicate : predicates) {
+      if (slots.collectColumns(List.of(predicate)).stream()
+          .mapToObj(project.expressions()::get)
+          .allMatch(value -> value instanceof BoundColumn || value instanceof BoundConstant)) {
+        pushed.add(replaceColumns(predicate, column -> project.expressions().get(column.index())));
+      } else {
+        kept.add(predicate);
+      }
+    }
+    return FilterNode.of(
+        new ProjectNode(pushFilter(project.input(), pushed), project.expressions()), kept);
+  }
+
+  /**
+   * The filter may guard a predicate against an error, so only comparisons of columns with key
+   * values pass it.
+   */
+  private LogicalPlan pushThroughFilter(FilterNode filter, List<BoundExpression> predicates) {
+    Map<Boolean, List<BoundExpression>> passing =
+        predicates.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    predicate ->
+                        isRepeatable(filter.predicate())
+                            && predicate.operands().stream()
+                                .allMatch(operand -> operand.operands().isEmpty())
+                            && (predicate instanceof BoundComparison
+                                || predicate instanceof BoundInList)));
+    return FilterNode.of(
+        new FilterNode(
+            pushFilter(filter.input(), passing.getOrDefault(true, List.of())), filter.predicate()),
+        passing.getOrDefault(false, List.of()));
+  }
+
+  /** A predicate on grouping columns removes whole groups, so it can precede the aggregation. */
+  private LogicalPlan pushThroughGrouping(
+      AggregateNode aggregate, List<BoundExpression> predicates) {
+    var keyColumns = new BitSet();
+    for (int index = 0; index < aggregate.keys().size(); index++) {
+      keyColumns.set(
+          aggregate.inputColumnCount() + index, aggregate.keys().get(index) instanceof BoundColumn);
+    }
+    List<BoundExpression> pushed =
+        keyColumns.isEmpty()
+            ? List.of()
+            : predicates.stream()
+                .filter(predicate -> slots.readsOnly(predicate, keyColumns))
+                .toList();
+    LogicalPlan input =
+        pushFilter(
+            aggregate.input(),
+            pushed.stream()
+                .map(
+                    predicate ->
+                        replaceColumns(
+                            predicate,
+                            column ->
+                                aggregate
+                                    .keys()
+                                    .get(column.index() - aggregate.inputColumnCount())))
+                .toList());
+    return FilterNode.of(
+        aggregate.withInput(input),
+        predicates.stream().filter(predicate -> !pushed.contains(predicate)).toList());
+  }
+
+  private LogicalPlan pruneColumns(LogicalPlan plan, BitSet readColumns) {
+    return switch (plan) {
+      case SortNode sort -> {
+        var sortColumns = (BitSet) readColumns.clone();
+        sort.order().keys().forEach(key -> sortColumns.set(key.columnIndex()));
+        yield new SortNode(
+            pruneColumns(sort.input(), sortColumns), sort.order(), sort.isBlockOrder());
+      }
+      case AppendNode append ->
+          new AppendNode(
+              append.inputs().stream().map(input -> pruneColumns(input, readColumns)).toList());
+      case ProjectNode project -> {
+        var values = new ArrayList<>(project.expressions());
+        for (int index = 0; index < values.size(); index++) {
+          BoundExpression value = values.get(index);
+          if (!readColumns.get(index) && !(value instanceof BoundColumn) && isRepeatable(value)) {
+            values.set(index, new BoundConstant(null, value.type()));
+          }
+        }
+        yield new ProjectNode(pruneColumns(project.input(), slots.collectColumns(values)), values);
+      }
+      default -> plan;
+    };
+  }
+
+  private boolean isRepeatable(BoundExpression expression) {
+    return !expression.isVolatile()
+        && !expression.containsMatch(
+            node -> node instanceof BoundSlot slot && slots.getSlot(slot) instanceof Slot.Deferred);
+  }
+
+  private static BoundExpression replaceColumns(
+      BoundExpression expression, Function<BoundColumn, BoundExpression> replacement) {
+    return expression.rewrite(
+        node -> node instanceof BoundColumn column ? replacement.apply(column) : null);
+  }
+}

@@ -1,0 +1,221 @@
+package io.kindb.sql.optimize;
+
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.Table;
+import io.kindb.sql.execution.Aggregate;
+import io.kindb.sql.execution.Append;
+import io.kindb.sql.execution.Delete;
+import io.kindb.sql.execution.DeleteByKey;
+import io.kindb.sql.execution.Distinct;
+import io.kindb.sql.execution.Filter;
+import io.kindb.sql.execution.HashSetOperation;
+import io.kindb.sql.execution.Insert;
+import io.kindb.sql.execution.KeyLookup;
+import io.kindb.sql.execution.Limit;
+import io.kindb.sql.execution.LockRows;
+import io.kindb.sql.execution.Materialize;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.Project;
+import io.kindb.sql.execution.ProjectSet;
+import io.kindb.sql.execution.RecursiveUnion;
+import io.kindb.sql.execution.RowLocker;
+import io.kindb.sql.execution.Sort;
+import io.kindb.sql.execution.Update;
+import io.kindb.sql.execution.Upsert;
+import io.kindb.sql.execution.Values;
+import io.kindb.sql.execution.VirtualScan;
+import io.kindb.sql.execution.Window;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.logical.DerivedTableRewriter;
+import io.kindb.sql.logical.IndexBindings;
+import io.kindb.sql.logical.JoinTree;
+import io.kindb.sql.logical.LogicalPlan;
+import io.kindb.sql.logical.LogicalPlan.AggregateNode;
+import io.kindb.sql.logical.LogicalPlan.AppendNode;
+import io.kindb.sql.logical.LogicalPlan.CopyFromNode;
+import io.kindb.sql.logical.LogicalPlan.DeleteNode;
+import io.kindb.sql.logical.LogicalPlan.DistinctNode;
+import io.kindb.sql.logical.LogicalPlan.FilterNode;
+import io.kindb.sql.logical.LogicalPlan.InsertNode;
+import io.kindb.sql.logical.LogicalPlan.JoinBlock;
+import io.kindb.sql.logical.LogicalPlan.LimitNode;
+import io.kindb.sql.logical.LogicalPlan.LockRowsNode;
+import io.kindb.sql.logical.LogicalPlan.MaterializeNode;
+import io.kindb.sql.logical.LogicalPlan.ProjectNode;
+import io.kindb.sql.logical.LogicalPlan.ProjectSetNode;
+import io.kindb.sql.logical.LogicalPlan.RecursiveUnionNode;
+import io.kindb.sql.logical.LogicalPlan.SetOperationNode;
+import io.kindb.sql.logical.LogicalPlan.SortNode;
+import io.kindb.sql.logical.LogicalPlan.UpdateNode;
+import io.kindb.sql.logical.LogicalPlan.UpsertNode;
+import io.kindb.sql.logical.LogicalPlan.ValuesNode;
+import io.kindb.sql.logical.LogicalPlan.VirtualScanNode;
+import io.kindb.sql.logical.LogicalPlan.WindowNode;
+import io.kindb.sql.logical.LogicalPlan.WorkingTableNode;
+import io.kindb.sql.logical.SlotTable;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Chooses the operators for the logical plans of one statement. */
+public final class Optimizer {
+  private final OptimizerContext context;
+  private final IdentityHashMap<MaterializeNode, Operator> sharedOperators =
+      new IdentityHashMap<>(0);
+  private final IdentityHashMap<JoinBlock, JoinPlanner.Partial> plansByBlock =
+      new IdentityHashMap<>(1);
+
+  /** Each join order asks again, which would multiply with each level of nesting. */
+  private final IdentityHashMap<JoinTree.Derived, Map<List<BoundExpression>, Operator>>
+      derivedOperators = new IdentityHashMap<>(0);
+
+  public Optimizer(IndexBindings indexes, SlotTable slots, Supplier<Schema> schemaSupplier) {
+    context = new OptimizerContext(indexes, slots, schemaSupplier);
+  }
+
+  public Operator createOperator(LogicalPlan plan) {
+    return switch (plan) {
+      case JoinBlock block -> planBlock(block).operator();
+      case ValuesNode node -> new Values(node.rows());
+      case VirtualScanNode node -> new VirtualScan(node.table());
+      case WorkingTableNode node -> new RecursiveUnion.WorkingTable(node.name());
+      case MaterializeNode node ->
+          sharedOperators.computeIfAbsent(
+              node, _ -> new Materialize(node.name(), createOperator(node.definition())));
+      case FilterNode node -> new Filter(createOperator(node.input()), node.predicate());
+      case ProjectNode node -> new Project(createOperator(node.input()), node.expressions());
+      case SortNode node ->
+          node.isBlockOrder() && hasBlockOrder(node.input())
+              ? createOperator(node.input())
+              : new Sort(createOperator(node.input()), node.order());
+      case LimitNode node -> new Limit(createOperator(node.input()), node.count(), node.offset());
+      case DistinctNode node -> new Distinct(createOperator(node.input()), node.columns());
+      case AggregateNode node ->
+          new Aggregate(
+              planAggregateInput(node),
+              node.inputColumnCount(),
+              node.keys(),
+              node.calls(),
+              node.resultIndexes(),
+              node.retained(),
+              node.deterministic());
+      case WindowNode node ->
+          new Window(
+              createOperator(node.input()),
+              node.function(),
+              node.sortExpressions(),
+              node.partitionKeyCount(),
+              node.order(),
+              node.resultIndex(),
+              node.retained());
+      case ProjectSetNode node ->
+          new ProjectSet(
+              createOperator(node.input()),
+              node.calls(),
+              node.resultIndexes(),
+              node.ordinalityIndex(),
+              node.columnCount(),
+              node.discardedValues());
+      case AppendNode node -> new Append(node.inputs().stream().map(this::createOperator).toList());
+      case SetOperationNode node ->
+          new HashSetOperation(
+              node.intersect(),
+              createOperator(node.left()),
+              createOperator(node.right()),
+              node.columns());
+      case RecursiveUnionNode node ->
+          new RecursiveUnion(
+              createOperator(node.initial()), createOperator(node.step()), node.distinctColumns());
+      case LockRowsNode node ->
+          new LockRows(
+              createOperator(node.input()),
+              node.locker(),
+              node.mode(),
+              node.policy(),
+              node.ordered());
+      case InsertNode node -> new Insert(createOperator(node.input()), node.constraints());
+      case UpsertNode node ->
+          new Upsert(
+              createOperator(node.input()), node.constraints(), node.arbiters(), node.action());
+      case UpdateNode node -> planUpdate(node);
+      case DeleteNode node -> planDelete(node);
+      case CopyFromNode node -> node.operator();
+    };
+  }
+
+  JoinPlanner.Partial planBlock(JoinBlock block) {
+    return plansByBlock.computeIfAbsent(
+        block,
+        _ ->
+            new JoinPlanner(context, this, block)
+                .planTree(block.tree(), block.conjuncts(), block.order()));
+  }
+
+  /** {@code readColumns} are those of the table's block, and so equal in all calls for it. */
+  Operator planDerived(JoinTree.Derived table, List<BoundExpression> filters, BitSet readColumns) {
+    var rewriter = new DerivedTableRewriter(context.getSlots(), table);
+    return derivedOperators
+        .computeIfAbsent(table, _ -> new HashMap<>())
+        .computeIfAbsent(filters, _ -> createOperator(rewriter.planRows(filters, readColumns)));
+  }
+
+  private boolean hasBlockOrder(LogicalPlan plan) {
+    return switch (plan) {
+      case ProjectNode node -> hasBlockOrder(node.input());
+      case FilterNode node -> hasBlockOrder(node.input());
+      case JoinBlock block -> planBlock(block).ordered();
+      default -> false;
+    };
+  }
+
+  private Operator planAggregateInput(AggregateNode node) {
+    Operator extremeRows =
+        node.keys().isEmpty() && node.input() instanceof JoinBlock block
+            ? new ExtremumPlanner(context, this, block.tree(), block.conjuncts())
+                .planInput(node.calls())
+            : null;
+    return extremeRows != null ? extremeRows : createOperator(node.input());
+  }
+
+  private Operator planUpdate(UpdateNode node) {
+    var update =
+        new Update(
+            planTargets(node.source(), node.locker()),
+            node.locker(),
+            node.constraints(),
+            node.newValues());
+    return !node.returnsRows() && node.source().tree() instanceof JoinTree.Stored table
+        ? new PatchPlanner(context, table).planPatch(update)
+        : update;
+  }
+
+  /** A delete of one key needs no read, unless it returns the row. */
+  private Operator planDelete(DeleteNode node) {
+    Operator targets = planTargets(node.source(), node.locker());
+    return !node.returnsRows()
+            && targets instanceof KeyLookup lookup
+            && !lookup.key().hasMultipleValues()
+        ? new DeleteByKey(lookup)
+        : new Delete(targets, node.locker(), node.locker().tables().getFirst().table());
+  }
+
+  /** Returns one row of {@code source} for each row of the table that {@code locker} locks. */
+  private Operator planTargets(JoinBlock source, RowLocker locker) {
+    Operator joined = createOperator(source);
+    if (source.tree() instanceof JoinTree.Stored) {
+      return joined;
+    }
+    Table table = locker.tables().getFirst().table().getTable();
+    return new Distinct(
+        joined,
+        table.primaryKeyColumnIds().stream()
+            .map(id -> BoundColumn.of(table.columns().get(id), 0))
+            .toList(),
+        TargetGrouping.startsWithTarget(joined)
+            || TargetGrouping.hasOneRowPerTarget(context, source.tree(), source.conjuncts()));
+  }
+}

@@ -1,0 +1,205 @@
+package io.kindb.sql.optimize;
+
+import io.kindb.catalog.Column;
+import io.kindb.sql.execution.IndexScan;
+import io.kindb.sql.execution.KeyValues;
+import io.kindb.sql.execution.SetMembership;
+import io.kindb.sql.expression.BoundAnd;
+import io.kindb.sql.expression.BoundArrayComparison;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundComparison;
+import io.kindb.sql.expression.BoundConstant;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundInList;
+import io.kindb.sql.expression.BoundNullTest;
+import io.kindb.sql.expression.BoundOr;
+import io.kindb.sql.expression.BoundSlot;
+import io.kindb.sql.expression.ComparisonOperator;
+import io.kindb.sql.logical.JoinTree;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The conditions on the columns of one table that a key or an index can apply. */
+final class Restrictions {
+  /** A column has one of {@code values}. A row that does so satisfies {@code conjunct}. */
+  record Equality(BoundExpression conjunct, KeyValues values) {}
+
+  /** {@code conjunct} is {@code bound}. */
+  record Range(BoundExpression conjunct, IndexScan.Bound bound) {}
+
+  private final OptimizerContext context;
+  private final JoinTree.Stored table;
+  private final BitSet availableColumns;
+  private final List<BoundExpression> conjuncts;
+  private final Map<BoundExpression, Column> expressionColumns;
+  private final List<Range> comparisons = new ArrayList<>();
+  private final Map<Integer, Equality> equalities = new HashMap<>();
+  private final Map<Integer, Range> lowerBounds = new HashMap<>();
+  private final Map<Integer, Range> upperBounds = new HashMap<>();
+
+  /** Analyzes {@code conjuncts}. A key value may read only {@code availableColumns}. */
+  Restrictions(
+      OptimizerContext context,
+      JoinTree.Stored table,
+      List<BoundExpression> conjuncts,
+      BitSet availableColumns) {
+    this(context, table, conjuncts, availableColumns, Map.of());
+  }
+
+  private Restrictions(
+      OptimizerContext context,
+      JoinTree.Stored table,
+      List<BoundExpression> conjuncts,
+      BitSet availableColumns,
+      Map<BoundExpression, Column> expressionColumns) {
+    this.conjuncts = conjuncts;
+    this.expressionColumns = expressionColumns;
+    this.context = context;
+    this.table = table;
+    this.availableColumns = availableColumns;
+    conjuncts.forEach(this::addConjunct);
+  }
+
+  /** Returns the restrictions in which each key of {@code columns} counts as that column. */
+  Restrictions withExpressions(Map<BoundExpression, Column> columns) {
+    return new Restrictions(context, table, conjuncts, availableColumns, columns);
+  }
+
+  List<BoundExpression> getConjuncts() {
+    return conjuncts;
+  }
+
+  @Nullable Equality findEquality(int columnId) {
+    return equalities.get(columnId);
+  }
+
+  @Nullable Range findLowerBound(int columnId) {
+    return lowerBounds.get(columnId);
+  }
+
+  @Nullable Range findUpperBound(int columnId) {
+    return upperBounds.get(columnId);
+  }
+
+  /** Returns the comparisons with one value, apart from {@code appliedConjuncts}. */
+  List<IndexScan.Bound> listComparisons(List<BoundExpression> appliedConjuncts) {
+    return comparisons.stream()
+        .filter(range -> !appliedConjuncts.contains(range.conjunct))
+        .map(Range::bound)
+        .toList();
+  }
+
+  /** Returns whether all matching rows have the same value in the column. */
+  boolean isFixed(int columnId) {
+    Equality equality = equalities.get(columnId);
+    return equality != null && !(equality.values instanceof KeyValues.Multiple);
+  }
+
+  /** Returns whether no matching row has NULL in the column. */
+  boolean excludesNull(int columnId) {
+    Equality equality = equalities.get(columnId);
+    return (equality != null && !(equality.values instanceof KeyValues.Null))
+        || lowerBounds.containsKey(columnId)
+        || upperBounds.containsKey(columnId)
+        || table.source().table().getTable().primaryKeyColumnIds().contains(columnId);
+  }
+
+  private void addConjunct(BoundExpression conjunct) {
+    switch (conjunct) {
+      case BoundComparison(var operator, var left, var right) -> {
+        addComparison(conjunct, left, operator, right);
+        addComparison(conjunct, right, operator.swapOperands(), left);
+      }
+      case BoundInList(var operand, var candidates, _)
+          when candidates.stream().allMatch(this::isKeyValue) ->
+          addEquality(conjunct, operand, new KeyValues.InList(candidates));
+      case BoundArrayComparison(var operator, boolean requiresAll, var left, var array)
+          when operator == ComparisonOperator.EQUAL && !requiresAll && isKeyValue(array) ->
+          addEquality(conjunct, left, new KeyValues.InArray(array));
+      case BoundOr(List<BoundExpression> branches) -> addDisjunction(branches);
+      case BoundNullTest(var operand, boolean negated) when !negated ->
+          addEquality(conjunct, operand, new KeyValues.Null());
+      case BoundSlot slot
+          when context.getSlots().getSlot(slot) instanceof SetMembership membership ->
+          addEquality(conjunct, membership.value(), new KeyValues.InArray(membership.elements()));
+      default -> {}
+    }
+  }
+
+  /** A column that every branch compares with a value has one of those values. */
+  private void addDisjunction(List<BoundExpression> branches) {
+    List<Restrictions> alternatives =
+        branches.stream()
+            .map(
+                branch ->
+                    new Restrictions(
+                        context,
+                        table,
+                        BoundAnd.splitConjuncts(branch),
+                        availableColumns,
+                        expressionColumns))
+            .toList();
+    for (int columnId : alternatives.getFirst().equalities.keySet()) {
+      var values = new ArrayList<BoundExpression>();
+      for (Restrictions alternative : alternatives) {
+        if (alternative.findEquality(columnId) instanceof Equality(_, KeyValues.Single single)) {
+          values.add(single.value());
+        }
+      }
+      if (values.size() == branches.size()) {
+        equalities.putIfAbsent(
+            columnId, new Equality(BoundConstant.TRUE, new KeyValues.InList(values)));
+      }
+    }
+  }
+
+  private void addComparison(
+      BoundExpression conjunct,
+      BoundExpression operand,
+      ComparisonOperator operator,
+      BoundExpression value) {
+    Column column = findColumn(operand);
+    if (column == null || !isKeyValue(value)) {
+      return;
+    }
+    var range = new Range(conjunct, new IndexScan.Bound(column, operator, value));
+    comparisons.add(range);
+    switch (operator) {
+      case EQUAL -> addEquality(conjunct, operand, new KeyValues.Single(value));
+      case GREATER, GREATER_OR_EQUAL -> lowerBounds.putIfAbsent(column.id(), range);
+      case LESS, LESS_OR_EQUAL -> upperBounds.putIfAbsent(column.id(), range);
+      case NOT_EQUAL -> {}
+    }
+  }
+
+  private void addEquality(BoundExpression conjunct, BoundExpression operand, KeyValues values) {
+    Column column = findColumn(operand);
+    if (column != null && !isFixed(column.id())) {
+      equalities.put(column.id(), new Equality(conjunct, values));
+    }
+  }
+
+  private @Nullable Column findColumn(BoundExpression operand) {
+    if (!operand.type().hasOrderedKey()) {
+      return null;
+    }
+    if (operand instanceof BoundColumn column && table.range().contains(column.index())) {
+      return table
+          .source()
+          .table()
+          .getTable()
+          .columns()
+          .get(column.index() - table.range().start());
+    }
+    return expressionColumns.isEmpty() ? null : expressionColumns.get(operand);
+  }
+
+  private boolean isKeyValue(BoundExpression value) {
+    return context.getSlots().readsOnly(value, availableColumns)
+        && !context.getSlots().isVolatile(value);
+  }
+}

@@ -1,0 +1,132 @@
+package io.kindb.sql.plan;
+
+import io.kindb.sql.ast.Statement;
+import io.kindb.sql.bind.BindContext;
+import io.kindb.sql.bind.BoundStatement;
+import io.kindb.sql.bind.OutputColumn;
+import io.kindb.sql.bind.StatementBinder;
+import io.kindb.sql.bind.WithItem;
+import io.kindb.sql.copy.CopyFormat;
+import io.kindb.sql.execution.ExplainAnalyze;
+import io.kindb.sql.execution.LockRows;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.PlanDescription;
+import io.kindb.sql.execution.Slot;
+import io.kindb.sql.execution.Subquery;
+import io.kindb.sql.execution.Values;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundConstant;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.logical.Command;
+import io.kindb.sql.logical.LogicalPlan;
+import io.kindb.sql.optimize.Optimizer;
+import io.kindb.sql.type.SqlType;
+import java.util.HashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Binds one statement, and then optimizes it. */
+final class PlanBuilder {
+  private final BindContext context;
+  private final Optimizer optimizer;
+  private final @Nullable ExplainOptions explainOptions;
+  private final BoundStatement bound;
+
+  PlanBuilder(BindContext context, Statement statement) {
+    this.context = context;
+    optimizer = new Optimizer(context.getIndexes(), context.getSlots(), context::getSchema);
+    explainOptions =
+        statement instanceof Statement.Explain explain
+            ? ExplainOptions.parseOptions(explain.options())
+            : null;
+    bound =
+        new StatementBinder(context)
+            .planStatement(
+                statement instanceof Statement.Explain explain ? explain.statement() : statement);
+  }
+
+  Plan buildPlan() {
+    Operator root = optimizer.createOperator(bound.root());
+    List<Operator> subplans =
+        context.getSubplans().stream().map(optimizer::createOperator).toList();
+    return explainOptions == null
+        ? createPlan(bound.command(), root, subplans, bound.columns(), bound.copyFormat())
+        : planExplain(explainOptions, root, subplans);
+  }
+
+  private Plan planExplain(ExplainOptions options, Operator root, List<Operator> subplans) {
+    PlanDescription description = describePlan(root, subplans);
+    boolean isWrite = bound.command().isWrite();
+    var columns = List.of(OutputColumn.of("QUERY PLAN", new BoundColumn(0, SqlType.TEXT, -1)));
+    if (options.analyzes()) {
+      return createPlan(
+          isWrite ? Command.EXPLAIN_WRITE : Command.EXPLAIN,
+          new ExplainAnalyze(root, description, options.showsTimes(), options.showsSummary()),
+          subplans,
+          columns,
+          null);
+    }
+    List<List<BoundExpression>> rows =
+        description.formatLines(_ -> "").stream()
+            .map(line -> List.<BoundExpression>of(new BoundConstant(line, SqlType.TEXT)))
+            .toList();
+    return createPlan(
+        isWrite ? Command.EXPLAIN_WRITE_PLAN : Command.EXPLAIN,
+        new Values(rows),
+        subplans,
+        columns,
+        null);
+  }
+
+  private PlanDescription describePlan(Operator root, List<Operator> subplans) {
+    PlanDescription description = root.describeMeasured();
+    for (WithItem item : context.getWithItems()) {
+      LogicalPlan definition = item.findDefinition();
+      if (definition != null) {
+        description =
+            description.addChild(
+                new PlanDescription(
+                    "CTE " + item.getName(),
+                    List.of(),
+                    List.of(optimizer.createOperator(definition).describe())));
+      }
+    }
+    // A semi-join key shares the subplans of its condition.
+    var describedIndexes = new HashSet<Integer>();
+    for (Slot slot : context.getSlots().listSlots()) {
+      if (slot instanceof Subquery subquery && describedIndexes.add(subquery.planIndex())) {
+        description =
+            description.addChild(
+                new PlanDescription(
+                    subquery.operands().isEmpty() ? "InitPlan" : "SubPlan",
+                    List.of(),
+                    List.of(subplans.get(subquery.planIndex()).describeMeasured())));
+      }
+    }
+    return description;
+  }
+
+  private Plan createPlan(
+      Command command,
+      Operator root,
+      List<Operator> subplans,
+      @Nullable List<OutputColumn> columns,
+      @Nullable CopyFormat copyFormat) {
+    return new Plan(
+        command,
+        context.findUsedSchema(),
+        context.getParameterTypes().getResolvedTypes(),
+        columns,
+        copyFormat,
+        root,
+        subplans,
+        LockRows.findSoleReader(root),
+        List.copyOf(context.getSlots().listSlots()),
+        context.getIndexes().prefersLiterals(),
+        context.usesTables(),
+        context.changesSettings(),
+        context.listTables(),
+        context.getLockingClauseCount(),
+        context.getUnlockedReads());
+  }
+}
