@@ -14,7 +14,16 @@ With the fix, the six deletes returned after 55, 68, 98, 119, 129 and 138 s, at 
 
 A model tester then saw 13 deletes commit within 49 s on 16 overloaded nodes with four permits, after a node was killed. The first version gave up after 5 s without an estimate or an answer,
 and lost its permits at leader changes. The timeouts are now longer, and permits outlast leaders. That run was not repeated.
-On five nodes with two permits, under faults and a load average of 120, six cascades of 500,000 rows then took 13 to 83 s. A third delete still committed while a node was paused for 12 s. The cause was not isolated.
+On five nodes with two permits, under faults and a load average of 120, six cascades of 500,000 rows then took 13 to 83 s. A third delete still committed while a node was paused for 12 s. That run was not traced, but the simulator later repeated its result, with two permits held and each of five nodes paused for 12 s in turn:
+
+| Beside the pause | The third delete committed |
+|---|---|
+| Nothing; it was already waiting, or began during the pause | 0 of 9 |
+| Renewals took 3.5 s | 0 of 5 |
+| The estimate's reads took 3.5 s | 4 of 4 |
+
+So it asked for no permit at all: an estimate that had seen fewer than 1,024 steps at its timeout of 4 s counted as small. The first guesses, a lost renewal and a deposed leader of partition 1, did not show.
+Now [an unfinished count is large](../design/weighted-cascade-permits.md), and a grant confirms the leadership. The test is `CascadePermitTest.thirdLargeDeleteWaitsWhileNodesAreSlowAndOneIsPaused`.
 
 **Cost.** A large delete keeps its locks while it waits, and only `statement_timeout` limits that. Each permit is free again after 300 s.
 At the start of a burst, a loop's third delete of unknown size in a table waits for one of the first two, for about 2 s at most. Version 4 has one more request and abort reason.

@@ -1,14 +1,16 @@
 package io.kindb.cascade;
 
-import io.kindb.catalog.Schema;
 import io.kindb.kvclient.CascadePermitClient;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.RemoteChildCounter;
 import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
 import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit.Action;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.ChildCount;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
@@ -17,10 +19,11 @@ import io.kindb.runtime.WorkClass;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Drives the tombstones of the partitions that one event loop leads. */
 public final class CascadeDriver implements CascadeExecutor {
-  /** With the size estimate, this stays within the 5 s for which a vote may wait. */
+
   private static final long PERMIT_REQUEST_TIMEOUT_MILLIS = 750;
 
   private static final long PERMIT_RELEASE_TIMEOUT_MILLIS = 30_000;
@@ -29,8 +32,6 @@ public final class CascadeDriver implements CascadeExecutor {
 
   private final Gateway gateway;
   private final CascadeOverlaps overlaps;
-  private final CascadeSizeEstimator.RunningEstimates runningEstimates =
-      new CascadeSizeEstimator.RunningEstimates();
 
   private final Map<CascadeLevel.Id, CascadeLevel> levelsById = new HashMap<>();
 
@@ -70,23 +71,18 @@ public final class CascadeDriver implements CascadeExecutor {
   }
 
   @Override
-  public Promise<Estimate> estimateCascade(
-      List<Tombstone> tombstones, int partitionCount, boolean probesLeafPartitions) {
-    Schema schema =
-        gateway.cluster().getSchemas().findSchema(tombstones.getFirst().catalogVersion());
-    return schema == null
-        ? Promise.of(Estimate.NONE)
-        : new CascadeSizeEstimator(
-                gateway, runningEstimates, schema, partitionCount, probesLeafPartitions)
-            .estimateCascade(tombstones);
+  public Promise<Optional<ChildCount>> countChildren(
+      int partitionId, PartitionRequest.CountChildren request) {
+    return new RemoteChildCounter(gateway).countChildren(partitionId, request);
   }
 
   @Override
-  public Promise<Boolean> updatePermit(TransactionId age, int partitionId, Action action) {
+  public void updatePermit(TransactionId age, int partitionId, Action action) {
     long timeoutMillis =
         action == Action.RELEASE ? PERMIT_RELEASE_TIMEOUT_MILLIS : PERMIT_REQUEST_TIMEOUT_MILLIS;
-    return CascadePermitClient.sendAction(gateway, age, partitionId, action, timeoutMillis)
-        .recover(_ -> Promise.of(false));
+    var update =
+        new UpdateCascadePermit(age, partitionId, action, /* permitCount= */ 0, /* stepCount= */ 0);
+    CascadePermitClient.sendUpdate(gateway, update, timeoutMillis);
   }
 
   @Override
@@ -100,11 +96,6 @@ public final class CascadeDriver implements CascadeExecutor {
         .reportDefect(gateway.loop(), "a request to the holder of a cascade permit")
         .map(response -> response instanceof PartitionResponse.Done)
         .recover(_ -> Promise.of(false));
-  }
-
-  @Override
-  public boolean isLeaderMissing(int partitionId) {
-    return gateway.router().isLeaderMissing(partitionId);
   }
 
   @Override

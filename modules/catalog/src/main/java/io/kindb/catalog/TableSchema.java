@@ -33,6 +33,9 @@ public final class TableSchema {
   boolean reachesChangingEdge;
   boolean checksNetEffect;
 
+  /** Computed on first use. Concurrent threads may each compute an equal one. */
+  private volatile @Nullable KeySubtree keySubtree;
+
   TableSchema(Table table, int partitionCount) {
     this(table, partitionCount, IndexExpressions.Compiler.UNAVAILABLE);
   }
@@ -266,5 +269,15 @@ public final class TableSchema {
       }
     }
     return false;
+  }
+
+  /** Returns the tables whose rows a deleted row of this table can remove as key ranges. */
+  public KeySubtree getKeySubtree() {
+    KeySubtree subtree = keySubtree;
+    if (subtree == null) {
+      subtree = new KeySubtree(this);
+      keySubtree = subtree;
+    }
+    return subtree;
   }
 }

@@ -1,20 +1,25 @@
 package io.kindb.kvclient;
 
+import static io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit.MAX_STEP_COUNT;
+
+import io.kindb.partition.leader.DescendantCounter;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
 import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit.Action;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Waits for the permit of one transaction's large cascade, and holds it until the commit has passed
- * it to the leaders of the roots.
+ * Admits one transaction's large cascade: counts its steps once, waits for a permit of that weight,
+ * and holds it until the commit has passed it to the leaders of the roots.
  */
 public final class CascadePermitClient {
   /** With two, a single giant cascade blocks no delete. */
@@ -27,11 +32,17 @@ public final class CascadePermitClient {
   /** After an abort, the permit is kept this long for the transaction's next attempt. */
   private static final long RETENTION_MILLIS = 5_000;
 
+  private static final DescendantCounter.Limits COUNT_LIMITS =
+      new DescendantCounter.Limits(MAX_STEP_COUNT, /* narrowRoundCount= */ 128);
+
   private final Gateway gateway;
   private final TransactionId age;
 
   /** Null while the transaction neither holds nor awaits a permit. */
   private @Nullable Promise<Unit> grant;
+
+  /** The weight of the permit, or 0 until it has been counted. */
+  private int stepCount;
 
   private long releaseMillis;
   private long waitMillis;
@@ -41,18 +52,13 @@ public final class CascadePermitClient {
     this.age = age;
   }
 
-  /**
-   * Sends one {@code action}, and yields whether the transaction {@code age} then holds a permit.
-   */
-  public static Promise<Boolean> sendAction(
-      Gateway gateway, TransactionId age, int holderId, Action action, long timeoutMillis) {
-    int permitCount = action == Action.ACQUIRE ? computePermitCount(gateway) : 0;
+  /** Yields whether the transaction of {@code update} holds a permit afterwards. */
+  public static Promise<Boolean> sendUpdate(
+      Gateway gateway, UpdateCascadePermit update, long timeoutMillis) {
+    long deadlineMillis = gateway.loop().getMonotonicMillis() + timeoutMillis;
     return gateway
         .router()
-        .send(
-            UpdateCascadePermit.PARTITION_ID,
-            new UpdateCascadePermit(age, holderId, action, permitCount),
-            gateway.loop().getMonotonicMillis() + timeoutMillis)
+        .send(UpdateCascadePermit.PARTITION_ID, update, deadlineMillis)
         .reportDefect(gateway.loop(), "a request for a cascade permit")
         .map(response -> response instanceof PartitionResponse.Done);
   }
@@ -66,7 +72,7 @@ public final class CascadePermitClient {
     return Math.max(MIN_PERMIT_COUNT, (int) nodeCount / NODES_PER_PERMIT);
   }
 
-  /** Returns the total time for which the transaction has waited for a permit. */
+  /** Returns the total time for which the transaction has counted, or waited for a permit. */
   public long getWaitMillis() {
     return waitMillis;
   }
@@ -77,7 +83,7 @@ public final class CascadePermitClient {
    */
   public Promise<CommitOutcome> runCommit(
       CommitRequest request, Supplier<Promise<CommitOutcome>> attempt, Runnable cancellationCheck) {
-    if (grant != null) {
+    if (stepCount > 0) {
       return runWithPermit(request, attempt, cancellationCheck);
     }
     return attempt
@@ -86,23 +92,37 @@ public final class CascadePermitClient {
             outcome ->
                 outcome instanceof CommitOutcome.Aborted aborted
                         && aborted.reason() == AbortReason.CASCADE_PERMIT_REQUIRED
-                    ? runAfterRefusal(request, attempt, cancellationCheck)
+                    ? countSteps(request, cancellationCheck)
+                        .then(_ -> runWithPermit(request, attempt, cancellationCheck))
                     : Promise.of(outcome));
   }
 
-  /** The refusing partition may have most of the descendants of a small delete. */
-  private Promise<CommitOutcome> runAfterRefusal(
-      CommitRequest request, Supplier<Promise<CommitOutcome>> attempt, Runnable cancellationCheck) {
-    if (!request.favorRefusingPartition()) {
-      return runWithPermit(request, attempt, cancellationCheck);
+  private Promise<Unit> countSteps(CommitRequest request, Runnable cancellationCheck) {
+    long startMillis = gateway.loop().getMonotonicMillis();
+    var rootKeys = new ArrayList<byte[]>();
+    for (CommitRequest.Participant participant : request.getParticipants()) {
+      rootKeys.addAll(
+          DescendantCounter.listRootKeys(
+              gateway.getLatestSchema(), participant.writes(), MAX_STEP_COUNT - rootKeys.size()));
     }
-    return attempt
-        .get()
-        .then(
-            outcome ->
-                outcome instanceof CommitOutcome.Aborted
-                    ? runWithPermit(request, attempt, cancellationCheck)
-                    : Promise.of(outcome));
+    DescendantCounter.Count count =
+        gateway
+            .descendantCounter()
+            .startCount(
+                rootKeys,
+                COUNT_LIMITS,
+                /* contactsLeaves= */ false,
+                new RemoteChildCounter(gateway));
+    return gateway
+        .router()
+        .interruptOnCancel(count.awaitResult(), cancellationCheck)
+        .andFinally(count::stop)
+        .map(
+            result -> {
+              stepCount = Math.max(1, result.stepCount());
+              waitMillis += gateway.loop().getMonotonicMillis() - startMillis;
+              return Unit.VALUE;
+            });
   }
 
   private Promise<CommitOutcome> runWithPermit(
@@ -156,7 +176,15 @@ public final class CascadePermitClient {
   }
 
   private Promise<Boolean> sendGatewayAction(Action action) {
-    return sendAction(
-        gateway, age, UpdateCascadePermit.GATEWAY_HOLDER_ID, action, REQUEST_TIMEOUT_MILLIS);
+    var update =
+        new UpdateCascadePermit(
+            age,
+            UpdateCascadePermit.GATEWAY_HOLDER_ID,
+            action,
+            action == Action.ACQUIRE ? computePermitCount(gateway) : 0,
+            gateway.clusterVersion().isActive(ClusterFeature.WEIGHTED_CASCADE_PERMITS)
+                ? stepCount
+                : 0);
+    return sendUpdate(gateway, update, REQUEST_TIMEOUT_MILLIS);
   }
 }

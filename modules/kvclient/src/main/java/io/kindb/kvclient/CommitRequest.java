@@ -11,11 +11,11 @@ import io.kindb.runtime.codec.RecordCodec;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -29,7 +29,6 @@ public final class CommitRequest {
   /** The part of a transaction that one partition votes on. */
   record Participant(int partitionId, List<Condition> conditions, List<Write> writes) {}
 
-  private static final int NO_PARTITION = -1;
   private static final int MIN_ENCODED_WRITE_COUNT = 512;
   private static final Codec<Condition> CONDITION_CODEC = RecordCodec.create(Condition.class);
   private static final Codec<Write> WRITE_CODEC = RecordCodec.create(Write.class);
@@ -37,7 +36,7 @@ public final class CommitRequest {
   private final FenceTag tag;
   private final WorkClass workClass;
   private final Int2ObjectMap<Participant> participants = new Int2ObjectLinkedOpenHashMap<>(3);
-  private final Int2ObjectMap<IntSet> deletingPartitionIdsByTableId = new Int2ObjectArrayMap<>();
+  private IntSet deletingPartitionIds = IntSets.EMPTY_SET;
   private Int2LongMap lockTokensByPartitionId = Int2LongMaps.EMPTY_MAP;
   private int writeCount;
   private long entryBytes;
@@ -45,8 +44,6 @@ public final class CommitRequest {
   private boolean outcomeAwaited;
   private boolean cascadeAwaited;
   private boolean hasCascadePermit;
-  private int refusingPartitionId = NO_PARTITION;
-  private int favoredPartitionId = NO_PARTITION;
 
   public CommitRequest(FenceTag tag) {
     this(tag, WorkClass.FOREGROUND);
@@ -65,9 +62,10 @@ public final class CommitRequest {
     if (write instanceof Write.PutEntry || write instanceof Write.RemoveEntry) {
       entryBytes += write.key().length;
     } else if (write instanceof Write.DeleteRow(byte[] key)) {
-      deletingPartitionIdsByTableId
-          .computeIfAbsent(Keys.getRelationId(key), _ -> new IntOpenHashSet(1))
-          .add(Keys.getPartitionId(key));
+      if (deletingPartitionIds.isEmpty()) {
+        deletingPartitionIds = new IntOpenHashSet(1);
+      }
+      deletingPartitionIds.add(Keys.getPartitionId(key));
     }
     getParticipant(write.key()).writes().add(write);
     if (++writeCount == MIN_ENCODED_WRITE_COUNT) {
@@ -152,41 +150,9 @@ public final class CommitRequest {
     return hasCascadePermit;
   }
 
-  /** Records the participant whose size estimate has refused the last attempt. */
-  void recordPermitRefusal(int partitionId) {
-    refusingPartitionId = partitionId;
-  }
-
-  /**
-   * Gives the participant of {@link #recordPermitRefusal} half of the steps that need no permit,
-   * and the others equal parts of the rest. Returns false if that does not increase its part.
-   */
-  boolean favorRefusingPartition() {
-    if (favoredPartitionId != NO_PARTITION || countDeletingPartitions(refusingPartitionId) <= 2) {
-      return false;
-    }
-    favoredPartitionId = refusingPartitionId;
-    return true;
-  }
-
-  /** Returns the {@code estimateFactor} of the prepare for {@code partitionId}. */
-  int computeEstimateFactor(int partitionId) {
-    int partitionCount = countDeletingPartitions(partitionId);
-    if (favoredPartitionId == NO_PARTITION || partitionCount <= 1) {
-      return partitionCount;
-    }
-    return partitionId == favoredPartitionId ? 2 : 2 * (partitionCount - 1);
-  }
-
-  /** Counts the participants that delete rows of the same table, the least for several tables. */
-  private int countDeletingPartitions(int partitionId) {
-    int minCount = 0;
-    for (IntSet partitionIds : deletingPartitionIdsByTableId.values()) {
-      if (partitionIds.contains(partitionId) && (minCount == 0 || partitionIds.size() < minCount)) {
-        minCount = partitionIds.size();
-      }
-    }
-    return minCount;
+  /** Returns the {@code deletingPartitionCount} of the prepare for {@code partitionId}. */
+  int countDeletingPartitions(int partitionId) {
+    return deletingPartitionIds.contains(partitionId) ? deletingPartitionIds.size() : 0;
   }
 
   int getWriteCount() {

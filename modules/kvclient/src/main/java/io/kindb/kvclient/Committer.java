@@ -144,7 +144,7 @@ public final class Committer {
               resolved,
               request.isCascadeAwaited() && participantIds.length == 1,
               request.hasCascadePermit(),
-              request.computeEstimateFactor(participant.partitionId()));
+              request.countDeletingPartitions(participant.partitionId()));
       Promise<PartitionResponse> vote =
           router.send(participant.partitionId(), prepare, request.getWorkClass());
       vote.onComplete(
@@ -175,9 +175,6 @@ public final class Committer {
       }
       responseCount++;
       if (response instanceof PartitionResponse.Aborted(AbortReason reason, int conditionIndex)) {
-        if (reason == AbortReason.CASCADE_PERMIT_REQUIRED) {
-          request.recordPermitRefusal(participant.partitionId());
-        }
         abort(
             participant,
             new CommitOutcome.Aborted(

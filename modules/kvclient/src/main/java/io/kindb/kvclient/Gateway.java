@@ -2,6 +2,7 @@ package io.kindb.kvclient;
 
 import io.kindb.catalog.Schema;
 import io.kindb.partition.FollowedTerms;
+import io.kindb.partition.leader.DescendantCounter;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HybridClock;
@@ -25,6 +26,7 @@ public record Gateway(
     ClusterView cluster,
     PartitionRouter router,
     Committer committer,
+    DescendantCounter descendantCounter,
     LockRegistry lockRegistry,
     RoundMonitor roundMonitor,
     ClosedTimestamps closedTimestamps,
@@ -42,6 +44,7 @@ public record Gateway(
         cluster,
         router,
         new Committer(loop, runtime, router),
+        new DescendantCounter(loop),
         new LockRegistry(loop, router, followedTerms),
         new RoundMonitor(loop),
         new ClosedTimestamps(),

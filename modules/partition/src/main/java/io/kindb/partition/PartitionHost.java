@@ -2,12 +2,12 @@ package io.kindb.partition;
 
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.partition.leader.BatchReader;
-import io.kindb.partition.leader.CascadeAdmission;
 import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.CascadeLockWaits;
 import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.partition.leader.ClockHistory;
 import io.kindb.partition.leader.DeleteBudget;
+import io.kindb.partition.leader.DescendantCounter;
 import io.kindb.partition.leader.HolderMonitor;
 import io.kindb.partition.leader.LoopContext;
 import io.kindb.partition.leader.OutcomeHorizon;
@@ -117,7 +117,7 @@ public final class PartitionHost implements StateMachine.Factory {
             new PinRegistry(loop, readAdmission),
             readAdmission,
             new ClockHistory(loop, runtime.getClock()),
-            new CascadeAdmission(loop::getMonotonicMillis),
+            new DescendantCounter(loop),
             new CascadeLockWaits(loop::getMonotonicMillis),
             services.deleteBudget,
             new TombstoneBudget(loop, loopThresholds),
@@ -304,7 +304,6 @@ public final class PartitionHost implements StateMachine.Factory {
     context.historyBudget().advanceTick();
     context.pins().removeIdlePins();
     context.clockHistory().sampleClock();
-    context.cascadeAdmission().handleTick();
     context.cascadeLockWaits().handleTick();
     context.tombstoneBudget().handleTick();
     // The smallest node may be a follower of all partitions that this loop leads.

@@ -6,6 +6,7 @@ import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionRequest.Resolve;
+import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.RowLockMode;
@@ -160,5 +161,20 @@ class CommitProtocolTest extends PartitionTestBase {
     partition.replaceLeader();
     assertThat(lockRow(delete.age(), getParentKey(1), RowLockMode.DELETE)).isNotEqualTo(token);
     assertThat(getAbortReason(addToken(delete, token))).isEqualTo(AbortReason.LOCKS_LOST);
+  }
+
+  @Test
+  void deposedLeaderGrantsNoCascadePermit() {
+    partition.leadershipConfirmed = false;
+    var request =
+        new UpdateCascadePermit(
+            partition.createId(),
+            UpdateCascadePermit.GATEWAY_HOLDER_ID,
+            UpdateCascadePermit.Action.ACQUIRE,
+            /* permitCount= */ 2,
+            /* stepCount= */ 0);
+    partition.runFor(4);
+
+    assertThat(partition.call(request)).isInstanceOf(PartitionResponse.NotLeader.class);
   }
 }

@@ -68,7 +68,7 @@ abstract class PartitionTestBase {
         new PartitionRequest.ResolvedRange(0, 0),
         /* awaitsCascade= */ false,
         /* hasCascadePermit= */ false,
-        /* estimateFactor= */ 0);
+        /* deletingPartitionCount= */ 0);
   }
 
   /** Returns one multi-partition transaction with the content of {@code partCount} prepares. */
@@ -141,7 +141,7 @@ abstract class PartitionTestBase {
         request.resolved(),
         request.awaitsCascade(),
         /* hasCascadePermit= */ false,
-        /* estimateFactor= */ 0);
+        /* deletingPartitionCount= */ 0);
   }
 
   long prepare(Prepare request) {

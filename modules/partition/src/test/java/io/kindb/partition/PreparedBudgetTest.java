@@ -89,6 +89,6 @@ class PreparedBudgetTest extends PartitionTestBase {
         first.resolved(),
         first.awaitsCascade(),
         /* hasCascadePermit= */ false,
-        /* estimateFactor= */ 0);
+        /* deletingPartitionCount= */ 0);
   }
 }

@@ -172,6 +172,6 @@ class RowLockProtocolTest extends PartitionTestBase {
         request.resolved(),
         request.awaitsCascade(),
         /* hasCascadePermit= */ false,
-        /* estimateFactor= */ 0);
+        /* deletingPartitionCount= */ 0);
   }
 }

@@ -21,7 +21,7 @@ import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.partition.protocol.Tombstone;
+import io.kindb.partition.protocol.PartitionResponse.ChildCount;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
@@ -36,6 +36,7 @@ import io.kindb.storage.StorageSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -260,25 +261,19 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   }
 
   @Override
-  public Promise<Estimate> estimateCascade(
-      List<Tombstone> tombstones, int partitionCount, boolean probesLeafPartitions) {
-    return Promise.of(Estimate.NONE);
+  public Promise<Optional<ChildCount>> countChildren(
+      int partitionId, PartitionRequest.CountChildren request) {
+    throw new AssertionError("partitionId=%d does not exist".formatted(partitionId));
   }
 
   @Override
-  public Promise<Boolean> updatePermit(
-      TransactionId age, int partitionId, UpdateCascadePermit.Action action) {
+  public void updatePermit(TransactionId age, int partitionId, UpdateCascadePermit.Action action) {
     throw new AssertionError("the small cascade of age=%s needs no permit".formatted(age));
   }
 
   @Override
   public Promise<Boolean> confirmPermitRelease(TransactionId age, int partitionId) {
     throw new AssertionError("the small cascade of age=%s needs no permit".formatted(age));
-  }
-
-  @Override
-  public boolean isLeaderMissing(int partitionId) {
-    return false;
   }
 
   @Override

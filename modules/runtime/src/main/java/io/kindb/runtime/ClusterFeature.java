@@ -24,7 +24,10 @@ public enum ClusterFeature {
   WAL_END_MARKER(4),
 
   /** A table lock first waits for the open transaction blocks of every node. */
-  WRITER_DRAIN(5);
+  WRITER_DRAIN(5),
+
+  /** Partitions count the children of rows, and a cascade's permit has a weight. */
+  WEIGHTED_CASCADE_PERMITS(5);
 
   private final int version;
 

@@ -18,7 +18,7 @@ import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
-import io.kindb.partition.protocol.Tombstone;
+import io.kindb.partition.protocol.PartitionResponse.ChildCount;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.node.ReplicationNode;
@@ -33,6 +33,7 @@ import io.kindb.transaction.audit.Auditor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -237,15 +238,15 @@ final class TestCluster {
       }
 
       @Override
-      public Promise<Estimate> estimateCascade(
-          List<Tombstone> tombstones, int partitionCount, boolean probesLeafPartitions) {
-        return driver.estimateCascade(tombstones, partitionCount, probesLeafPartitions);
+      public Promise<Optional<ChildCount>> countChildren(
+          int partitionId, PartitionRequest.CountChildren request) {
+        return driver.countChildren(partitionId, request);
       }
 
       @Override
-      public Promise<Boolean> updatePermit(
+      public void updatePermit(
           TransactionId age, int partitionId, UpdateCascadePermit.Action action) {
-        return driver.updatePermit(age, partitionId, action);
+        driver.updatePermit(age, partitionId, action);
       }
 
       @Override
@@ -256,11 +257,6 @@ final class TestCluster {
       @Override
       public long getMinBudgetBytes() {
         return Long.MAX_VALUE;
-      }
-
-      @Override
-      public boolean isLeaderMissing(int partitionId) {
-        return driver.isLeaderMissing(partitionId);
       }
 
       @Override

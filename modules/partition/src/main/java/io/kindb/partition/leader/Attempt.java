@@ -31,6 +31,7 @@ final class Attempt {
   final Promise<PartitionResponse> vote = new Promise<>();
 
   Phase phase = Phase.WAITING;
+  SmallDeleteCheck.Result cascadeSize = SmallDeleteCheck.Result.ADMITTED;
 
   /** The transaction whose row locks end if the attempt commits. */
   @Nullable TransactionId rowLockOwner;

@@ -7,10 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * The cluster's semaphore for large cascades, on the leader of one partition. The oldest
- * transaction is served first. It is not replicated: a new leader learns it from the next renewals.
+ * The cluster's weighted semaphore for large cascades, on the leader of one partition. It is not
+ * replicated: a new leader learns it from the next renewals.
+ *
+ * <p>A permit is granted while the <i>load</i> that precedes it is below the capacity. Narrow
+ * cascades pass wide ones, so no other permit adds more to that load than the waiter's own weight.
+ * The oldest waiters count too, so that later ones do not starve them.
  */
 final class CascadePermitTable {
   /** A partition that last renewed the permit of {@code age} at {@code renewalMillis}. */
@@ -25,7 +30,9 @@ final class CascadePermitTable {
   /** A partition without a renewal for this long is asked, at this interval, about its release. */
   private static final long OVERDUE_MILLIS = 2_000;
 
-  /** A new leader grants nothing until the holders have had this long to renew. */
+  /**
+   * A new leader presumes that all permits are held until the holders have had this long to renew.
+   */
   private static final long RECOVERY_MILLIS = 3_000;
 
   /** A stalled cascade stops counting after this long, so every wait for a permit ends. */
@@ -35,6 +42,7 @@ final class CascadePermitTable {
 
   private static final class Lease {
     final Map<Integer, Long> renewalMillisByHolderId = new TreeMap<>();
+    int stepCount = UpdateCascadePermit.MAX_STEP_COUNT;
     boolean granted;
     long grantMillis;
 
@@ -71,10 +79,12 @@ final class CascadePermitTable {
       return false;
     }
     lease.renewalMillisByHolderId.put(request.holderId(), nowMillis);
+    if (request.stepCount() > 0) {
+      lease.stepCount = request.stepCount();
+    }
     if (!lease.granted
         && (request.action() == UpdateCascadePermit.Action.RENEW
-            || (nowMillis - startMillis >= RECOVERY_MILLIS
-                && countPredecessors(request.age(), nowMillis) < request.permitCount()))) {
+            || hasCapacity(request, lease.stepCount, nowMillis))) {
       lease.granted = true;
       lease.grantMillis = nowMillis;
     }
@@ -129,11 +139,20 @@ final class CascadePermitTable {
     leasesByAge.values().removeIf(lease -> lease.renewalMillisByHolderId.isEmpty());
   }
 
-  /** Counts the granted permits, and the waiters that are older than {@code age}. */
-  private long countPredecessors(TransactionId age, long nowMillis) {
-    return leasesByAge.values().stream()
-            .filter(lease -> lease.granted && nowMillis - lease.grantMillis < MAX_HOLD_MILLIS)
-            .count()
-        + leasesByAge.headMap(age).values().stream().filter(lease -> !lease.granted).count();
+  private boolean hasCapacity(UpdateCascadePermit request, int stepCount, long nowMillis) {
+    long permitCount = request.permitCount();
+    Stream<Lease> holders =
+        leasesByAge.values().stream()
+            .filter(lease -> lease.granted && nowMillis - lease.grantMillis < MAX_HOLD_MILLIS);
+    Stream<Lease> oldestWaiters =
+        leasesByAge.headMap(request.age()).values().stream()
+            .filter(lease -> !lease.granted)
+            .limit(permitCount);
+    long load =
+        Stream.concat(holders, oldestWaiters)
+            .mapToLong(lease -> Math.min(lease.stepCount, stepCount))
+            .sum();
+    long presumedLoad = nowMillis - startMillis < RECOVERY_MILLIS ? permitCount * stepCount : 0;
+    return load + presumedLoad < permitCount * UpdateCascadePermit.MAX_STEP_COUNT;
   }
 }

@@ -10,6 +10,7 @@ import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.KeyMap;
@@ -55,6 +56,7 @@ final class Participant {
   private static final long REFUSAL_RETENTION_MILLIS = 30_000;
 
   private final Leadership leadership;
+  private final SmallDeleteCheck smallDeleteCheck;
   private final PrepareEvaluator evaluator;
 
   private final TombstoneTracker tombstones;
@@ -72,6 +74,7 @@ final class Participant {
       TombstoneTracker tombstones,
       OutcomeSweeper sweeper) {
     this.leadership = leadership;
+    smallDeleteCheck = new SmallDeleteCheck(leadership);
     this.evaluator = new PrepareEvaluator(leadership, fence);
 
     this.tombstones = tombstones;
@@ -89,8 +92,7 @@ final class Participant {
     if (earlierVote != null) {
       return earlierVote;
     }
-    RowLockHolder holder =
-        request.lockToken() == 0 ? null : leadership.rowLocks.findHolder(request.age());
+    RowLockHolder holder = findRowLockHolder(request);
     List<RowLock> locks = listCommitLocks(request, holder);
     Attempt attempt =
         addAttempt(
@@ -99,24 +101,47 @@ final class Participant {
             Mutation.createEmpty(),
             request.participantIds(),
             gatewayNodeId);
-    var blockers = new ArrayList<LockOwner>(0);
     attempt.rowLockOwner = holder == null ? null : request.age();
+    attempt.deadlineMillis = leadership.getMonotonicMillis() + LOCK_TIMEOUT_MILLIS;
+    if (SmallDeleteCheck.isNeededFor(request)) {
+      smallDeleteCheck
+          .checkDelete(request)
+          .onValue(
+              cascadeSize -> {
+                attempt.cascadeSize = cascadeSize;
+                leadership.runGuarded(() -> acquireLocks(attempt, request, locks));
+              });
+    } else {
+      acquireLocks(attempt, request, locks);
+    }
+    return attempt.vote;
+  }
+
+  private @Nullable RowLockHolder findRowLockHolder(PartitionRequest.Prepare request) {
+    return request.lockToken() == 0 ? null : leadership.rowLocks.findHolder(request.age());
+  }
+
+  private void acquireLocks(
+      Attempt attempt, PartitionRequest.Prepare request, List<RowLock> locks) {
+    if (attempt.phase != Attempt.Phase.WAITING || !leadership.isActive()) {
+      return;
+    }
+    RowLockHolder holder = findRowLockHolder(request);
+    var blockers = new ArrayList<LockOwner>(0);
     PartitionResponse.Aborted refusal =
         request.lockToken() != (holder == null ? 0 : holder.getToken())
             ? new PartitionResponse.Aborted(AbortReason.LOCKS_LOST, -1)
             : collectBlockers(request, locks, blockers);
     if (refusal != null) {
       voteNo(attempt, refusal);
-      return attempt.vote;
+      return;
     }
-    attempt.deadlineMillis = leadership.getMonotonicMillis() + LOCK_TIMEOUT_MILLIS;
     leadership.locks.enqueue(attempt.owner, blockers);
     if (blockers.isEmpty()) {
       castVote(attempt, request, locks);
     } else {
       castVoteAfter(attempt.owner.awaitGrant(), attempt, request, locks);
     }
-    return attempt.vote;
   }
 
   /** Completes when the outcomes of all attempts that have been evaluated so far are applied. */
@@ -274,31 +299,22 @@ final class Participant {
     wait.onValue(_ -> leadership.context.loop().execute(() -> castVote(attempt, request, locks)));
   }
 
-  @SuppressWarnings("ReferenceEquality") // NEEDS_MEMORY equals the vote for an overload.
   private void castVote(Attempt attempt, PartitionRequest.Prepare request, List<RowLock> locks) {
     if (attempt.phase != Attempt.Phase.WAITING || !leadership.isActive()) {
       return;
     }
-    PartitionResponse.Aborted refusal = evaluatePrepare(request, attempt.pending);
-    if (attempt.pending.hasMisses()) {
-      castVoteAfter(attempt.pending.loadMisses(), attempt, request, locks);
-      return;
+    switch (evaluatePrepare(attempt, request)) {
+      case Evaluation.Accepted _ -> voteYes(attempt, request, locks);
+      case Evaluation.Refused(AbortReason reason, int conditionIndex) ->
+          voteNo(attempt, new PartitionResponse.Aborted(reason, conditionIndex));
+      case Evaluation.NeedsDiskRead _ ->
+          castVoteAfter(attempt.pending.loadMisses(), attempt, request, locks);
+      case Evaluation.NeedsMemory _ ->
+          castVoteAfter(attempt.pending.awaitMemory(), attempt, request, locks);
     }
-    Promise<Unit> sizeEstimate = attempt.pending.takeSuspension();
-    if (sizeEstimate != null) {
-      attempt.deadlineMillis = leadership.getMonotonicMillis() + LOCK_TIMEOUT_MILLIS;
-      castVoteAfter(sizeEstimate, attempt, request, locks);
-      return;
-    }
-    if (refusal == PrepareEvaluator.NEEDS_MEMORY) {
-      castVoteAfter(attempt.pending.awaitMemory(), attempt, request, locks);
-      return;
-    }
-    if (refusal != null) {
-      voteNo(attempt, refusal);
-      return;
-    }
+  }
 
+  private void voteYes(Attempt attempt, PartitionRequest.Prepare request, List<RowLock> locks) {
     long timestamp = leadership.nextTimestamp();
     Mutation mutation = attempt.pending.getMutation();
     if (request.participantIds().length == 1) {
@@ -327,16 +343,15 @@ final class Participant {
   }
 
   /**
-   * An evaluation changes only {@code pending}, so its exception is a no vote, and the leadership
-   * continues.
+   * An evaluation changes only the attempt's mutation, so its exception is a no vote, and the
+   * leadership continues.
    */
-  private PartitionResponse.@Nullable Aborted evaluatePrepare(
-      PartitionRequest.Prepare request, PendingMutation pending) {
+  private Evaluation evaluatePrepare(Attempt attempt, PartitionRequest.Prepare request) {
     try {
-      return evaluator.evaluatePrepare(request, pending);
+      return evaluator.evaluatePrepare(request, attempt.cascadeSize, attempt.pending);
     } catch (RuntimeException exception) {
       leadership.context.loop().reportDefect("the evaluation of a commit", exception);
-      return new PartitionResponse.Aborted(AbortReason.INTERNAL_ERROR, -1);
+      return new Evaluation.Refused(AbortReason.INTERNAL_ERROR);
     }
   }
 
@@ -417,11 +432,13 @@ final class Participant {
   private void finishAttempt(Attempt attempt, long commitTimestamp) {
     attemptsById.remove(attempt.id);
     leadership.context.outcomeHorizon().recordAttempt(attempt.id);
-    if (commitTimestamp == PartitionRequest.Resolve.ABORT) {
-      attempt.pending.release();
-    } else {
-      attempt.pending.commit(commitTimestamp, tombstones);
+    if (commitTimestamp != PartitionRequest.Resolve.ABORT) {
+      attempt.pending.recordCommit(commitTimestamp);
+      List<Tombstone> created = attempt.pending.getMutation().tombstones();
+      tombstones.startTombstones(
+          created, created.size() * ParticipantLists.getParticipantCount(attempt.participantIds));
     }
+    attempt.pending.release();
     if (attempt.pending.usesDeleteBudget) {
       TransactionId id = attempt.id;
       tombstones

@@ -169,7 +169,6 @@ public final class PartitionLeader {
   public void close() {
     leadership.end();
     tombstones.close();
-    leadership.cascadePermits.close();
     leadership.context.deleteBudget().releasePartition(leadership.getPartitionId());
     List.copyOf(openResponses).forEach(response -> response.complete(leadership.createNotLeader()));
   }
@@ -206,12 +205,10 @@ public final class PartitionLeader {
       case PartitionRequest.AwaitRows await -> delayAcknowledgement(tombstones.awaitRows(await));
       case PartitionRequest.ListTombstones _ ->
           participant.awaitPreparedDeletes().then(_ -> tombstones.listRunningRoots());
-      case PartitionRequest.UpdateCascadePermit update ->
-          Promise.of(
-              permitTable.updatePermit(update, leadership.getMonotonicMillis())
-                  ? PartitionResponse.DONE
-                  : new PartitionResponse.TimedOut());
+      case PartitionRequest.UpdateCascadePermit update -> updatePermit(update);
       case PartitionRequest.ConfirmPermitRelease(TransactionId age) -> confirmPermitRelease(age);
+      case PartitionRequest.CountChildren count ->
+          ChildCounter.countChildren(leadership, count).map(response -> response);
       case PartitionRequest.SampleEntries sample -> sampleEntries(sample);
       case PartitionRequest.AcquireLocks acquire ->
           dispatchAfterLoading(
@@ -243,6 +240,16 @@ public final class PartitionLeader {
       case PartitionRequest.Unpin _, PartitionRequest.GetChecksum _ ->
           throw new AssertionError("request=%s needs no leader".formatted(request));
     };
+  }
+
+  /** A deposed leader has missed the grants of its successor. */
+  private Promise<PartitionResponse> updatePermit(PartitionRequest.UpdateCascadePermit update) {
+    if (!permitTable.updatePermit(update, leadership.getMonotonicMillis())) {
+      return Promise.of(new PartitionResponse.TimedOut());
+    }
+    return update.action() == PartitionRequest.UpdateCascadePermit.Action.ACQUIRE
+        ? leadership.confirmResponse(PartitionResponse.DONE)
+        : Promise.of(PartitionResponse.DONE);
   }
 
   /** An inherited vote holds its permit only once its roots are applied. */

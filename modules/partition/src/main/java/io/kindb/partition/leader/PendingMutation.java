@@ -53,7 +53,6 @@ final class PendingMutation {
   private long rowBytes;
   private long writtenBytes;
   private Mutation mutation;
-  private @Nullable Promise<Unit> suspension;
   private boolean conditionsChecked;
 
   /** An inherited transaction's rows are not read, since they may be on the disk only. */
@@ -98,20 +97,6 @@ final class PendingMutation {
     mutation = Mutation.createEmpty();
     discardRows();
     return reader.loadMisses();
-  }
-
-  /** Discards the evaluation, which is to be repeated when {@code resumption} completes. */
-  void suspendEvaluation(Promise<Unit> resumption) {
-    mutation = Mutation.createEmpty();
-    discardRows();
-    suspension = resumption;
-  }
-
-  /** Returns, once, the argument of {@link #suspendEvaluation}. */
-  @Nullable Promise<Unit> takeSuspension() {
-    Promise<Unit> resumption = suspension;
-    suspension = null;
-    return resumption;
   }
 
   /** Returns a locked row's stored value, which is kept as its before-image. */
@@ -249,8 +234,8 @@ final class PendingMutation {
     }
   }
 
-  /** Records the applied mutation, starts its cascades and releases its locks. */
-  void commit(long commitTimestamp, TombstoneTracker tombstones) {
+  /** Records the before-images of the applied mutation. It must precede {@link #release}. */
+  void recordCommit(long commitTimestamp) {
     boolean insertsRows = false;
     for (Write write : mutation.writes()) {
       if (write instanceof Write.RemoveEntry) {
@@ -271,8 +256,6 @@ final class PendingMutation {
     if (insertsRows) {
       leadership.history.recordInserts(commitTimestamp, voteTimestamp);
     }
-    mutation.tombstones().forEach(tombstones::startTombstone);
-    release();
   }
 
   void release() {

@@ -5,23 +5,16 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
-import io.kindb.catalog.TableSchema;
-import io.kindb.partition.leader.CascadeExecutor.Estimate;
-import io.kindb.partition.leader.CascadePermits.AdmissionResult;
+import io.kindb.partition.leader.Evaluation.Refused;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.AbortReason;
-import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Condition;
-import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.RowLockMode;
-import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Mutation;
 import io.kindb.runtime.Bytes;
-import io.kindb.runtime.Promise;
-import io.kindb.runtime.Unit;
 import io.kindb.storage.NonBlockingReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * Checks the conditions of a prepare that holds its locks, and turns its writes into a mutation.
  */
 final class PrepareEvaluator {
-  /** Not a vote: the evaluation is to be repeated after {@link PendingMutation#awaitMemory}. */
-  static final PartitionResponse.Aborted NEEDS_MEMORY =
-      new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1);
 
   private static final int MIN_BULK_CONDITION_COUNT = 16;
   private static final int MAX_BULK_CONDITION_COUNT = 1_024;
@@ -51,12 +41,11 @@ final class PrepareEvaluator {
     this.fence = fence;
   }
 
-  /**
-   * Returns the no vote, {@link #NEEDS_MEMORY}, or null after filling in {@code pending}. The
-   * result is void if {@code pending} has misses or is suspended.
-   */
-  PartitionResponse.@Nullable Aborted evaluatePrepare(
-      PartitionRequest.Prepare request, PendingMutation pending) {
+  /** Fills in the mutation of {@code pending} if the result is {@link Evaluation.Accepted}. */
+  Evaluation evaluatePrepare(
+      PartitionRequest.Prepare request,
+      SmallDeleteCheck.Result cascadeSize,
+      PendingMutation pending) {
     PartitionResponse refusal =
         fence.findWriteRefusal(
             request.tag(),
@@ -65,17 +54,16 @@ final class PrepareEvaluator {
                     request.conditions().stream().map(Condition::key),
                     request.writes().stream().map(Write::key)));
     if (refusal instanceof PartitionResponse.IncompleteRelation) {
-      return new PartitionResponse.Aborted(AbortReason.INCOMPLETE_RELATION, -1);
+      return new Refused(AbortReason.INCOMPLETE_RELATION);
     }
     Schema schema = leadership.context.schemas().findSchema(request.tag().version());
     if (refusal != null || schema == null) {
       boolean behind = refusal instanceof PartitionResponse.PartitionBehind;
-      return new PartitionResponse.Aborted(
-          behind ? AbortReason.PARTITION_BEHIND : AbortReason.SENDER_BEHIND, -1);
+      return new Refused(behind ? AbortReason.PARTITION_BEHIND : AbortReason.SENDER_BEHIND);
     }
     if (!leadership.closedPrefixes.isEmpty()
         && request.conditions().stream().map(Condition::key).anyMatch(leadership::isClosed)) {
-      return new PartitionResponse.Aborted(AbortReason.LOCK_CONFLICT, -1);
+      return new Refused(AbortReason.LOCK_CONFLICT);
     }
 
     List<Condition> conditions = List.copyOf(request.conditions());
@@ -86,18 +74,18 @@ final class PrepareEvaluator {
         AbortReason reason = findViolation(conditions.get(index), schema, storedValue, pending);
         // After a miss, the remaining conditions are read only to collect theirs.
         if (reason != null && !pending.hasMisses()) {
-          return new PartitionResponse.Aborted(reason, index);
+          return new Refused(reason, index);
         }
         index++;
       }
     }
     if (pending.hasMisses()) {
-      return null;
+      return new Evaluation.NeedsDiskRead();
     }
     // The memory of a prepared transaction is the PreparedBudget's, since it may not wait.
     return commitsAlone && !tryReserveMemory(request, schema, pending)
-        ? NEEDS_MEMORY
-        : addWrites(request, schema, pending);
+        ? new Evaluation.NeedsMemory()
+        : addWrites(request, cascadeSize, schema, pending);
   }
 
   private static boolean tryReserveMemory(
@@ -117,74 +105,6 @@ final class PrepareEvaluator {
   private boolean isOverloaded(PartitionRequest.Prepare request) {
     return leadership.context.staleEntryCollector().isFull()
         && request.writes().stream().anyMatch(this::mayQueueStaleEntry);
-  }
-
-  /**
-   * Returns the reason why the cascade of {@code deleter} may not start yet, or null. Suspends
-   * {@code pending} if that depends on an unfinished size estimate.
-   */
-  private @Nullable AbortReason admitCascade(
-      PartitionRequest.Prepare request, RowDeleter deleter, PendingMutation pending) {
-    LoopContext context = leadership.context;
-    List<Tombstone> tombstones = pending.getMutation().tombstones();
-    int participantCount = ParticipantLists.getParticipantCount(request.participantIds());
-    var roots =
-        new CascadeAdmission.Roots(
-            Keys.getRelationId(tombstones.getLast().rowKey()),
-            deleter.estimateCascadeSize(),
-            tombstones.size() * participantCount);
-    if (!context.tombstoneBudget().admitsRoots(roots.width(), deleter::hasUnavailableChild)) {
-      return AbortReason.CASCADE_BACKLOG;
-    }
-    boolean needsReserve = !context.tombstoneBudget().admitsRoots(roots.width(), () -> true);
-    Promise<AdmissionResult> admissionResult =
-        requestAdmission(request, tombstones, roots.size(), needsReserve);
-    if (!admissionResult.isDone()) {
-      pending.suspendEvaluation(admissionResult.map(_ -> Unit.VALUE));
-      return AbortReason.CASCADE_BACKLOG;
-    }
-    CascadeAdmission admission = context.cascadeAdmission();
-    if (admissionResult.getValue().hasPermit()) {
-      tombstones.replaceAll(
-          tombstone -> tombstone.depth() == 0 ? tombstone.withPermitAge(request.age()) : tombstone);
-      leadership.cascadePermits.holdPermit(request.age(), pending.awaitRelease());
-      admission.admitWithPermit(request.id(), roots, leadership::isActive, pending.awaitRelease());
-      return null;
-    }
-    Estimate estimate = admissionResult.getValue().estimate();
-    if (estimate.needsPermit()) {
-      return AbortReason.CASCADE_PERMIT_REQUIRED;
-    }
-    if (needsReserve && estimate.reachesUnavailablePartition()) {
-      return AbortReason.CASCADE_BACKLOG;
-    }
-    if (estimate.isKnownSmall()) {
-      roots =
-          new CascadeAdmission.Roots(roots.tableId(), CascadeAdmission.Size.SMALL, roots.width());
-    }
-    return admission.tryAdmit(request.id(), roots, leadership::isActive, pending.awaitRelease())
-        ? null
-        : AbortReason.CASCADE_BACKLOG;
-  }
-
-  private Promise<AdmissionResult> requestAdmission(
-      PartitionRequest.Prepare request,
-      List<Tombstone> tombstones,
-      CascadeAdmission.Size size,
-      boolean needsReserve) {
-    LoopContext context = leadership.context;
-    if (size == CascadeAdmission.Size.SMALL) {
-      return Promise.of(new AdmissionResult(Estimate.NONE, /* hasPermit= */ false));
-    }
-    if (request.hasCascadePermit()) {
-      return Promise.of(new AdmissionResult(Estimate.NONE, /* hasPermit= */ true));
-    }
-    // One row is no sample of other partitions.
-    int partitionCount = tombstones.size() > 1 ? Math.max(1, request.estimateFactor()) : 1;
-    return leadership.cascadePermits.requestAdmission(
-        request.age(),
-        partitionCount,
-        () -> context.cascadeExecutor().estimateCascade(tombstones, partitionCount, needsReserve));
   }
 
   private boolean mayQueueStaleEntry(Write write) {
@@ -238,20 +158,20 @@ final class PrepareEvaluator {
 
   private @Nullable AbortReason findEntryViolation(
       Condition.NoEntries condition, NonBlockingReader reader) {
-    byte[] endKey = Bytes.computePrefixEnd(condition.key());
-    var ignoredKeys = new TreeSet<byte[]>(Bytes.ORDER);
-    ignoredKeys.addAll(condition.ignoredEntryKeys());
-    if (!ignoredKeys.containsAll(
-        reader.scanKeys(condition.key(), endKey, ignoredKeys.size() + 1))) {
+    if (condition.isViolatedIn(reader)) {
       return AbortReason.ENTRIES_EXIST;
     }
+    byte[] endKey = Bytes.computePrefixEnd(condition.key());
     var pendingWriters = new ArrayList<LockOwner>(0);
     leadership.pendingWrites.collectOwners(condition.key(), endKey, Long.MAX_VALUE, pendingWriters);
     return pendingWriters.isEmpty() ? null : AbortReason.LOCK_CONFLICT;
   }
 
-  private PartitionResponse.@Nullable Aborted addWrites(
-      PartitionRequest.Prepare request, Schema schema, PendingMutation pending) {
+  private Evaluation addWrites(
+      PartitionRequest.Prepare request,
+      SmallDeleteCheck.Result cascadeSize,
+      Schema schema,
+      PendingMutation pending) {
     addExclusiveWrites(request, pending);
     var deletedKeys = new ArrayList<byte[]>(0);
     var patchedRows = new ArrayList<Write.PutRow>(0);
@@ -261,8 +181,7 @@ final class PrepareEvaluator {
       } else if (write instanceof Write.PatchRow patch) {
         Write.PutRow put = patcher.evaluatePatch(patch, schema, pending);
         if (put == null) {
-          return new PartitionResponse.Aborted(
-              AbortReason.ROW_CHANGED, findConditionIndex(request, patch.key()));
+          return new Refused(AbortReason.ROW_CHANGED, findConditionIndex(request, patch.key()));
         }
         patchedRows.add(put);
         pending.getMutation().writes().add(put);
@@ -271,21 +190,17 @@ final class PrepareEvaluator {
       }
     }
     if (isOverloaded(request)) {
-      return new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1);
+      return new Refused(AbortReason.OVERLOADED);
     }
-    if (!deletedKeys.isEmpty()) {
-      AbortReason refusal = addDeletes(request, deletedKeys, schema, pending);
-      if (pending.hasMisses()) {
-        return null;
-      }
-      if (refusal != null) {
-        return new PartitionResponse.Aborted(refusal, -1);
-      }
-    }
-    if (request.participantIds().length == 1) {
+    Evaluation evaluation =
+        deletedKeys.isEmpty()
+            ? new Evaluation.Accepted()
+            : new DeleteEvaluator(leadership, request, cascadeSize, schema, pending)
+                .addDeletes(deletedKeys);
+    if (evaluation instanceof Evaluation.Accepted && request.participantIds().length == 1) {
       patchedRows.forEach(put -> patcher.recordProposal(put, pending));
     }
-    return null;
+    return evaluation;
   }
 
   private void addExclusiveWrites(PartitionRequest.Prepare request, PendingMutation pending) {
@@ -323,87 +238,5 @@ final class PrepareEvaluator {
         .filter(index -> Arrays.equals(request.conditions().get(index).key(), key))
         .findFirst()
         .orElseThrow();
-  }
-
-  /** Returns the reason why the deletes are refused, or null. */
-  private @Nullable AbortReason addDeletes(
-      PartitionRequest.Prepare request,
-      List<byte[]> deletedKeys,
-      Schema schema,
-      PendingMutation pending) {
-    RowDeleter.RangeAccess rangeAccess = selectRangeAccess(request);
-    var writes = new CascadeWrites(leadership, pending);
-    try {
-      return deleteRows(request, deletedKeys, schema, rangeAccess, writes, pending);
-    } catch (RuntimeException exception) {
-      if (rangeAccess != RowDeleter.RangeAccess.LOCAL_STEPS) {
-        throw exception;
-      }
-      // The driver repeats the local steps, and reports the one that fails.
-      leadership.context.loop().reportDefect("a local cascade step", exception);
-      writes.discardWrites();
-      return deleteRows(
-          request,
-          deletedKeys,
-          schema,
-          RowDeleter.RangeAccess.READ,
-          new CascadeWrites(leadership, pending),
-          pending);
-    }
-  }
-
-  private @Nullable AbortReason deleteRows(
-      PartitionRequest.Prepare request,
-      List<byte[]> deletedKeys,
-      Schema schema,
-      RowDeleter.RangeAccess rangeAccess,
-      CascadeWrites writes,
-      PendingMutation pending) {
-    var cascade = CascadeAddress.forCommit(request.id(), request.participantIds());
-    var deleter = new RowDeleter(leadership, schema.getVersion(), cascade, rangeAccess, writes);
-    for (byte[] key : deletedKeys) {
-      TableSchema table = schema.getTable(Keys.getRelationId(key));
-      byte[] storedValue =
-          requireNonNull(writes.readRow(key), "DeleteRow without a RowLive condition");
-      deleter.deleteRow(
-          table, table.getRowCodec().decodeRow(key, storedValue), RowDeleter.NO_CREATOR, 0);
-      AbortReason refusal = reserveDerivedBytes(request, writes.getDerivedBytes(), pending);
-      if (refusal != null) {
-        writes.discardWrites();
-        return refusal;
-      }
-    }
-    AbortReason refusal =
-        !pending.hasMisses() && pending.getMutation().startsCascade()
-            ? admitCascade(request, deleter, pending)
-            : null;
-    if (refusal == null) {
-      writes.finishMutation();
-    }
-    return refusal;
-  }
-
-  private @Nullable AbortReason reserveDerivedBytes(
-      PartitionRequest.Prepare request, long byteCount, PendingMutation pending) {
-    int participantCount = ParticipantLists.getParticipantCount(request.participantIds());
-    if (byteCount * participantCount < DeleteBudget.MIN_COUNTED_BYTES) {
-      return null;
-    }
-    pending.usesDeleteBudget = true;
-    return leadership
-        .context
-        .deleteBudget()
-        .resizeShare(leadership.getPartitionId(), request.id(), byteCount);
-  }
-
-  private static RowDeleter.RangeAccess selectRangeAccess(PartitionRequest.Prepare request) {
-    for (Write write : request.writes()) {
-      if (write instanceof Write.PutEntry) {
-        return RowDeleter.RangeAccess.NONE;
-      }
-    }
-    return request.participantIds().length == 1
-        ? RowDeleter.RangeAccess.LOCAL_STEPS
-        : RowDeleter.RangeAccess.READ;
   }
 }

@@ -16,8 +16,6 @@ import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,8 +31,6 @@ import java.util.List;
 final class RowDeleter {
   /** The creator of a root tombstone. */
   static final int NO_CREATOR = 0;
-
-  static final int ROW_BYTES_PER_COST = 1_024;
 
   /** Most rows have no more children, so their ranges are read once. */
   private static final int FIRST_PAGE_SIZE = 16;
@@ -70,14 +66,10 @@ final class RowDeleter {
   /** Whether a tombstone of the mutation may have a child that the mutation does not remove. */
   private boolean leavesWork;
 
-  /** The partitions of the roots' child ranges, and of the children that have been read. */
-  private final IntSet childPartitionIds = new IntOpenHashSet(0);
-
   private int nestingDepth;
   private int localCost;
   private int localRowCount;
   private int rootEntryCount;
-  private boolean mayHaveUnseenSteps;
 
   RowDeleter(
       Leadership leadership,
@@ -99,21 +91,6 @@ final class RowDeleter {
   /** Returns how many local steps have deleted or nulled a row. */
   int getLocalRowCount() {
     return localRowCount;
-  }
-
-  /** Returns what the child ranges of the roots show of the work that is left to the driver. */
-  CascadeAdmission.Size estimateCascadeSize() {
-    if (CascadePriority.isLarge(rootEntryCount)) {
-      return CascadeAdmission.Size.LARGE;
-    }
-    return mayHaveUnseenSteps ? CascadeAdmission.Size.UNKNOWN : CascadeAdmission.Size.SMALL;
-  }
-
-  /** Returns whether a root is known to wait for a partition without a leader. */
-  boolean hasUnavailableChild() {
-    return childPartitionIds
-        .intStream()
-        .anyMatch(leadership.context.cascadeExecutor()::isLeaderMissing);
   }
 
   /**
@@ -173,12 +150,7 @@ final class RowDeleter {
         if (page.hasMore() || !page.entryKeys().isEmpty()) {
           childRanges.add(new Tombstone.ChildRange(edge.getForeignKey().id(), prefix));
           firstPages.add(page);
-          if (depth == 0) {
-            childPartitionIds.add(Keys.getPartitionId(prefix));
-            page.entryKeys().forEach(key -> childPartitionIds.add(Keys.getRowPartitionId(key)));
-          }
           leavesWork |= page.hasMore() || !leadsOnlyToRemovedRows(edge, page);
-          mayHaveUnseenSteps |= page.hasMore() || Step.mayCreateTombstone(edge);
         }
       }
     }
@@ -296,7 +268,7 @@ final class RowDeleter {
     }
     boolean deletesRow = edge.getDeleteBehavior() == DeleteBehavior.CASCADE;
     int writtenBytes = deletesRow ? 0 : table.getRowCodec().estimateUpdatedLength(storedValue);
-    localCost += Math.max(storedValue.length, writtenBytes) / ROW_BYTES_PER_COST;
+    localCost += Math.max(storedValue.length, writtenBytes) / Step.ROW_BYTES_PER_COST;
     if (!writes.tryReserveRow(rowKey, writtenBytes)) {
       return false;
     }

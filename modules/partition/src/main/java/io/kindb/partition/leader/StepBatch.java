@@ -9,6 +9,7 @@ import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.RowLock;
@@ -164,8 +165,7 @@ final class StepBatch {
       writtenBytes += clearedRow == null ? 0 : step.estimateWrittenLength(clearedRow);
     }
     pending.addWrittenBytes(writtenBytes + reservedKeyBytes);
-    localCost =
-        (int) (Math.max(pending.getRowBytes(), writtenBytes) / RowDeleter.ROW_BYTES_PER_COST);
+    localCost = (int) (Math.max(pending.getRowBytes(), writtenBytes) / Step.ROW_BYTES_PER_COST);
     if (!pending.tryReserveMemory()) {
       evaluateAfter(pending.awaitMemory(), owner, pending);
       return;
@@ -252,7 +252,7 @@ final class StepBatch {
       return true;
     }
     reservedKeyBytes += addedBytes;
-    localCost += (int) (addedBytes / RowDeleter.ROW_BYTES_PER_COST);
+    localCost += (int) (addedBytes / Step.ROW_BYTES_PER_COST);
     pending.addWrittenBytes(addedBytes);
     return pending.tryReserveMemory();
   }
@@ -305,7 +305,8 @@ final class StepBatch {
         pending.getMutation(),
         firstRequest.tombstoneWidth(),
         () -> {
-          pending.commit(timestamp, tombstones);
+          pending.recordCommit(timestamp);
+          pending.release();
           reportSteps();
         });
   }

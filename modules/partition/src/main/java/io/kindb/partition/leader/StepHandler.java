@@ -67,10 +67,6 @@ final class StepHandler {
     var run = new StepRun(request, schema);
     leadership
         .context
-        .cascadeAdmission()
-        .recordLevel(request.cascade().id(), request.depth(), request.width());
-    leadership
-        .context
         .cascadeLockWaits()
         .recordWait(request.cascade().id(), request.lockWaitMillis());
     var id = new QueueId(request.cascade().id(), request.catalogVersion(), request.depth());

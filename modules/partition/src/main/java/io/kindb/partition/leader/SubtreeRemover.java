@@ -56,7 +56,7 @@ final class SubtreeRemover {
       return Promise.done();
     }
     TableSchema root = schema.getTable(Keys.getRelationId(tombstone.rowKey()));
-    var subtree = new KeySubtree(root);
+    KeySubtree subtree = root.getKeySubtree();
     if (subtree.getTables().isEmpty()) {
       return Promise.done();
     }

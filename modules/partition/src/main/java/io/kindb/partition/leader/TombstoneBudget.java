@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the heap of the tombstones that the leaders of one event loop drive. No step waits for it:
@@ -84,17 +83,26 @@ public final class TombstoneBudget {
     scheduleDispatch();
   }
 
+  /** Returns whether only small deletes may add roots. */
+  boolean isRootLimitReached() {
+    return roots.totalBytes >= getRootLimitBytes();
+  }
+
   /**
    * Returns whether a delete of about {@code rootCount} rows may commit. The largest running delete
    * does not count against a small one. Half as much again as the limit is reserved for small
-   * deletes without {@code hasUnavailableChild}, so that stalled cascades do not block them.
+   * deletes that reach no unavailable partition, so that stalled cascades do not block them.
    */
-  boolean admitsRoots(int rootCount, BooleanSupplier hasUnavailableChild) {
-    long limitBytes = Math.max(MIN_ROOT_LIMIT_BYTES, thresholds.memoryLimitBytes());
-    return roots.totalBytes < limitBytes
+  boolean admitsRoots(int rootCount, boolean reachesUnavailablePartition) {
+    long limitBytes = getRootLimitBytes();
+    return !isRootLimitReached()
         || (thresholds.isWithinReserve((long) rootCount * OVERHEAD_BYTES)
             && roots.totalBytes - Collections.max(roots.bytesByCascadeId.values())
-                < limitBytes + (hasUnavailableChild.getAsBoolean() ? 0 : limitBytes / 2));
+                < limitBytes + (reachesUnavailablePartition ? 0 : limitBytes / 2));
+  }
+
+  private long getRootLimitBytes() {
+    return Math.max(MIN_ROOT_LIMIT_BYTES, thresholds.memoryLimitBytes());
   }
 
   boolean admitsDescendant(TransactionId cascadeId) {

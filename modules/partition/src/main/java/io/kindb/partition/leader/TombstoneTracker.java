@@ -1,6 +1,5 @@
 package io.kindb.partition.leader;
 
-import io.kindb.catalog.Keys;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.LockMode;
@@ -17,6 +16,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +61,7 @@ final class TombstoneTracker {
   /** Takes over the tombstones of earlier leaders. */
   void start() {
     spiller.start();
-    leadership.state.getTombstones().forEach(this::startTombstone);
+    startTombstones(leadership.state.getTombstones(), /* rootWidth= */ 1);
   }
 
   void close() {
@@ -74,8 +74,7 @@ final class TombstoneTracker {
 
   /**
    * Replicates the {@code mutation} of a batch of steps. If the budget does not admit its
-   * tombstones, the same log entry spills them. When {@code onApplied} runs, the mutation lists
-   * only the tombstones that are still to be started.
+   * tombstones, the same log entry spills them.
    */
   void proposeSteps(long timestamp, Mutation mutation, int tombstoneWidth, Runnable onApplied) {
     var effect = new Effect.Mutate(timestamp, mutation);
@@ -89,8 +88,7 @@ final class TombstoneTracker {
           effect,
           () -> {
             proposedBatches.remove().forEach(this::releaseMemory);
-            mutation.tombstones().clear();
-            created.forEach(this::activateTombstone);
+            created.forEach(tombstone -> activateTombstone(tombstone, 1));
             onApplied.run();
           });
     } else {
@@ -101,12 +99,18 @@ final class TombstoneTracker {
     }
   }
 
-  /** Starts the work of a tombstone that has been applied. */
-  void startTombstone(Tombstone tombstone) {
-    if (tombstone.depth() == 0 || budget.admitsDescendant(tombstone.cascadeId())) {
-      activateTombstone(tombstone);
-    } else {
-      spiller.addUnstarted(tombstone);
+  /**
+   * Starts the work of tombstones that have been applied.
+   *
+   * @param rootWidth the estimated number of roots of their cascade in all partitions
+   */
+  void startTombstones(Collection<Tombstone> tombstones, int rootWidth) {
+    for (Tombstone tombstone : tombstones) {
+      if (tombstone.depth() == 0 || budget.admitsDescendant(tombstone.cascadeId())) {
+        activateTombstone(tombstone, rootWidth);
+      } else {
+        spiller.addUnstarted(tombstone);
+      }
     }
   }
 
@@ -135,7 +139,7 @@ final class TombstoneTracker {
     }
   }
 
-  private void activateTombstone(Tombstone tombstone) {
+  private void activateTombstone(Tombstone tombstone, int rootWidth) {
     var active = new ActiveTombstone(leadership, cleanup, tombstone);
     tombstonesByRowKey.put(tombstone.rowKey(), active);
     reserveMemory(tombstone);
@@ -148,15 +152,7 @@ final class TombstoneTracker {
       if (tombstone.permitAge() != null) {
         leadership.cascadePermits.holdPermit(tombstone.permitAge(), active.completed);
       }
-      active.width =
-          leadership
-              .context
-              .cascadeAdmission()
-              .addRoot(
-                  tombstone.cascadeId(),
-                  Keys.getRelationId(tombstone.rowKey()),
-                  active::isActive,
-                  active.completed);
+      active.width = rootWidth;
     }
     subtrees
         .removeLargeSubtree(tombstone)

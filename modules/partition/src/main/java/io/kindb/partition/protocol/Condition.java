@@ -4,9 +4,12 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
+import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
+import io.kindb.storage.StorageReader;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What must hold for a partition to vote yes. It is locked until the outcome is applied. */
@@ -76,6 +79,14 @@ public sealed interface Condition {
     @Override
     public RowLockMode rowLockMode() {
       return RowLockMode.INSERT;
+    }
+
+    /** Returns whether {@code storage} has an entry that is not ignored. */
+    public boolean isViolatedIn(StorageReader storage) {
+      var ignoredKeys = new TreeSet<byte[]>(Bytes.ORDER);
+      ignoredKeys.addAll(ignoredEntryKeys);
+      return !ignoredKeys.containsAll(
+          storage.scanKeys(key, Bytes.computePrefixEnd(key), ignoredKeys.size() + 1));
     }
   }
 }

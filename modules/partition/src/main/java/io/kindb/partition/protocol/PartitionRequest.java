@@ -249,8 +249,8 @@ public sealed interface PartitionRequest {
    * @param awaitsCascade whether {@code Committed} may wait up to {@link #MAX_CASCADE_WAIT_MILLIS}
    *     for the commit's cascade, which saves an {@code AwaitRows}
    * @param hasCascadePermit whether the gateway has waited for a permit for a large cascade
-   * @param estimateFactor multiplies the size estimate of this partition's cascade, so that the
-   *     participants share the steps that need no permit; 0 without a delete
+   * @param deletingPartitionCount the participants that delete rows, and so share the steps that
+   *     need no permit; 0 if this one deletes none
    */
   @Tag(6)
   record Prepare(
@@ -264,7 +264,7 @@ public sealed interface PartitionRequest {
       ResolvedRange resolved,
       boolean awaitsCascade,
       @Since(4) boolean hasCascadePermit,
-      @Since(4) int estimateFactor)
+      @Since(4) int deletingPartitionCount)
       implements PartitionRequest {
     /** A later response would count as lost on a relayed call. */
     public static final long MAX_CASCADE_WAIT_MILLIS = 80;
@@ -421,15 +421,20 @@ public sealed interface PartitionRequest {
    *
    * @param holderId a partition with roots of the cascade, or {@link #GATEWAY_HOLDER_ID}. The
    *     permit is free once all its holders have released it
+   * @param stepCount the permit's weight, or 0 if the sender does not know it
    */
   @Tag(61)
   @Since(4)
-  record UpdateCascadePermit(TransactionId age, int holderId, Action action, int permitCount)
+  record UpdateCascadePermit(
+      TransactionId age, int holderId, Action action, int permitCount, @Since(5) int stepCount)
       implements PartitionRequest {
     /** The partition whose leader grants the permits. */
     public static final int PARTITION_ID = 1;
 
     public static final int GATEWAY_HOLDER_ID = 0;
+
+    /** The weight of a whole permit, at which the count of a cascade's steps ends. */
+    public static final int MAX_STEP_COUNT = 32_768;
 
     /** A renewal always succeeds, since its cascade may be running. */
     public enum Action {
@@ -451,8 +456,19 @@ public sealed interface PartitionRequest {
   record ConfirmPermitRelease(TransactionId age) implements PartitionRequest {}
 
   /**
-   * Counts up to {@code limit} applied entries in {@code [startKey, endKey)} for an estimate. It
-   * waits for no lock, and checks neither the fence nor the leadership. Yields {@code EntrySample}.
+   * Counts about {@code limit} steps below the first {@code targets}. It waits for no lock, and
+   * checks neither the fence nor the leadership. Yields {@code ChildCount}.
+   *
+   * @param listsLeafPartitions whether the partitions of childless rows become targets too
+   */
+  @Tag(68)
+  @Since(5)
+  record CountChildren(List<CountTarget> targets, int limit, boolean listsLeafPartitions)
+      implements PartitionRequest {}
+
+  /**
+   * Counts up to {@code limit} entries in {@code [startKey, endKey)}. Only a node that lacks
+   * cluster version 5 sends it. Yields {@code EntrySample}.
    */
   @Tag(66)
   @Since(4)
@@ -465,16 +481,9 @@ public sealed interface PartitionRequest {
               * Keys.MAX_SHORT_KEY_LENGTH
               * keys.size()
               / Math.max(1, Bytes.sumLengths(keys));
-      return selectSample(keys, Math.clamp(fittingCount, 1, sampleSize));
-    }
-
-    /**
-     * Returns up to {@code sampleSize} evenly spaced elements of {@code items}, with the last one.
-     */
-    public static <T> List<T> selectSample(List<T> items, int sampleSize) {
-      int count = Math.min(sampleSize, items.size());
+      int count = Math.min(keys.size(), Math.clamp(fittingCount, 1, sampleSize));
       return IntStream.rangeClosed(1, count)
-          .mapToObj(number -> items.get((int) ((long) number * items.size() / count) - 1))
+          .mapToObj(number -> keys.get(number * keys.size() / count - 1))
           .toList();
     }
   }

@@ -198,6 +198,16 @@ public sealed interface PartitionResponse {
   @Since(4)
   record EntrySample(int entryCount, List<byte[]> entryKeys) implements PartitionResponse {}
 
+  /**
+   * The steps below the first {@code targetCount} targets of a request.
+   *
+   * @param nextTargets what remains to be counted below those targets
+   */
+  @Tag(68)
+  @Since(5)
+  record ChildCount(int targetCount, int stepCount, List<CountTarget> nextTargets)
+      implements PartitionResponse {}
+
   @Tag(18)
   record Tombstones(List<TombstoneStatus> roots, List<CascadeProgress> progress)
       implements PartitionResponse {}

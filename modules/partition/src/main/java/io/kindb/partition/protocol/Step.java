@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the child's partition needs of one reverse-index entry under a tombstone. */
 public record Step(int foreignKeyId, long referenceId, byte[] primaryKey) {
+  /** A step costs 1 more for each such part of its row. */
+  public static final int ROW_BYTES_PER_COST = 1_024;
+
   private static final int SEEK_COST = 2;
 
   /** Returns the work of a step on {@code edge}, in point reads. Each child range takes a seek. */

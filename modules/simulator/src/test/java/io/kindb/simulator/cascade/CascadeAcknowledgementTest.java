@@ -52,9 +52,17 @@ class CascadeAcknowledgementTest extends TwoClientTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"tasks WHERE id = 50", "projects WHERE id = 2", "projects WHERE id > 1"})
   void laterDeleteOfADescendantIsAwaited(String source) {
+    // The later delete counts its chain, and commits, before the first cascade reaches task 50.
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.ApplySteps
+                ? 10
+                : 0);
     Promise<SqlResult> delete = client.execute("DELETE FROM projects WHERE id = 1");
     simulation.runFor(20);
     assertThat(otherClient.awaitResult("DELETE FROM " + source).getRowCount()).isPositive();
+    simulation.setCallDelay(_ -> 0);
 
     awaitWholeCascade(delete);
   }

@@ -2,16 +2,16 @@ package io.kindb.simulator.cascade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
 import io.kindb.testing.ExpectedFailure;
+import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +26,7 @@ class CascadeDeadlineTest {
   @Test
   void burstOfLargeDeletesIsDelayedAndSmallCascadePassesIt() {
     int parentCount = 30;
-    int childCount = 1_500;
+    int childCount = 5_000;
     connection.query("CREATE TABLE parents (id int PRIMARY KEY)");
     connection.query(
         "CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents ON DELETE CASCADE)");
@@ -37,18 +37,20 @@ class CascadeDeadlineTest {
           "INSERT INTO children SELECT %d + n, %d FROM generate_series(1, %d) n"
               .formatted(parentId * childCount, parentId, childCount));
     }
-    var refusalCount = new AtomicInteger();
+    var waitingAges = new HashSet<TransactionId>();
     simulation.addCallObserver(
-        (_, _, _, response) ->
+        (_, _, request, response) ->
             response.onComplete(
                 (value, _) -> {
-                  if (value instanceof PartitionResponse.Aborted aborted
-                      && aborted.reason() == AbortReason.CASCADE_BACKLOG) {
-                    refusalCount.incrementAndGet();
+                  if (value instanceof PartitionResponse.TimedOut
+                      && request instanceof PartitionRequest.Envelope envelope
+                      && envelope.request()
+                          instanceof PartitionRequest.UpdateCascadePermit update) {
+                    waitingAges.add(update.age());
                   }
                 }));
     var deletes = IntStream.rangeClosed(1, parentCount).mapToObj(this::startDelete).toList();
-    simulation.runUntil(() -> refusalCount.get() >= parentCount / 2, 100);
+    simulation.runUntil(() -> waitingAges.size() >= parentCount / 2, 100);
 
     long startMillis = simulation.getNowMillis();
     connection.query("DELETE FROM parents WHERE id = 0");
@@ -95,7 +97,7 @@ class CascadeDeadlineTest {
     connection.query("INSERT INTO parents SELECT -id, id FROM parents");
     for (int parentId = 1; parentId <= parentCount / 2; parentId++) {
       connection.query(
-          "INSERT INTO children SELECT %d * 1100 + n, -%<d FROM generate_series(1, 1100) n"
+          "INSERT INTO children SELECT %d * 4000 + n, -%<d FROM generate_series(1, 4000) n"
               .formatted(parentId));
       connection.query("DELETE FROM parents WHERE id = " + (parentCount / 2 + parentId));
     }
@@ -104,9 +106,8 @@ class CascadeDeadlineTest {
     IntStream.rangeClosed(1, parentCount / 2).forEach(this::startDelete);
     simulation.runFor(500);
 
-    // Two for each of at most three loops of a node.
-    assertThat(connection.query("SELECT * FROM kindb.cascades").size())
-        .isLessThanOrEqualTo(2 * 3 * NODE_COUNT);
+    // Two permits have room for 65,536 steps.
+    assertThat(connection.query("SELECT * FROM kindb.cascades").size()).isEqualTo(17);
   }
 
   @Test

@@ -10,16 +10,17 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
-import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limit on large cascades holds for the whole cluster, wherever their roots are (I11). */
@@ -36,6 +37,7 @@ class CascadePermitTest {
 
   @BeforeEach
   void createTables() {
+    cluster.waitUntilLatestVersionIsActive();
     connection.query(
         """
         CREATE TABLE workspaces (id int PRIMARY KEY);
@@ -92,7 +94,6 @@ class CascadePermitTest {
   }
 
   @Test
-  @ExpectedFailure("the size estimate reads the child ranges of only 128 rows of a level")
   void largeBranchesAmongManySmallOnesRunTwoAtATime() {
     for (int id = 0; id < 3; id++) {
       createWorkspace(id, 1, 34_000);
@@ -126,7 +127,7 @@ class CascadePermitTest {
   }
 
   @Test
-  void smallDeleteWithAnUnevenTreeNeedsNoPermit() {
+  void smallerDeleteWithAnUnevenTreePassesLargeOnes() {
     assertThat(deleteUnevenTree(1, 5_000)).isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
   }
 
@@ -136,8 +137,7 @@ class CascadePermitTest {
   }
 
   @Test
-  @ExpectedFailure("only one partition gets a larger part of the steps that need no permit")
-  void smallDeleteWithSeveralLargeBranchesNeedsNoPermit() {
+  void smallerDeleteWithSeveralLargeBranchesPassesLargeOnes() {
     assertThat(deleteUnevenTree(3, 5_000)).isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
   }
 
@@ -196,15 +196,33 @@ class CascadePermitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 34_000})
-  void slowCommitIsSentOnce(int taskCount) {
+  @CsvSource({"0, 1", "34000, 2"})
+  void slowCommitIsSentAgainOnlyWithAPermit(int taskCount, int expectedAttemptCount) {
     createWorkspace(0, 100, taskCount);
     Set<TransactionId> attemptIds = recordAttemptIds();
     delayPrepares(SLOW_COMMIT_MILLIS, 0);
 
     simulation.await(startDelete(0, 0)).requireSuccess();
 
-    assertThat(attemptIds).hasSize(1);
+    assertThat(attemptIds).hasSize(expectedAttemptCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3, 4})
+  void thirdLargeDeleteWaitsWhileNodesAreSlowAndOneIsPaused(int pausedNodeIndex) {
+    IntStream.range(0, 3).forEach(id -> createWorkspace(id, 1, 34_000));
+    blockSteps();
+    IntStream.range(0, 2).forEach(id -> simulation.await(startDelete(id, 0)).requireSuccess());
+    delayRequests(PartitionRequest.CountChildren.class, 3_500, 600_000);
+    cluster.getMachine(pausedNodeIndex).pause();
+
+    Promise<SqlResult> delete = startDelete(2, 0);
+    simulation.runFor(12_000);
+    cluster.getMachine(pausedNodeIndex).resume();
+
+    assertThat(simulation.tryRunUntil(delete::isDone, 60_000)).isFalse();
+    simulation.setCallDelay(_ -> 0);
+    simulation.await(delete).requireSuccess();
   }
 
   @Test
@@ -264,7 +282,7 @@ class CascadePermitTest {
   @ParameterizedTest
   @ValueSource(
       strings = {"INSERT INTO audit_log SELECT generate_series(101, 200)", "DELETE FROM audit_log"})
-  void writesToOtherTablesDoNotMultiplyTheSizeEstimate(String otherWrite) {
+  void writesToOtherTablesDoNotMultiplyTheCount(String otherWrite) {
     IntStream.range(0, 2).forEach(id -> createWorkspace(id, 100, 34_000));
     connection.query(
         """
@@ -292,7 +310,7 @@ class CascadePermitTest {
 
     Promise<SqlResult> delete = connection.execute("DELETE FROM projects WHERE workspace_id = 2");
 
-    // The limit of a loop would end the delete after 70 s.
+    // A refusal for memory would end the delete after 70 s.
     assertThat(simulation.tryRunUntil(delete::isDone, 90_000)).isFalse();
     simulation.setCallDelay(_ -> 0);
     simulation.await(delete).requireSuccess();
@@ -300,7 +318,7 @@ class CascadePermitTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 50})
-  void concurrentSizeEstimatesShareALimitOnTheirReads(int deleteCount) {
+  void concurrentCountsShareALimitOnTheirReads(int deleteCount) {
     int projectCount = 2_500;
     int detailTableCount = 40;
     connection.query("INSERT INTO projects SELECT generate_series(1, %d)".formatted(projectCount));
@@ -320,7 +338,7 @@ class CascadePermitTest {
     simulation.addCallObserver(
         (_, _, request, _) -> {
           if (request instanceof PartitionRequest.Envelope envelope
-              && envelope.request() instanceof PartitionRequest.SampleEntries) {
+              && envelope.request() instanceof PartitionRequest.CountChildren) {
             readCount.incrementAndGet();
           }
         });
@@ -336,14 +354,16 @@ class CascadePermitTest {
   }
 
   private void delayPrepares(long prepareDelayMillis, long stepDelayMillis) {
+    delayRequests(PartitionRequest.Prepare.class, prepareDelayMillis, stepDelayMillis);
+  }
+
+  private void delayRequests(Class<?> requestType, long delayMillis, long stepDelayMillis) {
+    Map<Class<?>, Long> delaysByType =
+        Map.of(requestType, delayMillis, PartitionRequest.ApplySteps.class, stepDelayMillis);
     simulation.setCallDelay(
         request ->
             request instanceof PartitionRequest.Envelope envelope
-                ? switch (envelope.request()) {
-                  case PartitionRequest.Prepare _ -> prepareDelayMillis;
-                  case PartitionRequest.ApplySteps _ -> stepDelayMillis;
-                  default -> 0;
-                }
+                ? delaysByType.getOrDefault(envelope.request().getClass(), 0L)
                 : 0);
   }
 
@@ -365,7 +385,7 @@ class CascadePermitTest {
   }
 
   @Test
-  void sizeEstimateDoesNotWaitForUnavailablePartitions() {
+  void countDoesNotWaitForUnavailablePartitions() {
     IntStream.range(0, 30).forEach(id -> createWorkspace(id, 100, 0));
     cluster.killNode(3);
     cluster.killNode(4);
@@ -376,7 +396,7 @@ class CascadePermitTest {
             .filter(id -> id % NODE_COUNT < 3)
             .mapToObj(id -> startDelete(id, 0))
             .toList();
-    // The estimate takes up to 3 s, and a loop admits two blocked cascades every 2 s.
+    // The count waits 3 s for an election.
     simulation.runFor(8_000);
     List<Promise<SqlResult>> slowDeletes =
         deletes.stream().filter(delete -> !delete.isDone()).toList();

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlState;
+import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.WorkClass;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
@@ -146,7 +148,15 @@ class SchemaChangeDuringCascadeTest {
             .connect(1)
             .execute("ALTER TABLE notes ADD FOREIGN KEY (board_id) REFERENCES boards");
     simulation.runUntil(() -> schemas.getLatestVersion() == backfillVersion);
+    // The backfill must outlast the count of the chain, which precedes the commit.
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.workClass() == WorkClass.BACKFILL
+                ? 200
+                : 0);
     startCascade();
+    simulation.setCallDelay(_ -> 0);
     simulation.runFor(1_000);
     assertThat(client.query("SELECT waiting_for FROM kindb.schema_changes WHERE state = 'running'"))
         .containsExactly(List.of("a cascade from table \"workspaces\""));

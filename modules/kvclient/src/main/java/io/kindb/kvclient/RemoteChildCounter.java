@@ -1,0 +1,47 @@
+package io.kindb.kvclient;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.partition.leader.DescendantCounter;
+import io.kindb.partition.protocol.PartitionRequest.CountChildren;
+import io.kindb.partition.protocol.PartitionResponse.ChildCount;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.Promise;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Sends the requests of a {@link DescendantCounter}. It waits for an election, but skips a
+ * partition that stays without a leader, so that an outage makes no small delete wait for a permit.
+ */
+public record RemoteChildCounter(Gateway gateway) implements DescendantCounter.Source {
+  private static final long ELECTION_WAIT_MILLIS = 3_000;
+
+  @Override
+  public Promise<Optional<ChildCount>> countChildren(int partitionId, CountChildren request) {
+    if (!gateway.clusterVersion().isActive(ClusterFeature.WEIGHTED_CASCADE_PERMITS)) {
+      return Promise.of(Optional.of(new ChildCount(request.targets().size(), 0, List.of())));
+    }
+    PartitionRouter router = gateway.router();
+    return router
+        .interruptOnCancel(router.send(partitionId, request), () -> throwIfUnavailable(partitionId))
+        .handle(
+            response -> Promise.of(Optional.of((ChildCount) response)),
+            failure ->
+                isUnavailable(partitionId)
+                    ? Promise.of(Optional.empty())
+                    : Promise.failed(failure));
+  }
+
+  private boolean isUnavailable(int partitionId) {
+    return gateway.router().isLeaderMissingFor(partitionId, ELECTION_WAIT_MILLIS);
+  }
+
+  private void throwIfUnavailable(int partitionId) {
+    if (isUnavailable(partitionId)) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "partition %d has no reachable leader".formatted(partitionId));
+    }
+  }
+}
