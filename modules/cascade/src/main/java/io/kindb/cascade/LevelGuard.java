@@ -1,7 +1,7 @@
 package io.kindb.cascade;
 
 import io.kindb.catalog.Keys;
-import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.partition.leader.cascade.TombstoneHandle;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.kindb.cascade;
 
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
-import io.kindb.partition.leader.EntryPage;
-import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.partition.leader.cascade.EntryPage;
+import io.kindb.partition.leader.cascade.TombstoneHandle;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.Tombstone;

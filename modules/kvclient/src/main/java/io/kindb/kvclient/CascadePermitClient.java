@@ -2,7 +2,7 @@ package io.kindb.kvclient;
 
 import static io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit.MAX_STEP_COUNT;
 
-import io.kindb.partition.leader.DescendantCounter;
+import io.kindb.partition.leader.admission.DescendantCounter;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
 import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit.Action;

@@ -2,7 +2,7 @@ package io.kindb.kvclient;
 
 import io.kindb.catalog.Schema;
 import io.kindb.partition.FollowedTerms;
-import io.kindb.partition.leader.DescendantCounter;
+import io.kindb.partition.leader.admission.DescendantCounter;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HybridClock;

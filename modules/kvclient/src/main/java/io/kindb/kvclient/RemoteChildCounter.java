@@ -2,7 +2,7 @@ package io.kindb.kvclient;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.partition.leader.DescendantCounter;
+import io.kindb.partition.leader.admission.DescendantCounter;
 import io.kindb.partition.protocol.PartitionRequest.CountChildren;
 import io.kindb.partition.protocol.PartitionResponse.ChildCount;
 import io.kindb.runtime.ClusterFeature;

@@ -1,6 +1,5 @@
 package io.kindb.partition;
 
-import io.kindb.partition.leader.PartitionLeader;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;

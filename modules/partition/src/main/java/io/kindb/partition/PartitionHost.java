@@ -1,22 +1,25 @@
 package io.kindb.partition;
 
 import io.kindb.catalog.SchemaRegistry;
-import io.kindb.partition.leader.BatchReader;
-import io.kindb.partition.leader.CascadeExecutor;
-import io.kindb.partition.leader.CascadeLockWaits;
-import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.partition.leader.ClockHistory;
-import io.kindb.partition.leader.DeleteBudget;
-import io.kindb.partition.leader.DescendantCounter;
-import io.kindb.partition.leader.HolderMonitor;
 import io.kindb.partition.leader.LoopContext;
-import io.kindb.partition.leader.OutcomeHorizon;
-import io.kindb.partition.leader.PartitionLeader;
-import io.kindb.partition.leader.PreparedBudget;
-import io.kindb.partition.leader.StaleEntryCollector;
-import io.kindb.partition.leader.StaleEntryQueue;
-import io.kindb.partition.leader.TombstoneBudget;
-import io.kindb.partition.leader.TransactionResolver;
+import io.kindb.partition.leader.admission.DescendantCounter;
+import io.kindb.partition.leader.cascade.CascadeContext;
+import io.kindb.partition.leader.cascade.CascadeExecutor;
+import io.kindb.partition.leader.cascade.CascadeThresholds;
+import io.kindb.partition.leader.cascade.DeleteBudget;
+import io.kindb.partition.leader.cascade.StaleEntryCollector;
+import io.kindb.partition.leader.cascade.StaleEntryQueue;
+import io.kindb.partition.leader.cascade.TombstoneBudget;
+import io.kindb.partition.leader.commit.CommitContext;
+import io.kindb.partition.leader.commit.OutcomeHorizon;
+import io.kindb.partition.leader.commit.PreparedBudget;
+import io.kindb.partition.leader.commit.TransactionResolver;
+import io.kindb.partition.leader.lock.CascadeLockWaits;
+import io.kindb.partition.leader.lock.HolderMonitor;
+import io.kindb.partition.leader.read.BatchReader;
+import io.kindb.partition.leader.read.ReadContext;
+import io.kindb.partition.leader.read.ReadHandler;
 import io.kindb.partition.lock.RowLockTable;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -82,6 +85,9 @@ public final class PartitionHost implements StateMachine.Factory {
   private static final int STALE_ENTRY_MEMORY_DIVISOR = 16;
 
   private final LoopContext context;
+  private final ReadContext reads;
+  private final CascadeContext cascades;
+  private final CommitContext commits;
   private final FollowedTerms followedTerms;
   private final HolderMonitor holderMonitor;
   private final long startTimestamp;
@@ -109,21 +115,24 @@ public final class PartitionHost implements StateMachine.Factory {
             runtime,
             schemas,
             services.catalogRefresher,
-            services.resolver,
+            new HistoryBudget(historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
+            new ClockHistory(loop, runtime.getClock()),
+            new LongAdder());
+    reads = new ReadContext(loopCount, new PinRegistry(loop, readAdmission), readAdmission);
+    cascades =
+        new CascadeContext(
             services.cascadeExecutor,
             loopThresholds,
-            new HistoryBudget(historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
-            new PreparedBudget(runtime.getMemoryBudget(), loopCount),
-            new PinRegistry(loop, readAdmission),
-            readAdmission,
-            new ClockHistory(loop, runtime.getClock()),
-            new DescendantCounter(loop),
             new CascadeLockWaits(loop::getMonotonicMillis),
             services.deleteBudget,
             new TombstoneBudget(loop, loopThresholds),
-            new StaleEntryCollector(loop, services.cascadeExecutor, this::listStaleEntryQueues),
+            new StaleEntryCollector(loop, services.cascadeExecutor, this::listStaleEntryQueues));
+    commits =
+        new CommitContext(
+            services.resolver,
+            new PreparedBudget(runtime.getMemoryBudget(), loopCount),
             new OutcomeHorizon(),
-            new LongAdder());
+            new DescendantCounter(loop));
     startTimestamp = runtime.getClock().nextTimestamp();
     followedTerms = services.followedTerms;
     followerBacklog = new FollowerBacklog(loop);
@@ -149,7 +158,7 @@ public final class PartitionHost implements StateMachine.Factory {
 
   /** Returns whether this loop holds part of a pinned snapshot. Thread-safe. */
   public boolean hasPins() {
-    return context.pins().hasPins();
+    return reads.pins().hasPins();
   }
 
   public Backlog computeBacklog() {
@@ -191,6 +200,18 @@ public final class PartitionHost implements StateMachine.Factory {
 
   LoopContext getContext() {
     return context;
+  }
+
+  ReadContext getReadContext() {
+    return reads;
+  }
+
+  CascadeContext getCascadeContext() {
+    return cascades;
+  }
+
+  CommitContext getCommitContext() {
+    return commits;
   }
 
   FollowedTerms getFollowedTerms() {
@@ -268,12 +289,17 @@ public final class PartitionHost implements StateMachine.Factory {
   private Promise<ReadBatch.Answers> handleBatch(int sourceNodeId, ReadBatch batch) {
     context.loop().getScheduler().recordForegroundRequest();
     return Promise.start(
-        () -> BatchReader.answerBatch(sourceNodeId, batch, context, this::findLeader));
+        () -> BatchReader.answerBatch(sourceNodeId, batch, reads, this::findReadHandler));
   }
 
   private Promise<MergedScan.Answer> handleMergedScan(int sourceNodeId, MergedScan request) {
     return new MergedScanner(context.loop(), sourceNodeId, request, this::findLeader)
         .answerScan(batch -> handleBatch(sourceNodeId, batch));
+  }
+
+  private @Nullable ReadHandler findReadHandler(int partitionId) {
+    PartitionLeader leader = findLeader(partitionId);
+    return leader == null ? null : leader.getReadHandler();
   }
 
   private @Nullable PartitionLeader findLeader(int partitionId) {
@@ -286,10 +312,10 @@ public final class PartitionHost implements StateMachine.Factory {
       int partitionId, PartitionRequest request) {
     return switch (request) {
       case PartitionRequest.Read read when read.time() instanceof ReadTime.Pinned(long pinId) ->
-          context.pins().answerRead(pinId, partitionId, read);
+          reads.pins().answerRead(pinId, partitionId, read);
 
       case PartitionRequest.Unpin(long pinId) -> {
-        context.pins().removePin(pinId, partitionId);
+        reads.pins().removePin(pinId, partitionId);
         yield Promise.of(PartitionResponse.DONE);
       }
       default -> null;
@@ -298,20 +324,19 @@ public final class PartitionHost implements StateMachine.Factory {
 
   private void handleTick() {
     EventLoop loop = context.loop();
-    context
+    commits
         .outcomeHorizon()
         .sampleClock(loop.getMonotonicMillis(), context.runtime().getClock().nextTimestamp());
     context.historyBudget().advanceTick();
-    context.pins().removeIdlePins();
+    reads.pins().removeIdlePins();
     context.clockHistory().sampleClock();
-    context.cascadeLockWaits().handleTick();
-    context.tombstoneBudget().handleTick();
+    cascades.lockWaits().handleTick();
+    cascades.tombstoneBudget().handleTick();
     // The smallest node may be a follower of all partitions that this loop leads.
     long minBudgetBytes =
         Math.min(
-            loop.getMemoryBudget().getCapacityBytes(),
-            context.cascadeExecutor().getMinBudgetBytes());
-    context.staleEntryCollector().handleTick(computeStaleEntryLimit(minBudgetBytes));
+            loop.getMemoryBudget().getCapacityBytes(), cascades.executor().getMinBudgetBytes());
+    cascades.staleEntryCollector().handleTick(computeStaleEntryLimit(minBudgetBytes));
     visitLeaders(PartitionLeader::handleTick);
     holderMonitor.handleTick();
     followerBacklog.handleTick();

@@ -1,7 +1,6 @@
 package io.kindb.partition;
 
-import io.kindb.partition.leader.PartitionLeader;
-import io.kindb.partition.leader.PreparedBudget;
+import io.kindb.partition.leader.commit.PreparedBudget;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionFormat;
@@ -45,7 +44,7 @@ final class PartitionReplica implements StateMachine {
             clusterVersion,
             host.getStaleEntryBudget(),
             serializedState);
-    preparedBudget = host.getContext().preparedBudget();
+    preparedBudget = host.getCommitContext().preparedBudget();
     preparedBudget.resetReplica(state);
   }
 
@@ -72,7 +71,7 @@ final class PartitionReplica implements StateMachine {
   @Override
   public void apply(long index, byte[] command) {
     if (leader != null) {
-      leader.applyProposal(index, this::applyEffect);
+      leader.applyProposal(index);
       return;
     }
     deferredCommands.add(command);
@@ -128,7 +127,7 @@ final class PartitionReplica implements StateMachine {
 
   @Override
   public void onLeadershipGained() {
-    leader = new PartitionLeader(host.getContext(), replica, getState(), this::replaceLeader);
+    leader = new PartitionLeader(host, replica, getState(), this::applyEffect, this::replaceLeader);
     leader.start();
   }
 

@@ -3,7 +3,7 @@ package io.kindb.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.Row;
-import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.partition.leader.cascade.TombstoneHandle;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Fence;

@@ -11,7 +11,7 @@ import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.recovery.ParticipantRecovery;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
-import io.kindb.partition.leader.DeleteBudget;
+import io.kindb.partition.leader.cascade.DeleteBudget;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;

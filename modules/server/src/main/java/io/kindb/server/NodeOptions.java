@@ -1,7 +1,7 @@
 package io.kindb.server;
 
 import io.kindb.control.ControlOptions;
-import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.replication.ReplicationOptions;
 
 /** The configuration of a {@link Node}. */

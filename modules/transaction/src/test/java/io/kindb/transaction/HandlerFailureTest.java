@@ -16,7 +16,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitOutcome;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Committer;
-import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.partition.leader.cascade.TombstoneHandle;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;

@@ -2,7 +2,7 @@ package io.kindb.kvclient.recovery;
 
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.PartitionRouter;
-import io.kindb.partition.leader.TransactionResolver;
+import io.kindb.partition.leader.commit.TransactionResolver;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;

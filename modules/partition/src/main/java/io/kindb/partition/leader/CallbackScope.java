@@ -8,12 +8,12 @@ import java.util.Map;
  * The waits of one request or leadership for promises that can outlive it. Closing the scope
  * removes its callbacks from them, so a long wait retains nothing of the polls that have ended.
  */
-final class CallbackScope {
+public final class CallbackScope {
   private final Map<Promise<?>, Runnable> cancellationsByResult = new LinkedHashMap<>();
   private boolean closed;
 
   /** Yields the result of {@code source}, or never completes if the scope is closed first. */
-  <T> Promise<T> awaitResult(Promise<T> source) {
+  public <T> Promise<T> awaitResult(Promise<T> source) {
     if (closed) {
       return new Promise<>();
     }
@@ -32,7 +32,7 @@ final class CallbackScope {
     return result;
   }
 
-  void close() {
+  public void close() {
     closed = true;
     cancellationsByResult.values().forEach(Runnable::run);
     cancellationsByResult.clear();

@@ -27,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Tests catalog versions against the fence (I13), and advances it for a rollout (I14). */
-final class CatalogFence {
+public final class CatalogFence {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogFence.class);
   private static final long DRAIN_POLL_MILLIS = 5;
 
@@ -36,12 +36,12 @@ final class CatalogFence {
   private Promise<Unit> fenceApplied = Promise.done();
   private @Nullable IncompleteRelations incompleteRelations;
 
-  CatalogFence(Leadership leadership) {
+  public CatalogFence(Leadership leadership) {
     this.leadership = leadership;
   }
 
   /** Returns the refusal of {@code tag}, or null if it is accepted and the node has its schema. */
-  @Nullable PartitionResponse findRefusal(FenceTag tag) {
+  public @Nullable PartitionResponse findRefusal(FenceTag tag) {
     PartitionResponse refusal = findVersionRefusal(tag);
     if (refusal != null) {
       return refusal;
@@ -58,13 +58,13 @@ final class CatalogFence {
   }
 
   /** As {@link #findRefusal}, for a request that locks or writes {@code keys}. */
-  @Nullable PartitionResponse findWriteRefusal(FenceTag tag, Supplier<Stream<byte[]>> keys) {
+  public @Nullable PartitionResponse findWriteRefusal(FenceTag tag, Supplier<Stream<byte[]>> keys) {
     PartitionResponse refusal = findRefusal(tag);
     return refusal != null ? refusal : findIncompleteRelation(tag, keys, /* isWrite= */ true);
   }
 
   /** As the overload for keys. A cascade also reads no entries that await their repair. */
-  @Nullable PartitionResponse findReadRefusal(PartitionRequest.Read read) {
+  public @Nullable PartitionResponse findReadRefusal(PartitionRequest.Read read) {
     return read instanceof PartitionRequest.ScanEntries scan
             && scan.tag().cascadeStep()
             && leadership.isAwaitingRepair(scan.startKey())
@@ -77,7 +77,7 @@ final class CatalogFence {
    * stay readable under a version that this partition has lost. That leaves the fence unchanged, so
    * the metadata leader can still undo the version.
    */
-  @Nullable PartitionResponse findReadRefusal(FenceTag tag, Supplier<Stream<byte[]>> keys) {
+  public @Nullable PartitionResponse findReadRefusal(FenceTag tag, Supplier<Stream<byte[]>> keys) {
     Fence.IdRange unprovenIds = findUnprovenIds(tag);
     PartitionResponse refusal =
         unprovenIds != null && !tag.cascadeStep() && !containsAnyKey(unprovenIds, keys.get())
@@ -87,7 +87,7 @@ final class CatalogFence {
   }
 
   /** A pinned state is not fenced, but lacks the data that the partition lacks now. */
-  PinnedState.RelationCheck createRelationCheck() {
+  public PinnedState.RelationCheck createRelationCheck() {
     Schema schema = leadership.context.schemas().findLatestSchema();
     Fence.IdRange unprovenIds =
         findUnprovenIds(FenceTag.forTransaction(leadership.context.schemas().getLatestVersion()));
@@ -116,7 +116,7 @@ final class CatalogFence {
   }
 
   /** As {@link #findRefusal}, for steps that may be in a table whose rows are not repaired yet. */
-  @Nullable PartitionResponse findStepRefusal(PartitionRequest.ApplySteps request) {
+  public @Nullable PartitionResponse findStepRefusal(PartitionRequest.ApplySteps request) {
     PartitionResponse refusal = findRefusal(new FenceTag(request.catalogVersion(), true));
     Schema schema = leadership.context.schemas().findSchema(request.catalogVersion());
     if (refusal != null || schema == null || !leadership.fence.hasPendingRepair()) {
@@ -192,11 +192,11 @@ final class CatalogFence {
     return null;
   }
 
-  boolean hasAcceptedVersionAbove(long catalogVersion) {
+  public boolean hasAcceptedVersionAbove(long catalogVersion) {
     return leadership.fence.installedVersion() > catalogVersion;
   }
 
-  Promise<PartitionResponse> advanceFence(PartitionRequest.AdvanceFence request) {
+  public Promise<PartitionResponse> advanceFence(PartitionRequest.AdvanceFence request) {
     Fence.IdRange unprovenIds =
         leadership.fence.findUnprovenIds(
             request.fence().installedVersion(), request.previousNextId());
@@ -213,7 +213,7 @@ final class CatalogFence {
    * Records the ids of the jobs that ended before cluster version 4, whose fences have no bound. A
    * fence has one live version exactly if no job has published a version since the last one ended.
    */
-  void recordIdBoundAfterUpgrade() {
+  public void recordIdBoundAfterUpgrade() {
     Fence fence = leadership.fence;
     if (fence.completedIdBound() != 0 || fence.minStepVersion() != fence.installedVersion()) {
       return;

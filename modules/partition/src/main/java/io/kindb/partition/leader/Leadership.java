@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A handler changes the replicated state only by proposing effects. So its exception can damage
  * only the state of this period, and {@link #handleFailure ends the period} instead of the node.
  */
-final class Leadership {
+public final class Leadership {
   /** One log entry, with a callback for each of its effects. */
   private static final class Proposal {
     final List<Effect> effects = new ArrayList<>(2);
@@ -48,36 +48,33 @@ final class Leadership {
     long index;
   }
 
-  final LoopContext context;
-  final long term;
-  final PartitionState state;
-  final StorageSession storage;
-  final LockTable locks = new LockTable();
-  final RowLockTable rowLocks;
+  public final LoopContext context;
+  public final long term;
+  public final PartitionState state;
+  public final StorageSession storage;
+  public final LockTable locks = new LockTable();
+  public final RowLockTable rowLocks;
 
   /** The rows with a new primary key or UNIQUE value. */
-  final RecentWrites movedKeys;
+  public final RecentWrites movedKeys;
 
   /** The rows that were updated under a lock that blocks key-share locks. */
-  final RecentWrites exclusiveWrites;
+  public final RecentWrites exclusiveWrites;
 
-  final PendingWrites pendingWrites = new PendingWrites();
-  final VersionHistory history;
-  final CascadePermits cascadePermits;
-  final SnapshotBarriers barriers;
-  final TombstoneHistory tombstoneHistory = new TombstoneHistory(this);
+  public final PendingWrites pendingWrites = new PendingWrites();
+  public final VersionHistory history;
 
-  /** The ranges that {@link SubtreeRemover} is about to delete. Equal arrays are distinct items. */
-  final List<byte[]> closedPrefixes = new ArrayList<>(0);
+  /** The ranges that a cascade is about to delete. Equal arrays are distinct items. */
+  public final List<byte[]> closedPrefixes = new ArrayList<>(0);
 
   /** For waits that can outlast this leadership. */
-  final CallbackScope callbacks = new CallbackScope();
+  public final CallbackScope callbacks = new CallbackScope();
 
   /**
    * Includes the changes that are proposed, so that a request is tested in log order. Only {@link
    * CatalogFence} assigns it.
    */
-  Fence fence;
+  public Fence fence;
 
   private final Replica replica;
   private final GuardedLoop loop;
@@ -89,7 +86,8 @@ final class Leadership {
   /** The effects that wait for the next log entry. */
   private @Nullable Proposal nextProposal;
 
-  Leadership(LoopContext context, Replica replica, PartitionState state, Runnable failureHandler) {
+  public Leadership(
+      LoopContext context, Replica replica, PartitionState state, Runnable failureHandler) {
     this.failureHandler = failureHandler;
     loop = new GuardedLoop(context.loop(), this::handleFailure);
     this.context = context.withLoop(loop);
@@ -107,36 +105,34 @@ final class Leadership {
       exclusiveWrites.forgetWrites(writes.bucket(), writes.timestamp());
     }
     rowLocks = new RowLockTable(() -> context.loop().getRandom().nextLong() | 1);
-    cascadePermits = new CascadePermits(loop, context.cascadeExecutor(), getPartitionId());
     history = new VersionHistory(context.historyBudget(), nextTimestamp());
-    barriers = new SnapshotBarriers(loop, nextTimestamp());
   }
 
-  int getPartitionId() {
+  public int getPartitionId() {
     return replica.getGroupId();
   }
 
-  long nextTimestamp() {
+  public long nextTimestamp() {
     return context.runtime().getClock().nextTimestamp();
   }
 
-  long getMonotonicMillis() {
+  public long getMonotonicMillis() {
     return context.loop().getMonotonicMillis();
   }
 
   /** Returns the priority of the steps of a cascade's level of {@code width} steps. */
-  WorkPriority computePriority(TransactionId cascadeId, int width) {
+  public WorkPriority computePriority(TransactionId cascadeId, int width) {
     return CascadePriority.isLarge(width)
         ? CascadePriority.computeLargePriority(
             width, context.clockHistory().computeStartMillis(cascadeId))
         : WorkPriority.FOREGROUND;
   }
 
-  boolean isActive() {
+  public boolean isActive() {
     return active;
   }
 
-  void end() {
+  public void end() {
     active = false;
     callbacks.close();
     storage.releaseGroup(getPartitionId());
@@ -144,7 +140,7 @@ final class Leadership {
   }
 
   /** Reports the exception of a handler, and ends this leadership unless it has ended. */
-  void handleFailure(RuntimeException defect) {
+  public void handleFailure(RuntimeException defect) {
     loop.reportDefect("the leader of partitionId=" + getPartitionId(), defect);
     if (active) {
       failureHandler.run();
@@ -152,12 +148,12 @@ final class Leadership {
   }
 
   /** Runs {@code task} now, and passes its exception to {@link #handleFailure}. */
-  void runGuarded(Runnable task) {
+  public void runGuarded(Runnable task) {
     loop.runGuarded(task);
   }
 
   /** Schedules bulk work, and passes its exception to {@link #handleFailure}. */
-  void submitTask(WorkPriority priority, WorkScheduler.Task task) {
+  public void submitTask(WorkPriority priority, WorkScheduler.Task task) {
     loop.getScheduler()
         .submitTask(
             priority,
@@ -184,9 +180,16 @@ final class Leadership {
   }
 
   /** Replicates {@code effect}, and runs {@code onApplied} right after it changes the state. */
-  void propose(Effect effect, Runnable onApplied) {
+  public void propose(Effect effect, Runnable onApplied) {
     proposeLazily(effect, onApplied);
     flushProposals();
+  }
+
+  /** Yields {@code Done} when {@code effect} has been applied. */
+  public Promise<PartitionResponse> replicateEffect(Effect effect) {
+    var response = new Promise<PartitionResponse>();
+    propose(effect, () -> response.complete(PartitionResponse.DONE));
+    return response;
   }
 
   /**
@@ -194,7 +197,7 @@ final class Leadership {
    * log entry, and waits at most until the next tick. All effects are applied in the order of the
    * calls.
    */
-  void proposeLazily(Effect effect, Runnable onApplied) {
+  public void proposeLazily(Effect effect, Runnable onApplied) {
     if (nextProposal == null) {
       nextProposal = new Proposal();
     }
@@ -203,7 +206,7 @@ final class Leadership {
   }
 
   /** Replicates the effects that {@link #proposeLazily} has kept back. */
-  void flushProposals() {
+  public void flushProposals() {
     Proposal proposal = nextProposal;
     nextProposal = null;
     if (active && proposal != null) {
@@ -216,7 +219,7 @@ final class Leadership {
   }
 
   /** Applies the oldest proposal, which needs no decoding, with {@code applier}. */
-  void applyProposal(long index, Consumer<Effect> applier) {
+  public void applyProposal(long index, Consumer<Effect> applier) {
     Proposal proposal = proposals.remove();
     checkInvariant(
         proposal.index == index,
@@ -225,11 +228,7 @@ final class Leadership {
         index,
         proposal.index);
     for (int position = 0; position < proposal.effects.size(); position++) {
-      tombstoneHistory.recordEffect(proposal.effects.get(position));
-      long staleBytes = state.getStaleEntries().getHeapBytes();
       applier.accept(proposal.effects.get(position));
-      long addedBytes = Math.max(0, state.getStaleEntries().getHeapBytes() - staleBytes);
-      context.staleEntryCollector().addBacklogBytes(addedBytes);
       if (active) {
         runGuarded(proposal.callbacks.get(position));
       }
@@ -239,27 +238,27 @@ final class Leadership {
   /**
    * Yields a response that was derived from local state, once that state is known to be current.
    */
-  Promise<PartitionResponse> confirmResponse(PartitionResponse response) {
+  public Promise<PartitionResponse> confirmResponse(PartitionResponse response) {
     return confirmLeadership().map(confirmed -> confirmed ? response : createNotLeader());
   }
 
-  Promise<Boolean> confirmLeadership() {
+  public Promise<Boolean> confirmLeadership() {
     return active ? replica.confirmLeadership() : Promise.of(false);
   }
 
-  boolean formsMajorityWith(int nodeId, long term) {
+  public boolean formsMajorityWith(int nodeId, long term) {
     return replica.formsMajorityWith(nodeId, term);
   }
 
-  int selectConfirmingFollower(int readerNodeId) {
+  public int selectConfirmingFollower(int readerNodeId) {
     return replica.selectConfirmingFollower(readerNodeId);
   }
 
-  PartitionResponse createNotLeader() {
+  public PartitionResponse createNotLeader() {
     return new PartitionResponse.NotLeader(replica.getLeaderNodeId());
   }
 
-  boolean isClosed(byte[] key) {
+  public boolean isClosed(byte[] key) {
     for (byte[] prefix : closedPrefixes) {
       if (Arrays.equals(key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length)) {
         return true;
@@ -268,22 +267,22 @@ final class Leadership {
     return false;
   }
 
-  boolean isAwaitingRepair(byte[] key) {
+  public boolean isAwaitingRepair(byte[] key) {
     return fence.isAwaitingRepair(Keys.getRelationId(key));
   }
 
-  boolean isLocal(byte[] key) {
+  public boolean isLocal(byte[] key) {
     return Keys.getPartitionId(key) == getPartitionId();
   }
 
   /** Keeps a removed entry visible to earlier snapshots, unless it was only queued as stale. */
-  void recordEntryRemoval(byte[] entryKey, long timestamp) {
+  public void recordEntryRemoval(byte[] entryKey, long timestamp) {
     if (isLocal(entryKey)) {
       history.recordEntryRemoval(entryKey, timestamp);
     }
   }
 
-  static Promise<List<Unit>> awaitReleases(List<LockOwner> owners) {
+  public static Promise<List<Unit>> awaitReleases(List<LockOwner> owners) {
     return Promise.all(owners.stream().distinct().map(LockOwner::requestRelease).toList());
   }
 }

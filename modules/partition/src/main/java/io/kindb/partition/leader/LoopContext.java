@@ -2,15 +2,13 @@ package io.kindb.partition.leader;
 
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.partition.read.HistoryBudget;
-import io.kindb.partition.read.PinRegistry;
-import io.kindb.partition.read.ReadAdmission;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 
 /**
- * What the partitions of one event loop share.
+ * What every request handler of one event loop's partitions needs.
  *
  * @param catalogRefresher asks the node to fetch the given catalog version
  */
@@ -19,20 +17,8 @@ public record LoopContext(
     NodeRuntime runtime,
     SchemaRegistry schemas,
     LongConsumer catalogRefresher,
-    TransactionResolver resolver,
-    CascadeExecutor cascadeExecutor,
-    CascadeThresholds thresholds,
     HistoryBudget historyBudget,
-    PreparedBudget preparedBudget,
-    PinRegistry pins,
-    ReadAdmission readAdmission,
     ClockHistory clockHistory,
-    DescendantCounter descendantCounter,
-    CascadeLockWaits cascadeLockWaits,
-    DeleteBudget deleteBudget,
-    TombstoneBudget tombstoneBudget,
-    StaleEntryCollector staleEntryCollector,
-    OutcomeHorizon outcomeHorizon,
     LongAdder fenceRefusalCount) {
   LoopContext withLoop(EventLoop newLoop) {
     return new LoopContext(
@@ -40,20 +26,8 @@ public record LoopContext(
         runtime,
         schemas,
         catalogRefresher,
-        resolver,
-        cascadeExecutor,
-        thresholds,
         historyBudget,
-        preparedBudget,
-        pins,
-        readAdmission,
         clockHistory,
-        descendantCounter,
-        cascadeLockWaits,
-        deleteBudget,
-        tombstoneBudget,
-        staleEntryCollector,
-        outcomeHorizon,
         fenceRefusalCount);
   }
 }

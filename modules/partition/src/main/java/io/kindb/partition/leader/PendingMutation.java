@@ -23,9 +23,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A mutation on the leader, from its evaluation under locks until it is applied or aborted. */
-final class PendingMutation {
+public final class PendingMutation {
   /** The most that one call reads from storage, apart from its last row. */
-  static final int MAX_READ_BYTES = 1 << 20;
+  public static final int MAX_READ_BYTES = 1 << 20;
 
   /** A written row is held as a payload, a log entry, and a frame for each of two followers. */
   private static final int HEAP_BYTES_PER_WRITTEN_BYTE = 4;
@@ -33,11 +33,11 @@ final class PendingMutation {
   private static final Codec<Write> WRITE_CODEC = RecordCodec.create(Write.class);
   private static final byte[] NO_PAYLOAD = {};
 
-  /** Whether the mutation may have a share of the {@link DeleteBudget}. */
-  boolean usesDeleteBudget;
+  /** Whether the mutation may have a share of the {@code DeleteBudget}. */
+  public boolean usesDeleteBudget;
 
   /** The child ranges that all its evaluations have read. */
-  int rangeReadCount;
+  public int rangeReadCount;
 
   private final Leadership leadership;
   private final LockOwner owner;
@@ -60,7 +60,7 @@ final class PendingMutation {
 
   private long voteTimestamp;
 
-  PendingMutation(
+  public PendingMutation(
       Leadership leadership, LockOwner owner, Mutation mutation, MemoryClass memoryClass) {
     this.memoryClass = memoryClass;
     this.leadership = leadership;
@@ -69,7 +69,7 @@ final class PendingMutation {
     this.mutation = mutation;
   }
 
-  Mutation getMutation() {
+  public Mutation getMutation() {
     return mutation;
   }
 
@@ -82,25 +82,25 @@ final class PendingMutation {
   }
 
   /** Returns the reader of the evaluation, which is void if it {@link #hasMisses}. */
-  NonBlockingReader getReader() {
+  public NonBlockingReader getReader() {
     return reader;
   }
 
-  boolean hasMisses() {
+  public boolean hasMisses() {
     return reader.hasMisses();
   }
 
   /**
    * Discards the evaluation, and completes when it can be repeated with the data that it missed.
    */
-  Promise<Unit> loadMisses() {
+  public Promise<Unit> loadMisses() {
     mutation = Mutation.createEmpty();
     discardRows();
     return reader.loadMisses();
   }
 
   /** Returns a locked row's stored value, which is kept as its before-image. */
-  byte @Nullable [] readRow(byte[] key) {
+  public byte @Nullable [] readRow(byte[] key) {
     byte[] value = rowsByKey.get(key);
     if (value == null && !rowsByKey.containsKey(key)) {
       value = reader.get(key);
@@ -113,14 +113,14 @@ final class PendingMutation {
    * Records the stored value of a condition's row. Every row that a transaction writes has a
    * condition, so only the rows that exist and may be written are kept.
    */
-  void recordConditionRow(Condition condition, byte @Nullable [] value) {
+  public void recordConditionRow(Condition condition, byte @Nullable [] value) {
     conditionsChecked = true;
     if (value != null && condition.mode() != LockMode.KEY_SHARE) {
       setBeforeImage(condition.key(), value);
     }
   }
 
-  void addMove(byte[] key, RowMove move) {
+  public void addMove(byte[] key, RowMove move) {
     if (movesByKey == null) {
       movesByKey = KeyMap.createLookupMap();
     }
@@ -128,7 +128,7 @@ final class PendingMutation {
   }
 
   /** Tells later locks of the exclusive writes, once the mutation is known to commit. */
-  void recordExclusiveWrites(long commitTimestamp) {
+  public void recordExclusiveWrites(long commitTimestamp) {
     for (Mutation.ExclusiveWrite write : mutation.exclusiveWrites()) {
       leadership.exclusiveWrites.addKey(
           write.key(), null, commitTimestamp, leadership.getMonotonicMillis());
@@ -148,24 +148,24 @@ final class PendingMutation {
   }
 
   /** Forgets a row that the mutation will not change. */
-  void discardRow(byte[] key) {
+  public void discardRow(byte[] key) {
     rowBytes -= getLength(rowsByKey.remove(key));
   }
 
   /** Returns the size of the before-images. */
-  long getRowBytes() {
+  public long getRowBytes() {
     return rowBytes;
   }
 
   /** Counts a row that the mutation is about to write. A negative size takes one back. */
-  void addWrittenBytes(long byteCount) {
+  public void addWrittenBytes(long byteCount) {
     writtenBytes += byteCount;
   }
 
   /**
    * Reserves memory for the rows so far, until {@link #release}. Returns false if there is none.
    */
-  boolean tryReserveMemory() {
+  public boolean tryReserveMemory() {
     long byteCount = computeHeapBytes();
     return byteCount <= MemoryReservation.UNRESERVED_BYTES || getReservation().tryResize(byteCount);
   }
@@ -174,7 +174,7 @@ final class PendingMutation {
    * Discards the rows, and completes when their memory is reserved, so that they can be read again.
    * It also completes when the mutation is released or the leadership ends.
    */
-  Promise<Unit> awaitMemory() {
+  public Promise<Unit> awaitMemory() {
     long byteCount = computeHeapBytes();
     discardRows();
     // A waiter that holds nothing cannot be part of a deadlock.
@@ -183,11 +183,11 @@ final class PendingMutation {
   }
 
   /** Holds {@code locks}, which have no conflicts, for as long as the mutation's other locks. */
-  void addLocks(List<RowLock> locks) {
+  public void addLocks(List<RowLock> locks) {
     leadership.locks.addClaims(owner, locks);
   }
 
-  Promise<Unit> awaitRelease() {
+  public Promise<Unit> awaitRelease() {
     return owner.awaitRelease();
   }
 
@@ -195,7 +195,7 @@ final class PendingMutation {
    * Reads locked rows together, for later calls of {@link #readRow}. Returns how many of the first
    * {@code keys} it has read, which is at least one.
    */
-  int prefetchRows(List<byte[]> keys) {
+  public int prefetchRows(List<byte[]> keys) {
     List<byte @Nullable []> values = reader.getAll(keys, MAX_READ_BYTES);
     for (int index = 0; index < values.size(); index++) {
       setBeforeImage(keys.get(index), values.get(index));
@@ -204,7 +204,7 @@ final class PendingMutation {
   }
 
   /** Reduces the writes to their encoded kinds and keys, once the effect has its own copy. */
-  void discardPayloads() {
+  public void discardPayloads() {
     var writes = new EncodedList<>(WRITE_CODEC, mutation.writes().size());
     for (Write write : mutation.writes()) {
       writes.add(write instanceof Write.PutRow ? new Write.PutRow(write.key(), NO_PAYLOAD) : write);
@@ -213,7 +213,7 @@ final class PendingMutation {
   }
 
   /** Makes reads at or after {@code timestamp} wait for this mutation. */
-  void publish(long timestamp) {
+  public void publish(long timestamp) {
     checkInvariant(
         !reader.hasMisses(), "a mutation was evaluated with missCount=%d", reader.getMissCount());
     voteTimestamp = timestamp;
@@ -228,14 +228,14 @@ final class PendingMutation {
   }
 
   /** Lets the next holder of a row lock have the row before the known outcome is applied. */
-  void announceCommit(long commitTimestamp) {
+  public void announceCommit(long commitTimestamp) {
     if (!(mutation.writes() instanceof EncodedList) && mutation.tombstones().isEmpty()) {
       owner.setCommit(new LockOwner.Commit(commitTimestamp, mutation.writes()));
     }
   }
 
   /** Records the before-images of the applied mutation. It must precede {@link #release}. */
-  void recordCommit(long commitTimestamp) {
+  public void recordCommit(long commitTimestamp) {
     boolean insertsRows = false;
     for (Write write : mutation.writes()) {
       if (write instanceof Write.RemoveEntry) {
@@ -258,7 +258,7 @@ final class PendingMutation {
     }
   }
 
-  void release() {
+  public void release() {
     leadership.pendingWrites.removeWrites(mutation, voteTimestamp);
     leadership.locks.release(owner);
     if (reservation != null) {

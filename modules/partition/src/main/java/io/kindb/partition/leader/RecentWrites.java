@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The rows that commits have recently written in one way, such as with a new primary key. A
  * statement that locks such a row after it has read it must know of that write.
  */
-final class RecentWrites {
+public final class RecentWrites {
   private static final long RETENTION_MILLIS = 5_000;
 
   /** This many writes outlast their retention. */
@@ -44,26 +44,26 @@ final class RecentWrites {
   }
 
   /** Returns the timestamp of the last remembered write of {@code key}, or 0. */
-  long getLastWrite(byte[] key) {
+  public long getLastWrite(byte[] key) {
     Write write = writesByKey.get(key);
     return write == null ? 0 : write.timestamp;
   }
 
   /** Returns the new primary key that the last remembered write of {@code key} set, or null. */
-  @Nullable RowMove findLastMove(byte[] key) {
+  public @Nullable RowMove findLastMove(byte[] key) {
     Write write = writesByKey.get(key);
     return write == null ? null : write.move;
   }
 
   /** Returns a timestamp after which no write of {@code key} has committed. */
-  long getLastPossibleCommit(byte[] key) {
+  public long getLastPossibleCommit(byte[] key) {
     Write write = writesByKey.get(key);
     return write != null
         ? write.timestamp
         : forgottenTimestampsByBucket.get(LastExclusiveWrites.computeBucket(key));
   }
 
-  void removeExpiredKeys(long nowMillis) {
+  public void removeExpiredKeys(long nowMillis) {
     if (writesByKey.size() <= MIN_WRITE_COUNT) {
       return;
     }

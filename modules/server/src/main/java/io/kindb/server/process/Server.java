@@ -3,7 +3,7 @@ package io.kindb.server.process;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.node.DecommissionProgress;
-import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.pgwire.PgServer;
 import io.kindb.pgwire.PgServerOptions;
 import io.kindb.replication.ReplicationOptions;

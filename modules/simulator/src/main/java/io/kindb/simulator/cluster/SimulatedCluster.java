@@ -13,7 +13,7 @@ import io.kindb.control.ControlOptions;
 import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.PartitionHost;
-import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.partition.state.Effect;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.ClusterVersion;

@@ -6,7 +6,7 @@ import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.NodeStatus;
 import io.kindb.partition.PartitionHost;
-import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;

@@ -3,7 +3,7 @@ package io.kindb.simulator.cascade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
-import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.ClusterVersion;

@@ -63,7 +63,8 @@ class StalledCascadeTest {
       }
     }
     return reachable.stream()
-        .filter(object -> object.getClass().getPackageName().equals("io.kindb.partition.leader"))
+        .filter(
+            object -> object.getClass().getPackageName().startsWith("io.kindb.partition.leader"))
         .count();
   }
 

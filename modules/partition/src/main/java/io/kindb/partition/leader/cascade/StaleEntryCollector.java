@@ -1,0 +1,90 @@
+package io.kindb.partition.leader.cascade;
+
+import io.kindb.catalog.Keys;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * Removes the index entries that one event loop's deleted rows have left in other partitions. Such
+ * entries change no answer (I1), so they are collected in rounds, which puts many in one log entry.
+ */
+public final class StaleEntryCollector {
+  /** One partition's part of a round. */
+  private record Batch(StaleEntryQueue queue, List<byte[]> elements) {}
+
+  private static final long ROUND_INTERVAL_MILLIS = 300;
+  private static final int MAX_ROUND_BYTES = 3 << 19;
+
+  private final EventLoop loop;
+  private final CascadeExecutor executor;
+  private final Supplier<List<StaleEntryQueue>> queues;
+  private long backlogBytes;
+  private long maxBacklogBytes;
+
+  /** {@code queues} lists the partitions that the loop leads. */
+  public StaleEntryCollector(
+      EventLoop loop, CascadeExecutor executor, Supplier<List<StaleEntryQueue>> queues) {
+    this.loop = loop;
+    this.executor = executor;
+    this.queues = queues;
+    loop.schedule(ROUND_INTERVAL_MILLIS, this::runRound);
+  }
+
+  /** Measures the backlog, which a round that waits for an unavailable partition does not. */
+  public void handleTick(long limitBytes) {
+    maxBacklogBytes = limitBytes;
+    backlogBytes = queues.get().stream().mapToLong(StaleEntryQueue::getUnremovedBytes).sum();
+  }
+
+  /** Counts the elements that a leader has queued since the last tick. */
+  public void addBacklogBytes(long byteCount) {
+    backlogBytes += byteCount;
+  }
+
+  /** Returns whether further deletes would exceed the memory for stale entries. */
+  public boolean isFull() {
+    return backlogBytes > maxBacklogBytes;
+  }
+
+  private void runRound() {
+    List<StaleEntryQueue> pendingQueues =
+        queues.get().stream().filter(queue -> queue.getUnremovedBytes() > 0).toList();
+    int batchBytes = Math.ceilDiv(MAX_ROUND_BYTES, Math.max(1, pendingQueues.size()));
+    List<Batch> batches =
+        pendingQueues.stream()
+            .map(queue -> new Batch(queue, queue.peekElements(batchBytes)))
+            .toList();
+    Promise.all(batches.stream().map(batch -> batch.queue.readEntryKeys(batch.elements)).toList())
+        .then(this::removeEntries)
+        .reportDefect(loop, "the removal of stale entries")
+        .onComplete(
+            (_, failure) -> {
+              boolean busy = false;
+              if (failure == null) {
+                batches.forEach(batch -> batch.queue.markRemoved(batch.elements));
+                busy = pendingQueues.stream().anyMatch(queue -> queue.exceedsBytes(batchBytes));
+              }
+              loop.schedule(busy ? 0 : ROUND_INTERVAL_MILLIS, this::runRound);
+            });
+  }
+
+  private Promise<List<Unit>> removeEntries(List<List<byte[]>> entryKeyLists) {
+    var keysByPartitionId = new TreeMap<Integer, List<byte[]>>();
+    for (List<byte[]> entryKeys : entryKeyLists) {
+      for (byte[] key : entryKeys) {
+        keysByPartitionId
+            .computeIfAbsent(Keys.getPartitionId(key), _ -> new ArrayList<>())
+            .add(key);
+      }
+    }
+    var removals = new ArrayList<Promise<Unit>>();
+    keysByPartitionId.forEach(
+        (partitionId, keys) -> removals.add(executor.removeEntries(partitionId, keys)));
+    return Promise.all(removals);
+  }
+}

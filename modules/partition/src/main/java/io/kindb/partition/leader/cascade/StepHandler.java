@@ -1,0 +1,241 @@
+package io.kindb.partition.leader.cascade;
+
+import io.kindb.catalog.Schema;
+import io.kindb.partition.leader.CatalogFence;
+import io.kindb.partition.leader.Leadership;
+import io.kindb.partition.leader.ProposedRows;
+import io.kindb.partition.leader.lock.RowLockHandler;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.Step;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.KeyMap;
+import io.kindb.partition.state.RowLock;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkClass;
+import io.kindb.runtime.WorkPriority;
+import io.kindb.runtime.WorkScheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Queues a partition's cascade steps, and merges those of one cascade and depth into batches. */
+public final class StepHandler {
+  /** After this long a request is answered, and its steps that have not started stay pending. */
+  private static final long POLL_MILLIS = 2_000;
+
+  private static final long STALLED_STEP_DELAY_MILLIS = 500;
+
+  private record QueueId(TransactionId cascadeId, long catalogVersion, int depth) {}
+
+  private final Leadership leadership;
+  private final CascadeContext context;
+  private final CatalogFence fence;
+  private final RowLockHandler rowLocks;
+  private final TombstoneTracker tombstones;
+  private final CleanupWriter cleanup;
+  private final ProposedRows nulledRows = new ProposedRows();
+
+  /** Each queue has one submission in the scheduler. */
+  private final Map<QueueId, ArrayDeque<StepRun>> queuesById = new HashMap<>();
+
+  /** The rows of the batches that have been waiting for a whole poll, with the batch of each. */
+  private final Map<byte[], StepBatch> stalledBatchesByRowKey = KeyMap.createLookupMap();
+
+  /** The tasks that wait until the stale entries are below their limit. */
+  private final ArrayDeque<Runnable> pausedSubmissions = new ArrayDeque<>(0);
+
+  public StepHandler(
+      Leadership leadership,
+      CascadeContext context,
+      CatalogFence fence,
+      RowLockHandler rowLocks,
+      TombstoneTracker tombstones,
+      CleanupWriter cleanup) {
+    this.cleanup = cleanup;
+    this.leadership = leadership;
+    this.context = context;
+    this.fence = fence;
+    this.rowLocks = rowLocks;
+    this.tombstones = tombstones;
+  }
+
+  public Promise<PartitionResponse> applySteps(PartitionRequest.ApplySteps request) {
+    PartitionResponse refusal = fence.findStepRefusal(request);
+    Schema schema = leadership.context.schemas().findSchema(request.catalogVersion());
+    if (refusal != null || schema == null) {
+      return Promise.of(refusal != null ? refusal : new PartitionResponse.PartitionBehind());
+    }
+    var run = new StepRun(request, schema);
+    context.lockWaits().recordWait(request.cascade().id(), request.lockWaitMillis());
+    var id = new QueueId(request.cascade().id(), request.catalogVersion(), request.depth());
+    ArrayDeque<StepRun> queue = queuesById.computeIfAbsent(id, _ -> new ArrayDeque<>(2));
+    queue.add(run);
+    if (queue.size() == 1) {
+      submitQueue(id, queue);
+    }
+    // A queue that more urgent work starves would keep every repetition of its requests.
+    while (queue.size() > 1 && queue.getFirst().response.isDone()) {
+      queue.remove();
+    }
+    long pollMillis = POLL_MILLIS + request.getExtraWaitMillis();
+    EventLoop.Timer timer = leadership.context.loop().schedule(pollMillis, run::respond);
+    return run.response.andFinally(timer::cancel);
+  }
+
+  public void resumePausedTasks() {
+    while (!pausedSubmissions.isEmpty() && !context.staleEntryCollector().isFull()) {
+      pausedSubmissions.remove().run();
+    }
+  }
+
+  public Promise<PartitionResponse> removeEntries(List<byte[]> entryKeys) {
+    EventLoop loop = leadership.context.loop();
+    WorkPriority priority = WorkPriority.createFifo(WorkClass.CLEANUP, loop);
+    var removals = new ArrayList<Promise<Unit>>();
+    for (int start = 0; start < entryKeys.size(); start += WorkScheduler.MAX_TASK_COST) {
+      List<byte[]> batch =
+          entryKeys.subList(start, Math.min(entryKeys.size(), start + WorkScheduler.MAX_TASK_COST));
+      var removed = new Promise<Unit>();
+      removals.add(removed);
+      leadership.submitTask(priority, () -> startRemoval(batch, removed));
+    }
+    return Promise.all(removals).map(_ -> PartitionResponse.DONE);
+  }
+
+  private int startRemoval(List<byte[]> entryKeys, Promise<Unit> removed) {
+    if (!leadership.isActive()) {
+      return 0;
+    }
+    cleanup.addEntries(entryKeys);
+    cleanup.flushLater().forwardTo(removed);
+    return entryKeys.size();
+  }
+
+  private void submitQueue(QueueId id, ArrayDeque<StepRun> queue) {
+    submitTask(queue.getFirst().request, () -> startBatch(id, queue));
+  }
+
+  /** Chooses its steps only when it runs. Returns their cost. */
+  private int startBatch(QueueId id, ArrayDeque<StepRun> queue) {
+    if (!leadership.isActive()) {
+      return 0;
+    }
+    List<RowStep> steps = takeSteps(queue);
+    if (queue.isEmpty()) {
+      queuesById.remove(id);
+    } else {
+      submitQueue(id, queue);
+    }
+    return startSteps(steps);
+  }
+
+  /** The sender repeats the steps of a request that has been answered. */
+  private void submitRemainder(List<RowStep> steps) {
+    submitTask(
+        steps.getFirst().run.request,
+        () -> {
+          steps.removeIf(step -> step.run.response.isDone());
+          return leadership.isActive() ? startSteps(steps) : 0;
+        });
+  }
+
+  private void submitTask(PartitionRequest.ApplySteps request, WorkScheduler.Task task) {
+    WorkPriority priority = leadership.computePriority(request.cascade().id(), request.width());
+    leadership.submitTask(
+        priority,
+        () -> {
+          if (context.staleEntryCollector().isFull()) {
+            pausedSubmissions.add(() -> submitTask(request, task));
+            return 0;
+          }
+          return task.run();
+        });
+  }
+
+  private int startSteps(List<RowStep> steps) {
+    // A repeated step that has already created its tombstone only has to wait for it.
+    steps.removeIf(tombstones::attachCreator);
+    steps.removeIf(this::refuseIfStalled);
+    steps.removeIf(this::deferIfLocked);
+    return steps.isEmpty() ? 0 : runBatch(steps);
+  }
+
+  /** Returns the cost of the batch. */
+  private int runBatch(List<RowStep> steps) {
+    var batch =
+        new StepBatch(
+            leadership, context, fence, tombstones, nulledRows, steps, this::submitRemainder);
+    Promise<Unit> applied = batch.start();
+    Runnable markStalled =
+        () -> {
+          List<byte[]> rowKeys = steps.stream().map(step -> step.rowKey).toList();
+          rowKeys.forEach(rowKey -> stalledBatchesByRowKey.put(rowKey, batch));
+          applied.onValue(_ -> rowKeys.forEach(key -> stalledBatchesByRowKey.remove(key, batch)));
+        };
+    applied.andFinally(leadership.context.loop().schedule(POLL_MILLIS, markStalled)::cancel);
+    return batch.computeCost();
+  }
+
+  /**
+   * A batch can wait for a prepared transaction throughout an outage. The repetitions of its steps
+   * do not queue behind it.
+   */
+  private boolean refuseIfStalled(RowStep step) {
+    if (stalledBatchesByRowKey.isEmpty() || !stalledBatchesByRowKey.containsKey(step.rowKey)) {
+      return false;
+    }
+    step.status = PartitionResponse.StepStatus.PENDING;
+    leadership.context.loop().schedule(STALLED_STEP_DELAY_MILLIS, () -> step.finish(0));
+    return true;
+  }
+
+  /** A step on a row that a transaction has locked waits by itself, and delays no other step. */
+  private boolean deferIfLocked(RowStep step) {
+    if (!leadership.rowLocks.isBlocked(step.rowKey, step.getLockMode(), null) || isStale(step)) {
+      return false;
+    }
+    step.markWaiting();
+    rowLocks.runUnderLock(
+        step.run.request.cascade().id(),
+        step.rowKey,
+        step.getLockMode(),
+        () -> runBatch(new ArrayList<>(List.of(step))));
+    return true;
+  }
+
+  /**
+   * Returns whether the row has lost the step's reference, and no commit in progress can restore
+   * it. The step's batch takes the commit lock in the same task, so it will change nothing.
+   */
+  private boolean isStale(RowStep step) {
+    return leadership.locks.findConflicts(new RowLock(step.rowKey, LockMode.EXCLUSIVE)).isEmpty()
+        && Step.findTargetRow(
+                step.edge, step.rowKey, leadership.storage.get(step.rowKey), step.referenceId)
+            == null;
+  }
+
+  private List<RowStep> takeSteps(ArrayDeque<StepRun> queue) {
+    var steps = new ArrayList<RowStep>();
+    int remainingCost = WorkScheduler.MAX_TASK_COST;
+    while (!queue.isEmpty()) {
+      if (!queue.getFirst().hasUntakenStep()) {
+        queue.remove();
+      } else if (remainingCost > 0) {
+        RowStep step = queue.getFirst().takeStep(leadership.getPartitionId());
+        if (step != null) {
+          steps.add(step);
+          remainingCost -= step.getCost();
+        }
+      } else {
+        break;
+      }
+    }
+    return steps;
+  }
+}

@@ -1,0 +1,127 @@
+package io.kindb.partition.leader.cascade;
+
+import io.kindb.catalog.KeySubtree;
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.partition.leader.CatalogFence;
+import io.kindb.partition.leader.Leadership;
+import io.kindb.partition.protocol.Tombstone;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkPriority;
+import io.kindb.runtime.WorkScheduler;
+import io.kindb.storage.StorageReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Removes the {@link KeySubtree} of a root tombstone with range deletions, if it is large. The time
+ * for that does not depend on the number of rows. The cascade driver then finds what is left.
+ *
+ * <p>Invariant: no write is applied to a range after its deletion, unless it was also evaluated
+ * after it. The ranges are closed to new writes first, and earlier transactions are awaited.
+ */
+public final class SubtreeRemover {
+  private static final int SCANNED_ROWS_PER_COST = 4;
+
+  /** A transaction may be waiting for a partition that the cascade does not need. */
+  private static final long BARRIER_TIMEOUT_MILLIS = 5_000;
+
+  private final Leadership leadership;
+  private final CascadeContext context;
+  private final CatalogFence fence;
+  private final CleanupWriter cleanup;
+  private final Supplier<Promise<Unit>> transactionBarrier;
+  private final int minRowCount;
+
+  /**
+   * {@code transactionBarrier} completes when every transaction that has voted so far has ended.
+   */
+  public SubtreeRemover(
+      Leadership leadership,
+      CascadeContext context,
+      CatalogFence fence,
+      CleanupWriter cleanup,
+      Supplier<Promise<Unit>> transactionBarrier) {
+    this.leadership = leadership;
+    this.context = context;
+    this.fence = fence;
+    this.cleanup = cleanup;
+    this.transactionBarrier = transactionBarrier;
+    minRowCount = context.thresholds().minSubtreeRowCount();
+  }
+
+  /** {@code tombstone} must not be removed before the result completes. */
+  Promise<Unit> removeLargeSubtree(Tombstone tombstone) {
+    Schema schema = leadership.context.schemas().findSchema(tombstone.catalogVersion());
+    if (tombstone.depth() > 0 || schema == null) {
+      return Promise.done();
+    }
+    TableSchema root = schema.getTable(Keys.getRelationId(tombstone.rowKey()));
+    KeySubtree subtree = root.getKeySubtree();
+    if (subtree.getTables().isEmpty()) {
+      return Promise.done();
+    }
+    Object[] keyValues = tombstone.decodePrimaryKey(root.getTable()).toArray();
+    var prefixes = new ArrayList<>(subtree.listRowPrefixes(keyValues));
+    return countRows(List.copyOf(prefixes))
+        .then(
+            rowCount -> {
+              if (rowCount < minRowCount) {
+                return Promise.done();
+              }
+              prefixes.addAll(subtree.listEntryPrefixes(keyValues, leadership.getPartitionId()));
+              return removePrefixes(prefixes, tombstone.catalogVersion());
+            });
+  }
+
+  /** Counts up to {@code minRowCount} rows, as a task of the scheduler. */
+  private Promise<Integer> countRows(List<byte[]> rowPrefixes) {
+    var result = new Promise<Integer>();
+    WorkScheduler.Task scan =
+        () -> {
+          Promise<Integer> rowCount =
+              leadership.storage.readWithoutBlocking(storage -> countRows(storage, rowPrefixes));
+          rowCount.forwardTo(result);
+          return rowCount.isDone() ? rowCount.getValue() / SCANNED_ROWS_PER_COST : 1;
+        };
+    leadership.submitTask(WorkPriority.FOREGROUND, scan);
+    return result;
+  }
+
+  private int countRows(StorageReader storage, List<byte[]> rowPrefixes) {
+    int rowCount = 0;
+    for (byte[] prefix : rowPrefixes) {
+      if (leadership.isActive() && rowCount < minRowCount) {
+        byte[] endKey = Bytes.computePrefixEnd(prefix);
+        rowCount += storage.scanKeys(prefix, endKey, minRowCount - rowCount).size();
+      }
+    }
+    return rowCount;
+  }
+
+  private Promise<Unit> removePrefixes(List<byte[]> prefixes, long catalogVersion) {
+    leadership.closedPrefixes.addAll(prefixes);
+    var drained = new Promise<Boolean>();
+    transactionBarrier.get().onValue(_ -> drained.complete(true));
+    leadership.context.loop().schedule(BARRIER_TIMEOUT_MILLIS, () -> drained.complete(false));
+    return drained
+        .then(
+            isDrained -> {
+              // A later version may have allowed rows without a parent, as DROP NOT NULL does.
+              // Only steps wait for row locks.
+              if (!isDrained
+                  || fence.hasAcceptedVersionAbove(catalogVersion)
+                  || leadership.fence.hasPendingRepair()
+                  || leadership.rowLocks.hasLockedKey(leadership::isClosed)) {
+                return Promise.done();
+              }
+              prefixes.forEach(prefix -> cleanup.addRange(prefix, Bytes.computePrefixEnd(prefix)));
+              return cleanup.flushNow();
+            })
+        .andFinally(() -> leadership.closedPrefixes.removeAll(prefixes));
+  }
+}

@@ -1,0 +1,59 @@
+package io.kindb.partition.leader.commit;
+
+import io.kindb.partition.leader.PendingMutation;
+import io.kindb.partition.leader.admission.SmallDeleteCheck;
+import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.Promise;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write attempt on the leader that has no applied outcome yet. Legal transitions:
+ *
+ * <pre>
+ * WAITING  -> PREPARED (yes vote proposed) | DECIDED (commit or no vote proposed)
+ * PREPARED -> DECIDED (outcome proposed)
+ * </pre>
+ */
+final class Attempt {
+  enum Phase {
+    WAITING,
+    PREPARED,
+    DECIDED
+  }
+
+  final TransactionId id;
+  final LockOwner owner;
+  final PendingMutation pending;
+  final int[] participantIds;
+  final int gatewayNodeId;
+
+  /** Completes when the vote is applied. */
+  final Promise<PartitionResponse> vote = new Promise<>();
+
+  Phase phase = Phase.WAITING;
+  SmallDeleteCheck.Result cascadeSize = SmallDeleteCheck.Result.ADMITTED;
+
+  /** The transaction whose row locks end if the attempt commits. */
+  @Nullable TransactionId rowLockOwner;
+
+  /** Whether the commit may wait for the next log entry while nothing waits for its locks. */
+  boolean mayCommitLazily;
+
+  /** When a waiting attempt votes no, or a prepared one starts recovery. */
+  long deadlineMillis;
+
+  Attempt(
+      TransactionId id,
+      LockOwner owner,
+      PendingMutation pending,
+      int[] participantIds,
+      int gatewayNodeId) {
+    this.id = id;
+    this.owner = owner;
+    this.pending = pending;
+    this.participantIds = participantIds;
+    this.gatewayNodeId = gatewayNodeId;
+  }
+}

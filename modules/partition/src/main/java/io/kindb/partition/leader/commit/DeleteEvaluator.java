@@ -1,0 +1,118 @@
+package io.kindb.partition.leader.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.partition.leader.Leadership;
+import io.kindb.partition.leader.PendingMutation;
+import io.kindb.partition.leader.admission.SmallDeleteCheck;
+import io.kindb.partition.leader.cascade.CascadeContext;
+import io.kindb.partition.leader.cascade.CascadeWrites;
+import io.kindb.partition.leader.cascade.DeleteBudget;
+import io.kindb.partition.leader.cascade.RowDeleter;
+import io.kindb.partition.leader.commit.Evaluation.Refused;
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.CascadeAddress;
+import io.kindb.partition.protocol.ParticipantLists;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.Tombstone;
+import io.kindb.partition.protocol.Write;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the deletes of one prepare to its mutation, if their roots have memory. */
+record DeleteEvaluator(
+    Leadership leadership,
+    CascadeContext cascades,
+    PartitionRequest.Prepare request,
+    SmallDeleteCheck.Result cascadeSize,
+    Schema schema,
+    PendingMutation pending) {
+  Evaluation addDeletes(List<byte[]> deletedKeys) {
+    RowDeleter.RangeAccess rangeAccess = selectRangeAccess();
+    var writes = new CascadeWrites(leadership, pending);
+    try {
+      return deleteRows(deletedKeys, rangeAccess, writes);
+    } catch (RuntimeException exception) {
+      if (rangeAccess != RowDeleter.RangeAccess.LOCAL_STEPS) {
+        throw exception;
+      }
+      // The driver repeats the local steps, and reports the one that fails.
+      leadership.context.loop().reportDefect("a local cascade step", exception);
+      writes.discardWrites();
+      return deleteRows(
+          deletedKeys, RowDeleter.RangeAccess.READ, new CascadeWrites(leadership, pending));
+    }
+  }
+
+  private Evaluation deleteRows(
+      List<byte[]> deletedKeys, RowDeleter.RangeAccess rangeAccess, CascadeWrites writes) {
+    var cascade = CascadeAddress.forCommit(request.id(), request.participantIds());
+    var deleter =
+        new RowDeleter(leadership, cascades, schema.getVersion(), cascade, rangeAccess, writes);
+    for (byte[] key : deletedKeys) {
+      TableSchema table = schema.getTable(Keys.getRelationId(key));
+      byte[] storedValue =
+          requireNonNull(writes.readRow(key), "DeleteRow without a RowLive condition");
+      deleter.deleteRow(
+          table, table.getRowCodec().decodeRow(key, storedValue), RowDeleter.NO_CREATOR, 0);
+      AbortReason refusal = reserveDerivedBytes(writes.getDerivedBytes());
+      if (refusal != null) {
+        writes.discardWrites();
+        return pending.hasMisses() ? new Evaluation.NeedsDiskRead() : new Refused(refusal);
+      }
+    }
+    if (pending.hasMisses()) {
+      return new Evaluation.NeedsDiskRead();
+    }
+    Evaluation evaluation =
+        pending.getMutation().startsCascade() ? admitRoots() : new Evaluation.Accepted();
+    if (evaluation instanceof Evaluation.Accepted) {
+      writes.finishMutation();
+    }
+    return evaluation;
+  }
+
+  private Evaluation admitRoots() {
+    if (cascadeSize == SmallDeleteCheck.Result.NEEDS_PERMIT) {
+      return new Refused(AbortReason.CASCADE_PERMIT_REQUIRED);
+    }
+    List<Tombstone> tombstones = pending.getMutation().tombstones();
+    int rootCount =
+        tombstones.size() * ParticipantLists.getParticipantCount(request.participantIds());
+    if (!cascades
+        .tombstoneBudget()
+        .admitsRoots(rootCount, cascadeSize == SmallDeleteCheck.Result.STALLED)) {
+      return new Refused(AbortReason.CASCADE_BACKLOG);
+    }
+    if (request.hasCascadePermit()) {
+      tombstones.replaceAll(
+          tombstone -> tombstone.depth() == 0 ? tombstone.withPermitAge(request.age()) : tombstone);
+    }
+    return new Evaluation.Accepted();
+  }
+
+  private @Nullable AbortReason reserveDerivedBytes(long byteCount) {
+    int participantCount = ParticipantLists.getParticipantCount(request.participantIds());
+    if (byteCount * participantCount < DeleteBudget.MIN_COUNTED_BYTES) {
+      return null;
+    }
+    pending.usesDeleteBudget = true;
+    return cascades
+        .deleteBudget()
+        .resizeShare(leadership.getPartitionId(), request.id(), byteCount);
+  }
+
+  private RowDeleter.RangeAccess selectRangeAccess() {
+    for (Write write : request.writes()) {
+      if (write instanceof Write.PutEntry) {
+        return RowDeleter.RangeAccess.NONE;
+      }
+    }
+    return request.participantIds().length == 1
+        ? RowDeleter.RangeAccess.LOCAL_STEPS
+        : RowDeleter.RangeAccess.READ;
+  }
+}

@@ -1,0 +1,23 @@
+package io.kindb.partition.leader.commit;
+
+import io.kindb.partition.leader.PendingMutation;
+import io.kindb.partition.protocol.AbortReason;
+
+/** The result of one evaluation of a prepare that holds its locks. */
+sealed interface Evaluation {
+  /** The mutation is complete, and the vote is yes. */
+  record Accepted() implements Evaluation {}
+
+  /** The vote is no. {@code conditionIndex} is -1 unless a condition is the cause. */
+  record Refused(AbortReason reason, int conditionIndex) implements Evaluation {
+    Refused(AbortReason reason) {
+      this(reason, -1);
+    }
+  }
+
+  /** The evaluation is to be repeated after {@link PendingMutation#loadMisses}. */
+  record NeedsDiskRead() implements Evaluation {}
+
+  /** The evaluation is to be repeated after {@link PendingMutation#awaitMemory}. */
+  record NeedsMemory() implements Evaluation {}
+}

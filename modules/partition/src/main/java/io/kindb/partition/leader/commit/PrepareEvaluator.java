@@ -1,0 +1,249 @@
+package io.kindb.partition.leader.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.RowCodec;
+import io.kindb.catalog.Schema;
+import io.kindb.partition.leader.CatalogFence;
+import io.kindb.partition.leader.Leadership;
+import io.kindb.partition.leader.PendingMutation;
+import io.kindb.partition.leader.admission.SmallDeleteCheck;
+import io.kindb.partition.leader.cascade.CascadeContext;
+import io.kindb.partition.leader.commit.Evaluation.Refused;
+import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.protocol.Write;
+import io.kindb.partition.state.Mutation;
+import io.kindb.runtime.Bytes;
+import io.kindb.storage.NonBlockingReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the conditions of a prepare that holds its locks, and turns its writes into a mutation.
+ */
+final class PrepareEvaluator {
+
+  private static final int MIN_BULK_CONDITION_COUNT = 16;
+  private static final int MAX_BULK_CONDITION_COUNT = 1_024;
+
+  private final Leadership leadership;
+  private final CascadeContext cascades;
+  private final CatalogFence fence;
+  private final RowPatcher patcher = new RowPatcher();
+
+  PrepareEvaluator(Leadership leadership, CascadeContext cascades, CatalogFence fence) {
+    this.leadership = leadership;
+    this.cascades = cascades;
+    this.fence = fence;
+  }
+
+  /** Fills in the mutation of {@code pending} if the result is {@link Evaluation.Accepted}. */
+  Evaluation evaluatePrepare(
+      PartitionRequest.Prepare request,
+      SmallDeleteCheck.Result cascadeSize,
+      PendingMutation pending) {
+    PartitionResponse refusal =
+        fence.findWriteRefusal(
+            request.tag(),
+            () ->
+                Stream.concat(
+                    request.conditions().stream().map(Condition::key),
+                    request.writes().stream().map(Write::key)));
+    if (refusal instanceof PartitionResponse.IncompleteRelation) {
+      return new Refused(AbortReason.INCOMPLETE_RELATION);
+    }
+    Schema schema = leadership.context.schemas().findSchema(request.tag().version());
+    if (refusal != null || schema == null) {
+      boolean behind = refusal instanceof PartitionResponse.PartitionBehind;
+      return new Refused(behind ? AbortReason.PARTITION_BEHIND : AbortReason.SENDER_BEHIND);
+    }
+    if (!leadership.closedPrefixes.isEmpty()
+        && request.conditions().stream().map(Condition::key).anyMatch(leadership::isClosed)) {
+      return new Refused(AbortReason.LOCK_CONFLICT);
+    }
+
+    List<Condition> conditions = List.copyOf(request.conditions());
+    boolean commitsAlone = request.participantIds().length == 1;
+    for (int index = 0; index < conditions.size(); ) {
+      for (byte[] storedValue :
+          readConditionRows(conditions.subList(index, conditions.size()), pending.getReader())) {
+        AbortReason reason = findViolation(conditions.get(index), schema, storedValue, pending);
+        // After a miss, the remaining conditions are read only to collect theirs.
+        if (reason != null && !pending.hasMisses()) {
+          return new Refused(reason, index);
+        }
+        index++;
+      }
+    }
+    if (pending.hasMisses()) {
+      return new Evaluation.NeedsDiskRead();
+    }
+    // The memory of a prepared transaction is the PreparedBudget's, since it may not wait.
+    return commitsAlone && !tryReserveMemory(request, schema, pending)
+        ? new Evaluation.NeedsMemory()
+        : addWrites(request, cascadeSize, schema, pending);
+  }
+
+  private static boolean tryReserveMemory(
+      PartitionRequest.Prepare request, Schema schema, PendingMutation pending) {
+    for (Write write : request.writes()) {
+      if (write instanceof Write.PutRow put) {
+        pending.addWrittenBytes(put.payload().length);
+      } else if (write instanceof Write.PatchRow patch) {
+        RowCodec codec = schema.getTable(Keys.getRelationId(patch.key())).getRowCodec();
+        pending.addWrittenBytes(
+            codec.estimateUpdatedLength(requireNonNull(pending.readRow(patch.key()))));
+      }
+    }
+    return pending.tryReserveMemory();
+  }
+
+  private boolean isOverloaded(PartitionRequest.Prepare request) {
+    return cascades.staleEntryCollector().isFull()
+        && request.writes().stream().anyMatch(this::mayQueueStaleEntry);
+  }
+
+  private boolean mayQueueStaleEntry(Write write) {
+    return write instanceof Write.DeleteRow
+        || Keys.getPartitionId(write.key()) != leadership.getPartitionId();
+  }
+
+  /**
+   * Returns the rows of a prefix of {@code conditions}. Those of a bulk write displace nothing in
+   * the memory tier.
+   */
+  private static List<byte @Nullable []> readConditionRows(
+      List<Condition> conditions, NonBlockingReader reader) {
+    if (conditions.size() >= MIN_BULK_CONDITION_COUNT) {
+      return reader.getAll(
+          conditions.stream().limit(MAX_BULK_CONDITION_COUNT).map(Condition::key).toList(),
+          PendingMutation.MAX_READ_BYTES);
+    }
+    var values = new ArrayList<byte @Nullable []>(conditions.size());
+    for (int byteCount = 0;
+        values.size() < conditions.size() && byteCount < PendingMutation.MAX_READ_BYTES; ) {
+      Condition condition = conditions.get(values.size());
+      byte[] value = condition instanceof Condition.NoEntries ? null : reader.get(condition.key());
+      values.add(value);
+      byteCount += value == null ? 0 : value.length;
+    }
+    return values;
+  }
+
+  private @Nullable AbortReason findViolation(
+      Condition condition, Schema schema, byte @Nullable [] storedValue, PendingMutation pending) {
+    if (condition instanceof Condition.NoEntries noEntries) {
+      return findEntryViolation(noEntries, pending.getReader());
+    }
+    if (storedValue == null && leadership.state.findTombstone(condition.key()) != null) {
+      return AbortReason.TOMBSTONE;
+    }
+    pending.recordConditionRow(condition, storedValue);
+    if (!(condition instanceof Condition.RowLive live)) {
+      return storedValue == null ? null : AbortReason.ROW_EXISTS;
+    }
+    if (storedValue == null) {
+      return AbortReason.ROW_ABSENT;
+    }
+    boolean unchanged =
+        (live.version() == Condition.ANY || live.version() == RowCodec.getVersion(storedValue))
+            && (live.keyStamp() == Condition.ANY
+                || live.keyStamp() == live.computeStamp(schema, storedValue));
+    return unchanged ? null : AbortReason.ROW_CHANGED;
+  }
+
+  private @Nullable AbortReason findEntryViolation(
+      Condition.NoEntries condition, NonBlockingReader reader) {
+    if (condition.isViolatedIn(reader)) {
+      return AbortReason.ENTRIES_EXIST;
+    }
+    byte[] endKey = Bytes.computePrefixEnd(condition.key());
+    var pendingWriters = new ArrayList<LockOwner>(0);
+    leadership.pendingWrites.collectOwners(condition.key(), endKey, Long.MAX_VALUE, pendingWriters);
+    return pendingWriters.isEmpty() ? null : AbortReason.LOCK_CONFLICT;
+  }
+
+  private Evaluation addWrites(
+      PartitionRequest.Prepare request,
+      SmallDeleteCheck.Result cascadeSize,
+      Schema schema,
+      PendingMutation pending) {
+    addExclusiveWrites(request, pending);
+    var deletedKeys = new ArrayList<byte[]>(0);
+    var patchedRows = new ArrayList<Write.PutRow>(0);
+    for (Write write : request.writes()) {
+      if (write instanceof Write.DeleteRow(byte[] key)) {
+        deletedKeys.add(key);
+      } else if (write instanceof Write.PatchRow patch) {
+        Write.PutRow put = patcher.evaluatePatch(patch, schema, pending);
+        if (put == null) {
+          return new Refused(AbortReason.ROW_CHANGED, findConditionIndex(request, patch.key()));
+        }
+        patchedRows.add(put);
+        pending.getMutation().writes().add(put);
+      } else {
+        pending.getMutation().writes().add(write);
+      }
+    }
+    if (isOverloaded(request)) {
+      return new Refused(AbortReason.OVERLOADED);
+    }
+    Evaluation evaluation =
+        deletedKeys.isEmpty()
+            ? new Evaluation.Accepted()
+            : new DeleteEvaluator(leadership, cascades, request, cascadeSize, schema, pending)
+                .addDeletes(deletedKeys);
+    if (evaluation instanceof Evaluation.Accepted && request.participantIds().length == 1) {
+      patchedRows.forEach(put -> patcher.recordProposal(put, pending));
+    }
+    return evaluation;
+  }
+
+  private void addExclusiveWrites(PartitionRequest.Prepare request, PendingMutation pending) {
+    var keys = new TreeSet<byte[]>(Bytes.ORDER);
+    for (Condition condition : request.conditions()) {
+      if (condition.rowLockMode() == RowLockMode.KEY_UPDATE
+          || (condition.rowLockMode() == RowLockMode.UPDATE
+              && leadership.rowLocks.isBlocked(condition.key(), RowLockMode.KEY_SHARE, null))) {
+        keys.add(condition.key());
+      }
+      if (condition instanceof Condition.RowLive live && live.move() != null) {
+        pending.addMove(live.key(), live.move());
+      }
+    }
+    if (keys.isEmpty()) {
+      return;
+    }
+
+    for (Write write : request.writes()) {
+      if (keys.contains(write.key())) {
+        boolean keepsRow =
+            write instanceof Write.PutRow put
+                && RowCodec.getCreationStamp(RowCodec.createStoredValue(0, put.payload()))
+                    == RowCodec.getCreationStamp(requireNonNull(pending.readRow(put.key())));
+        pending
+            .getMutation()
+            .exclusiveWrites()
+            .add(new Mutation.ExclusiveWrite(write.key(), !keepsRow));
+      }
+    }
+  }
+
+  private static int findConditionIndex(PartitionRequest.Prepare request, byte[] key) {
+    return IntStream.range(0, request.conditions().size())
+        .filter(index -> Arrays.equals(request.conditions().get(index).key(), key))
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,7 @@
+package io.kindb.partition.leader.read;
+
+import io.kindb.partition.read.PinRegistry;
+import io.kindb.partition.read.ReadAdmission;
+
+/** What the reads of one event loop's partitions share. */
+public record ReadContext(int loopCount, PinRegistry pins, ReadAdmission readAdmission) {}

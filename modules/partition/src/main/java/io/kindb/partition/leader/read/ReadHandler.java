@@ -1,0 +1,237 @@
+package io.kindb.partition.leader.read;
+
+import io.kindb.catalog.Keys;
+import io.kindb.partition.leader.CatalogFence;
+import io.kindb.partition.leader.Leadership;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.StoredRow;
+import io.kindb.partition.read.PinnedState;
+import io.kindb.partition.read.PinnedTombstones;
+import io.kindb.partition.read.SnapshotView;
+import io.kindb.partition.state.Effect;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.storage.NonBlockingReader;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves reads at a timestamp (I6). A read raises the clock, so that later votes follow it; waits
+ * for the earlier votes on what it reads; and is answered once leadership is confirmed, which also
+ * carries the clock to a majority and so to every later leader.
+ */
+public final class ReadHandler {
+  private final Leadership leadership;
+  private final ReadContext context;
+  private final CatalogFence fence;
+  private final SnapshotBarriers barriers;
+  private final TombstoneHistory tombstoneHistory;
+  private final Predicate<byte[]> hasTombstone;
+
+  public ReadHandler(Leadership leadership, ReadContext context, CatalogFence fence) {
+    this.leadership = leadership;
+    this.context = context;
+    this.fence = fence;
+    hasTombstone = key -> leadership.state.findTombstone(key) != null;
+    barriers = new SnapshotBarriers(leadership.context.loop(), leadership.nextTimestamp());
+    tombstoneHistory = new TombstoneHistory(leadership);
+  }
+
+  public SnapshotBarriers getBarriers() {
+    return barriers;
+  }
+
+  /** Must precede the application of {@code effect} to the state. */
+  public void recordEffect(Effect effect) {
+    tombstoneHistory.recordEffect(effect);
+  }
+
+  Leadership getLeadership() {
+    return leadership;
+  }
+
+  public Promise<PartitionResponse> read(PartitionRequest.Read request) {
+    ReadTime.Snapshot time = startRead(request);
+    if (time == null) {
+      return Promise.of(new PartitionResponse.SnapshotUnavailable());
+    }
+    return attemptRead(
+        leadership.storage.openReader(),
+        request,
+        time.timestamp(),
+        time.observedClock(),
+        request.time() instanceof ReadTime.Latest,
+        view -> view.answerRead(request, hasTombstone));
+  }
+
+  /**
+   * Returns a response that still needs confirmation, or null if only {@link #read} has one. The
+   * result is void if {@code storage} has missed.
+   */
+  @Nullable PartitionResponse readWithoutWaiting(
+      NonBlockingReader storage, PartitionRequest.Read request) {
+    ReadTime.Snapshot time = startRead(request);
+    if (time == null) {
+      return new PartitionResponse.SnapshotUnavailable();
+    }
+    PartitionResponse refusal = fence.findReadRefusal(request);
+    if (refusal != null) {
+      return refusal;
+    }
+    SnapshotView view = createView(storage, time.timestamp(), time.observedClock());
+    PartitionResponse response = view.answerRead(request, hasTombstone);
+    return switch (view.getOutcome()) {
+      case VALID -> response;
+      case UNCERTAIN ->
+          request.time() instanceof ReadTime.Latest
+              ? null
+              : new PartitionResponse.Uncertain(view.getRestartTimestamp(), time.observedClock());
+      case UNAVAILABLE, BLOCKED -> null;
+    };
+  }
+
+  /**
+   * Is like {@link #readWithoutWaiting}, for a row that has not changed since the timestamp. With
+   * no observed clock, every later write may precede the read.
+   */
+  @Nullable StoredRow readUnchangedRow(NonBlockingReader storage, ReadBatch.RowRead read) {
+    leadership.context.runtime().getClock().observeTimestamp(read.timestamp());
+    if (fence.findReadRefusal(
+            FenceTag.forTransaction(read.catalogVersion()), () -> Stream.of(read.key()))
+        != null) {
+      return null;
+    }
+    SnapshotView view = createView(storage, read.timestamp(), Long.MAX_VALUE);
+    byte[] value = view.getValue(read.key());
+    return view.getOutcome() == SnapshotView.Outcome.VALID
+        ? new StoredRow(value, value == null && hasTombstone.test(read.key()))
+        : null;
+  }
+
+  /**
+   * Raises the clock, and chooses the timestamp and observed clock that the request leaves open.
+   * Returns null if the request closes a barrier that has not lasted.
+   */
+  private ReadTime.@Nullable Snapshot startRead(PartitionRequest.Read request) {
+    if (request.time() instanceof ReadTime.CloseBarrier close) {
+      leadership.context.runtime().getClock().observeTimestamp(close.timestamp());
+      return barriers.closeBarrier(close.id())
+          ? new ReadTime.Snapshot(close.timestamp(), ReadTime.Snapshot.NO_UNCERTAINTY)
+          : null;
+    }
+    if (request.time() instanceof ReadTime.OpenBarrier open) {
+      barriers.openBarrier(open);
+      if (open.recordsTombstones()) {
+        tombstoneHistory.startRecording();
+      }
+    }
+    if (request.time() instanceof ReadTime.Snapshot time) {
+      leadership.context.runtime().getClock().observeTimestamp(time.timestamp());
+      return time.observedClock() != 0
+          ? time
+          : new ReadTime.Snapshot(time.timestamp(), leadership.nextTimestamp());
+    }
+    long now = leadership.nextTimestamp();
+    return new ReadTime.Snapshot(now, now);
+  }
+
+  public Promise<PartitionResponse> pin(PartitionRequest.Pin request) {
+    leadership.context.runtime().getClock().observeTimestamp(request.timestamp());
+    return attemptRead(
+        leadership.storage.openReader(),
+        null,
+        request.timestamp(),
+        ReadTime.Snapshot.NO_UNCERTAINTY,
+        false,
+        view -> pinView(request, view));
+  }
+
+  private PartitionResponse pinView(PartitionRequest.Pin request, SnapshotView view) {
+    int partitionId = leadership.getPartitionId();
+    view.checkRetained();
+    view.collectBlockers(
+        Keys.createRelationPrefix(partitionId, 0), Keys.createRelationPrefix(partitionId + 1, 0));
+    Supplier<PinnedState> factory =
+        () ->
+            new PinnedState(
+                leadership.storage.createSnapshot(leadership.getPartitionId()),
+                leadership.history,
+                request.timestamp(),
+                request.includesTombstones()
+                    ? new PinnedTombstones(partitionId, leadership.state.getTombstones())
+                    : null,
+                fence.createRelationCheck());
+
+    return view.getOutcome() == SnapshotView.Outcome.VALID
+            && (!request.includesTombstones()
+                || tombstoneHistory.coversTimestamp(request.timestamp()))
+            && context.pins().addPin(request.pinId(), partitionId, factory)
+        ? new PartitionResponse.Pinned(leadership.context.runtime().getNetwork().getLocalNodeId())
+        : new PartitionResponse.SnapshotUnavailable();
+  }
+
+  /**
+   * With {@code mayAdvance}, the read moves to a later timestamp instead of failing. {@code
+   * request} is null for a pin.
+   */
+  private Promise<PartitionResponse> attemptRead(
+      NonBlockingReader storage,
+      PartitionRequest.@Nullable Read request,
+      long timestamp,
+      long observedClock,
+      boolean mayAdvance,
+      Function<SnapshotView, PartitionResponse> reader) {
+    if (!leadership.isActive()) {
+      return Promise.of(leadership.createNotLeader());
+    }
+    PartitionResponse refusal = request == null ? null : fence.findReadRefusal(request);
+    if (refusal != null) {
+      return Promise.of(refusal);
+    }
+
+    SnapshotView view = createView(storage, timestamp, observedClock);
+    PartitionResponse response = reader.apply(view);
+    if (storage.hasMisses()) {
+      Promise<Unit> load =
+          request == null
+              ? storage.loadMisses()
+              : context.readAdmission().tryStartWait(request, storage::loadMisses);
+      return load == null
+          ? Promise.of(new PartitionResponse.Overloaded())
+          : load.then(
+              _ -> attemptRead(storage, request, timestamp, observedClock, mayAdvance, reader));
+    }
+    return switch (view.getOutcome()) {
+      case VALID -> leadership.confirmResponse(response);
+      case UNAVAILABLE ->
+          mayAdvance
+              ? attemptRead(
+                  storage, request, leadership.nextTimestamp(), observedClock, true, reader)
+              : Promise.of(new PartitionResponse.SnapshotUnavailable());
+      case BLOCKED ->
+          Leadership.awaitReleases(view.getBlockers())
+              .then(
+                  _ -> attemptRead(storage, request, timestamp, observedClock, mayAdvance, reader));
+      // The reader keeps the observed clock, and a deposed leader's may precede acknowledged
+      // commits.
+      case UNCERTAIN ->
+          mayAdvance
+              ? attemptRead(
+                  storage, request, view.getRestartTimestamp(), observedClock, true, reader)
+              : leadership.confirmResponse(
+                  new PartitionResponse.Uncertain(view.getRestartTimestamp(), observedClock));
+    };
+  }
+
+  private SnapshotView createView(NonBlockingReader storage, long timestamp, long observedClock) {
+    return SnapshotView.createView(
+        storage, leadership.history, leadership.pendingWrites, timestamp, observedClock);
+  }
+}

@@ -1,0 +1,2 @@
+/** Allocates and sets the values of sequences. */
+package io.kindb.partition.leader.sequence;
