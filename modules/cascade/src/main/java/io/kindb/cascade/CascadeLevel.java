@@ -13,6 +13,7 @@ import io.kindb.partition.leader.cascade.TombstoneHandle;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.StepResponse;
 import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.StepList;
 import io.kindb.runtime.Promise;
@@ -324,7 +325,7 @@ final class CascadeLevel {
     catalogVersion = Math.max(catalogVersion, refusal.minimumVersion());
   }
 
-  private Promise<PartitionResponse> sendRequest(
+  private Promise<StepResponse> sendRequest(
       StepOutbox outbox, WorkClass workClass, boolean longPoll) {
     openOutboxesByPartitionId.remove(outbox.partitionId, outbox);
     StepList steps = outbox.steps.build();
@@ -338,8 +339,7 @@ final class CascadeLevel {
             estimateWidth(tombstoneStepCount),
             longPoll,
             outbox.entries.getFirst().getHandle().getLockWaitMillis());
-    Promise<PartitionResponse> result =
-        gateway.router().send(outbox.partitionId, request, workClass);
+    Promise<StepResponse> result = gateway.router().send(outbox.partitionId, request, workClass);
     result
         .reportDefect(gateway.loop(), "a request for cascade steps")
         .onComplete(
@@ -355,7 +355,7 @@ final class CascadeLevel {
   }
 
   private PartitionResponse.StepResults convertResponse(
-      @Nullable PartitionResponse response, @Nullable RuntimeException failure, int resultCount) {
+      @Nullable StepResponse response, @Nullable RuntimeException failure, int resultCount) {
     if (response instanceof PartitionResponse.StepResults results) {
       return results;
     }

@@ -28,16 +28,11 @@ public final class CascadeLister {
   public static Promise<List<RunningCascade>> listCascades(Gateway gateway) {
     Schema schema = requireNonNull(gateway.cluster().getSchemas().findLatestSchema());
     var request = new PartitionRequest.ListTombstones();
-    List<Promise<PartitionResponse>> responses =
+    List<Promise<PartitionResponse.Tombstones>> responses =
         IntStream.rangeClosed(1, schema.getPartitionCount())
             .mapToObj(partitionId -> gateway.router().sendOrRefuse(partitionId, request))
             .toList();
-    return Promise.all(responses)
-        .map(
-            pages ->
-                describeCascades(
-                    gateway,
-                    pages.stream().map(PartitionResponse.Tombstones.class::cast).toList()));
+    return Promise.all(responses).map(pages -> describeCascades(gateway, pages));
   }
 
   /** A failure is shown at all roots of its cascade, and the rows below them at the first. */

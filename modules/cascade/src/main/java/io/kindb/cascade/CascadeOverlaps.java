@@ -149,7 +149,7 @@ final class CascadeOverlaps {
   }
 
   /** Repeats {@code request} until it yields the overlaps of finished steps. */
-  private Promise<Overlaps> pollOverlaps(int partitionId, PartitionRequest request) {
+  private Promise<Overlaps> pollOverlaps(int partitionId, PartitionRequest.AwaitSteps request) {
     var result = new Promise<Overlaps>();
     return Promise.repeatWhile(
             () ->

@@ -117,6 +117,9 @@ final class FormatDescription {
     String suffix = use.isAnnotationPresent(Nullable.class) ? "?" : "";
     if (use instanceof AnnotatedParameterizedType parameterized) {
       var container = (Class<?>) ((ParameterizedType) use.getType()).getRawType();
+      if (container.isSealed()) {
+        return visitType(container) + suffix;
+      }
       return Arrays.stream(parameterized.getAnnotatedActualTypeArguments())
           .map(this::describeUse)
           .collect(Collectors.joining(", ", container.getSimpleName() + "<", ">" + suffix));

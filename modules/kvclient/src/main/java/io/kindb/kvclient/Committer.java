@@ -10,6 +10,7 @@ import io.kindb.partition.protocol.PartitionRequest.RecoverVote;
 import io.kindb.partition.protocol.PartitionRequest.Resolve;
 import io.kindb.partition.protocol.PartitionRequest.ResolvedRange;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.Vote;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
@@ -145,8 +146,7 @@ public final class Committer {
               request.isCascadeAwaited() && participantIds.length == 1,
               request.hasCascadePermit(),
               request.countDeletingPartitions(participant.partitionId()));
-      Promise<PartitionResponse> vote =
-          router.send(participant.partitionId(), prepare, request.getWorkClass());
+      Promise<Vote> vote = router.send(participant.partitionId(), prepare, request.getWorkClass());
       vote.onComplete(
           (response, failure) -> {
             if (failure instanceof UnreachableException && !outcome.isDone()) {
@@ -169,35 +169,44 @@ public final class Committer {
           .onComplete((response, _) -> handleVote(participant, response));
     }
 
-    private void handleVote(Participant participant, @Nullable PartitionResponse response) {
+    private void handleVote(Participant participant, @Nullable Vote response) {
       if (outcome.isDone()) {
         return;
       }
       responseCount++;
-      if (response instanceof PartitionResponse.Aborted(AbortReason reason, int conditionIndex)) {
-        abort(
-            participant,
-            new CommitOutcome.Aborted(
-                reason, conditionIndex < 0 ? null : participant.conditions().get(conditionIndex)));
-      } else if (response instanceof PartitionResponse.Committed committed) {
-        commit(committed.commitTimestamp(), committed.mayCascade() || participantIds.length > 1);
-      } else {
-        if (response instanceof PartitionResponse.Prepared(long voteTimestamp)) {
+      switch (response) {
+        case PartitionResponse.Aborted(AbortReason reason, int conditionIndex) ->
+            abort(
+                participant,
+                new CommitOutcome.Aborted(
+                    reason,
+                    conditionIndex < 0 ? null : participant.conditions().get(conditionIndex)));
+        case PartitionResponse.Committed committed ->
+            commit(
+                committed.commitTimestamp(), committed.mayCascade() || participantIds.length > 1);
+        case PartitionResponse.Prepared(long voteTimestamp) -> {
           yesVoteCount++;
           commitTimestamp = Math.max(commitTimestamp, voteTimestamp);
+          decideIfAllAnswered();
         }
-        if (yesVoteCount == participantIds.length) {
-          commit(commitTimestamp, true);
-        } else if (responseCount == participantIds.length) {
-          finishTracking(id, false);
-          outcome.complete(new CommitOutcome.Unknown());
-        }
+        case PartitionResponse.OutcomeUnknown _ -> decideIfAllAnswered();
+        case null -> decideIfAllAnswered();
+      }
+    }
+
+    private void decideIfAllAnswered() {
+      if (yesVoteCount == participantIds.length) {
+        commit(commitTimestamp, true);
+      } else if (responseCount == participantIds.length) {
+        finishTracking(id, false);
+        outcome.complete(new CommitOutcome.Unknown());
       }
     }
 
     private void commit(long timestamp, boolean mayCascade) {
       if (participantIds.length > 1) {
-        var acknowledgements = new ArrayList<Promise<PartitionResponse>>(participantIds.length);
+        var acknowledgements =
+            new ArrayList<Promise<PartitionResponse.Done>>(participantIds.length);
         ParticipantWindow.sendRequests(
             loop, request, participant -> sendCommit(participant, timestamp, acknowledgements));
       }
@@ -207,7 +216,7 @@ public final class Committer {
     private Promise<?> sendCommit(
         Participant participant,
         long timestamp,
-        List<Promise<PartitionResponse>> acknowledgements) {
+        List<Promise<PartitionResponse.Done>> acknowledgements) {
       boolean isDeferrable =
           !request.isOutcomeAwaited()
               && !ParticipantWindow.isUsedFor(request)

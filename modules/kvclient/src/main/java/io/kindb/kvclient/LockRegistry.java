@@ -92,19 +92,23 @@ public final class LockRegistry {
                   stagesSchema);
           return router
               .interruptOnCancel(router.sendOrRefuse(partitionId, request), cancellationCheck)
-              .map(
-                  response -> {
-                    RetryException.throwIfFenced(response);
-                    fence.recordConfirmation();
-                    if (response instanceof PartitionResponse.Overloaded) {
-                      throw new SqlException(
-                          SqlState.SERIALIZATION_FAILURE,
-                          "other transactions hold too many row locks in partition %d"
-                              .formatted(partitionId));
-                    }
-                    return (PartitionResponse.Locks) response;
-                  });
+              .map(response -> requireLocks(partitionId, response, fence));
         });
+  }
+
+  private static PartitionResponse.Locks requireLocks(
+      int partitionId, PartitionResponse.LockResponse response, AttemptFence fence) {
+    return switch (response) {
+      case PartitionResponse.Locks locks -> {
+        fence.recordConfirmation();
+        yield locks;
+      }
+      case PartitionResponse.FenceRefusal refusal -> throw RetryException.forRefusal(refusal);
+      case PartitionResponse.Overloaded _ ->
+          throw new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "other transactions hold too many row locks in partition %d".formatted(partitionId));
+    };
   }
 
   /** Yields the sessions that the session {@code processId} of this loop waits for. */
@@ -185,9 +189,7 @@ public final class LockRegistry {
             wait.partitionId(),
             new PartitionRequest.DescribeLocks(wait.owner()),
             loop.getMonotonicMillis() + QUERY_TIMEOUT_MILLIS)
-        .handle(
-            response -> Promise.of(((PartitionResponse.LockStatus) response).blockers()),
-            _ -> Promise.of(List.of()));
+        .handle(response -> Promise.of(response.blockers()), _ -> Promise.of(List.of()));
   }
 
   private Status answerStatusQuery(StatusQuery query) {

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionRoute {
   /** A request that a leader answers at once. */
-  static final PartitionRequest PING = new PartitionRequest.AwaitRows(List.of(), false, 0);
+  static final PartitionRequest.AwaitRows PING =
+      new PartitionRequest.AwaitRows(List.of(), false, 0);
 
   private static final long CALL_TIMEOUT_MILLIS = 3_000;
   private static final long PING_REPEAT_MILLIS = 300;
@@ -145,7 +146,7 @@ final class PartitionRoute {
   }
 
   Promise<PartitionResponse> send(
-      PartitionRequest request, long deadlineMillis, WorkClass workClass) {
+      PartitionRequest<?> request, long deadlineMillis, WorkClass workClass) {
     var delivery =
         new Delivery(
             new PartitionRequest.Envelope(partitionId, request, workClass), deadlineMillis);

@@ -8,6 +8,7 @@ import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.EventLoop;
@@ -90,7 +91,8 @@ public final class PartitionRouter {
   }
 
   /** Sends {@code request} with the default timeout. */
-  public Promise<PartitionResponse> send(int partitionId, PartitionRequest request) {
+  public <R extends PartitionResponse> Promise<R> send(
+      int partitionId, PartitionRequest<R> request) {
     return send(partitionId, request, loop.getMonotonicMillis() + REQUEST_TIMEOUT_MILLIS);
   }
 
@@ -99,8 +101,8 @@ public final class PartitionRouter {
    * read. Fails with {@link UnreachableException} at {@code deadlineMillis}, a value of the loop's
    * monotonic clock.
    */
-  public Promise<PartitionResponse> send(
-      int partitionId, PartitionRequest request, long deadlineMillis) {
+  public <R extends PartitionResponse> Promise<R> send(
+      int partitionId, PartitionRequest<R> request, long deadlineMillis) {
     return sendOnRoute(partitionId, request, deadlineMillis, WorkClass.FOREGROUND);
   }
 
@@ -108,8 +110,8 @@ public final class PartitionRouter {
    * Sends {@code request} at once, with the default timeout. Unless {@code workClass} is the
    * foreground, the caller is a sender of {@link #submitRequest}, or polls for work that was.
    */
-  public Promise<PartitionResponse> send(
-      int partitionId, PartitionRequest request, WorkClass workClass) {
+  public <R extends PartitionResponse> Promise<R> send(
+      int partitionId, PartitionRequest<R> request, WorkClass workClass) {
     long timeoutMillis = REQUEST_TIMEOUT_MILLIS + request.getExtraWaitMillis();
     return sendOnRoute(partitionId, request, loop.getMonotonicMillis() + timeoutMillis, workClass);
   }
@@ -128,8 +130,8 @@ public final class PartitionRouter {
   }
 
   /** Sends {@code request}, whose work is {@code cost} point reads, when its window has room. */
-  public Promise<PartitionResponse> sendInBackground(
-      int partitionId, PartitionRequest request, WorkClass workClass, int cost) {
+  public <R extends PartitionResponse> Promise<R> sendInBackground(
+      int partitionId, PartitionRequest<R> request, WorkClass workClass, int cost) {
     return runInWindow(partitionId, workClass, cost, () -> send(partitionId, request, workClass));
   }
 
@@ -164,16 +166,26 @@ public final class PartitionRouter {
     };
   }
 
-  private Promise<PartitionResponse> sendOnRoute(
-      int partitionId, PartitionRequest request, long deadlineMillis, WorkClass workClass) {
+  private <R extends PartitionResponse> Promise<R> sendOnRoute(
+      int partitionId, PartitionRequest<R> request, long deadlineMillis, WorkClass workClass) {
     requestCount++;
-    return request instanceof PartitionRequest.Read
-        ? repeatWhileOverloaded(
-            partitionId,
-            () -> activateRoute(partitionId).send(request, deadlineMillis, workClass),
-            deadlineMillis,
-            MIN_OVERLOAD_BACKOFF_MILLIS)
-        : activateRoute(partitionId).send(request, deadlineMillis, workClass);
+    return narrowResponse(
+        request instanceof PartitionRequest.Read<?>
+            ? repeatWhileOverloaded(
+                partitionId,
+                () -> activateRoute(partitionId).send(request, deadlineMillis, workClass),
+                deadlineMillis,
+                MIN_OVERLOAD_BACKOFF_MILLIS)
+            : activateRoute(partitionId).send(request, deadlineMillis, workClass));
+  }
+
+  /**
+   * One service carries all requests, so here a response gets the type that its request declares.
+   */
+  @SuppressWarnings("unchecked")
+  private static <R extends PartitionResponse> Promise<R> narrowResponse(
+      Promise<PartitionResponse> response) {
+    return (Promise<R>) response;
   }
 
   /** Returns the partition's route, which is swept until it has no requests. */
@@ -216,12 +228,13 @@ public final class PartitionRouter {
   }
 
   /** Sends a request that changes no data. An unreachable partition gives SQLSTATE 40001. */
-  public Promise<PartitionResponse> sendOrRefuse(int partitionId, PartitionRequest request) {
+  public <R extends PartitionResponse> Promise<R> sendOrRefuse(
+      int partitionId, PartitionRequest<R> request) {
     return send(partitionId, request).recover(failure -> Promise.failed(createRefusal(failure)));
   }
 
   /** As {@link #sendOrRefuse}. A small read shares a call with the other reads of this turn. */
-  public Promise<PartitionResponse> sendRead(int partitionId, PartitionRequest.Read request) {
+  public Promise<ReadResponse> sendRead(int partitionId, PartitionRequest.Read<?> request) {
     int nodeId = findBatchNodeId(partitionId);
     if (nodeId != Network.NO_NODE && ReadBatcher.acceptsRead(request)) {
       requestCount++;
@@ -306,16 +319,17 @@ public final class PartitionRouter {
   }
 
   /** Sends {@code request} to one node, and repeats it only after {@code Overloaded}. */
-  public Promise<PartitionResponse> sendToNode(
-      int nodeId, int partitionId, PartitionRequest request, long timeoutMillis) {
+  public <R extends PartitionResponse> Promise<R> sendToNode(
+      int nodeId, int partitionId, PartitionRequest<R> request, long timeoutMillis) {
     var envelope = new PartitionRequest.Envelope(partitionId, request);
-    return repeatWhileOverloaded(
-        partitionId,
-        () ->
-            loop.getMessenger()
-                .call(PartitionRequest.SERVICE, nodeId, partitionId, envelope, timeoutMillis),
-        loop.getMonotonicMillis() + timeoutMillis,
-        MIN_OVERLOAD_BACKOFF_MILLIS);
+    return narrowResponse(
+        repeatWhileOverloaded(
+            partitionId,
+            () ->
+                loop.getMessenger()
+                    .call(PartitionRequest.SERVICE, nodeId, partitionId, envelope, timeoutMillis),
+            loop.getMonotonicMillis() + timeoutMillis,
+            MIN_OVERLOAD_BACKOFF_MILLIS));
   }
 
   /**

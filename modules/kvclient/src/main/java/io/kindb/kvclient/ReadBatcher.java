@@ -6,6 +6,7 @@ import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.EventLoop;
@@ -43,7 +44,7 @@ final class ReadBatcher {
 
   private static final class Batch {
     final List<ReadBatch.Item> items = new ArrayList<>();
-    final List<Promise<PartitionResponse>> results = new ArrayList<>();
+    final List<Promise<ReadResponse>> results = new ArrayList<>();
     final List<ReadBatch.RowRead> rowReads = new ArrayList<>();
     final List<RowTarget> rowTargets = new ArrayList<>();
     final int firstPartitionId;
@@ -58,7 +59,7 @@ final class ReadBatcher {
   private final boolean isRemote;
   private final NodeActivity activity;
   private final FollowedTerms followedTerms;
-  private final Function<ReadBatch.Item, Promise<PartitionResponse>> fallback;
+  private final Function<ReadBatch.Item, Promise<ReadResponse>> fallback;
   private final Runnable flushTask = this::flush;
 
   /** By the index of the node's loop. The first answer corrects the number of loops. */
@@ -77,7 +78,7 @@ final class ReadBatcher {
       boolean isRemote,
       NodeActivity activity,
       FollowedTerms followedTerms,
-      Function<ReadBatch.Item, Promise<PartitionResponse>> fallback) {
+      Function<ReadBatch.Item, Promise<ReadResponse>> fallback) {
     this.loop = loop;
     this.nodeId = nodeId;
     this.isRemote = isRemote;
@@ -86,7 +87,7 @@ final class ReadBatcher {
     this.fallback = fallback;
   }
 
-  static boolean acceptsRead(PartitionRequest.Read request) {
+  static boolean acceptsRead(PartitionRequest.Read<?> request) {
     // The entries under one key are usually far fewer than the limit.
     return request.limit() <= MAX_KEYS_PER_READ || request instanceof PartitionRequest.ScanEntries;
   }
@@ -124,9 +125,9 @@ final class ReadBatcher {
     return Promise.all(pages);
   }
 
-  Promise<PartitionResponse> addRead(int partitionId, PartitionRequest.Read request) {
+  Promise<ReadResponse> addRead(int partitionId, PartitionRequest.Read<?> request) {
     Batch batch = getOpenBatch(partitionId);
-    var result = new Promise<PartitionResponse>();
+    var result = new Promise<ReadResponse>();
     batch.items.add(new ReadBatch.Item(partitionId, followedTerms.getTerm(partitionId), request));
     batch.results.add(result);
     return result;
@@ -191,8 +192,9 @@ final class ReadBatcher {
     }
     for (int index = 0; index < batch.items.size(); index++) {
       ReadBatch.Item item = batch.items.get(index);
-      PartitionResponse response = answers == null ? null : answers.responses().get(index);
-      if (response != null && isTermUnchanged(item.partitionId(), item.followedTerm())) {
+      if (answers != null
+          && answers.responses().get(index) instanceof ReadResponse response
+          && isTermUnchanged(item.partitionId(), item.followedTerm())) {
         batch.results.get(index).complete(response);
       } else {
         fallback.apply(item).forwardTo(batch.results.get(index));

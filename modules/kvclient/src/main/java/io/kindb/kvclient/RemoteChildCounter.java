@@ -26,7 +26,7 @@ public record RemoteChildCounter(Gateway gateway) implements DescendantCounter.S
     return router
         .interruptOnCancel(router.send(partitionId, request), () -> throwIfUnavailable(partitionId))
         .handle(
-            response -> Promise.of(Optional.of((ChildCount) response)),
+            response -> Promise.of(Optional.of(response)),
             failure ->
                 isUnavailable(partitionId)
                     ? Promise.of(Optional.empty())

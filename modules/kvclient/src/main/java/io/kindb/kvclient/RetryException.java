@@ -127,17 +127,18 @@ public final class RetryException extends RuntimeException implements Operationa
     return new RetryException(reason, key);
   }
 
-  /** Throws if a partition's fence has refused a request (I13). */
-  public static void throwIfFenced(PartitionResponse response) {
-    if (response instanceof PartitionResponse.SenderBehind) {
-      throw new RetryException(Reason.STALE_CATALOG);
-    }
-    if (response instanceof PartitionResponse.PartitionBehind) {
-      throw new RetryException(Reason.PARTITION_BEHIND);
-    }
-    if (response instanceof PartitionResponse.IncompleteRelation(String description)) {
-      throw createIncompleteError(description);
-    }
+  /**
+   * Returns the retry of a request that a partition's fence has refused (I13).
+   *
+   * @throws SqlException if no retry can succeed
+   */
+  public static RetryException forRefusal(PartitionResponse.FenceRefusal refusal) {
+    return switch (refusal) {
+      case PartitionResponse.SenderBehind _ -> new RetryException(Reason.STALE_CATALOG);
+      case PartitionResponse.PartitionBehind _ -> new RetryException(Reason.PARTITION_BEHIND);
+      case PartitionResponse.IncompleteRelation(String description) ->
+          throw createIncompleteError(description);
+    };
   }
 
   private static SqlException createIncompleteError(String description) {

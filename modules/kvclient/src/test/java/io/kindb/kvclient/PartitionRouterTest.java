@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PartitionRouterTest {
-  private static final PartitionRequest REQUEST = new PartitionRequest.Unpin(1);
-  private static final PartitionRequest READ =
+  private static final PartitionRequest.Unpin REQUEST = new PartitionRequest.Unpin(1);
+  private static final PartitionRequest.Read<?> READ =
       new PartitionRequest.GetRows(FenceTag.forTransaction(1), ReadTime.LATEST, List.of());
 
   private final ScriptedCluster cluster = new ScriptedCluster();
@@ -41,12 +41,13 @@ class PartitionRouterTest {
         _ ->
             Promise.of(
                 cluster.received.size() % 4 == 0
-                    ? PartitionResponse.DONE
+                    ? new PartitionResponse.TooLarge(1)
                     : new PartitionResponse.Overloaded());
 
-    assertThat(cluster.simulation.await(router.send(1, READ))).isEqualTo(PartitionResponse.DONE);
+    assertThat(cluster.simulation.await(router.send(1, READ)))
+        .isEqualTo(new PartitionResponse.TooLarge(1));
     assertThat(cluster.simulation.await(router.sendToNode(1, 1, READ, 1_000)))
-        .isEqualTo(PartitionResponse.DONE);
+        .isEqualTo(new PartitionResponse.TooLarge(1));
     assertThat(cluster.received).hasSize(8);
   }
 
@@ -68,7 +69,7 @@ class PartitionRouterTest {
   @Test
   void findsSuccessorOfPausedLeaderOutsidePlacement() {
     cluster.getNode(1).pause();
-    Promise<PartitionResponse> response = router.send(1, REQUEST);
+    Promise<? extends PartitionResponse> response = router.send(1, REQUEST);
     cluster.simulation.runFor(700);
     cluster.leaderNodeId = 4;
     cluster.simulation.runFor(100);
@@ -109,7 +110,7 @@ class PartitionRouterTest {
   @Test
   void requestsAreSentOnceAfterElection() {
     cluster.getNode(1).kill();
-    List<Promise<PartitionResponse>> responses =
+    List<Promise<PartitionResponse.Done>> responses =
         Stream.generate(() -> router.send(1, REQUEST)).limit(50).toList();
     cluster.simulation.runFor(700);
     cluster.leaderNodeId = 2;

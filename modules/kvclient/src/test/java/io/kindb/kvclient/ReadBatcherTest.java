@@ -19,9 +19,9 @@ import org.junit.jupiter.api.Test;
 
 /** A read that is answered in a batch yields {@code BATCHED}, and one that is sent alone Done. */
 class ReadBatcherTest {
-  private static final PartitionResponse BATCHED = new PartitionResponse.TimedOut();
+  private static final PartitionResponse BATCHED = new PartitionResponse.TooLarge(1);
   private static final StoredRow ABSENT_ROW = new StoredRow(null, false);
-  private static final PartitionRequest.Read READ =
+  private static final PartitionRequest.Read<?> READ =
       new PartitionRequest.GetRows(FenceTag.forTransaction(1), ReadTime.LATEST, List.of());
 
   private final ScriptedCluster cluster = new ScriptedCluster();
@@ -95,8 +95,10 @@ class ReadBatcherTest {
 
   private List<PartitionResponse> readPartitions(int... partitionIds) {
     PartitionRouter router = cluster.gateway.router();
-    return cluster.simulation.await(
-        Promise.all(IntStream.of(partitionIds).mapToObj(id -> router.sendRead(id, READ)).toList()));
+    return List.copyOf(
+        cluster.simulation.await(
+            Promise.all(
+                IntStream.of(partitionIds).mapToObj(id -> router.sendRead(id, READ)).toList())));
   }
 
   private static Promise<ReadBatch.Answers> answerAll(ReadBatch batch) {

@@ -19,7 +19,7 @@ import java.util.function.Function;
 /** A gateway, and nodes 1 to 4 that answer as the test says. Only 1 to 3 are in the placement. */
 final class ScriptedCluster implements ClusterView {
   /** A request other than a ping that a node has received. */
-  record Received(int nodeId, int partitionId, PartitionRequest request) {}
+  record Received(int nodeId, int partitionId, PartitionRequest<?> request) {}
 
   final Simulation simulation = new Simulation(1);
   final List<Received> received = new ArrayList<>();

@@ -256,7 +256,7 @@ public final class PartitionHost implements StateMachine.Factory {
   private Promise<PartitionResponse> dispatchRequest(
       int sourceNodeId, PartitionRequest.Envelope envelope) {
     int partitionId = envelope.partitionId();
-    PartitionRequest request = envelope.request();
+    PartitionRequest<?> request = envelope.request();
     Promise<PartitionResponse> pinnedResponse = answerFromPin(partitionId, request);
     if (pinnedResponse != null) {
       return pinnedResponse;
@@ -280,8 +280,8 @@ public final class PartitionHost implements StateMachine.Factory {
   }
 
   /** A client that only waits for a cascade, or lists it, has no latency to protect. */
-  private static boolean isClientWork(PartitionRequest request) {
-    return request instanceof PartitionRequest.Read
+  private static boolean isClientWork(PartitionRequest<?> request) {
+    return request instanceof PartitionRequest.Read<?>
         || request instanceof PartitionRequest.Prepare
         || request instanceof PartitionRequest.AdvanceFence;
   }
@@ -309,9 +309,9 @@ public final class PartitionHost implements StateMachine.Factory {
 
   /** Returns null unless {@code request} is about a pin, which needs no replica. */
   private @Nullable Promise<PartitionResponse> answerFromPin(
-      int partitionId, PartitionRequest request) {
+      int partitionId, PartitionRequest<?> request) {
     return switch (request) {
-      case PartitionRequest.Read read when read.time() instanceof ReadTime.Pinned(long pinId) ->
+      case PartitionRequest.Read<?> read when read.time() instanceof ReadTime.Pinned(long pinId) ->
           reads.pins().answerRead(pinId, partitionId, read);
 
       case PartitionRequest.Unpin(long pinId) -> {

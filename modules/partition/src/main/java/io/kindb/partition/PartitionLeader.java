@@ -20,6 +20,7 @@ import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.HeldLocks;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.Vote;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionFormat;
@@ -95,7 +96,7 @@ final class PartitionLeader {
   }
 
   /** The response completes with {@code NotLeader} if leadership ends first. */
-  Promise<PartitionResponse> handleRequest(int sourceNodeId, PartitionRequest request) {
+  Promise<PartitionResponse> handleRequest(int sourceNodeId, PartitionRequest<?> request) {
     Promise<PartitionResponse> response;
     try {
       response = dispatchRequest(sourceNodeId, request);
@@ -183,10 +184,11 @@ final class PartitionLeader {
     return participant.awaitEvaluatedAttempts();
   }
 
-  private Promise<PartitionResponse> dispatchRequest(int sourceNodeId, PartitionRequest request) {
+  private Promise<PartitionResponse> dispatchRequest(
+      int sourceNodeId, PartitionRequest<?> request) {
     return switch (request) {
       // A read changes no state, so its failure does not end the leadership.
-      case PartitionRequest.Read read -> Promise.start(() -> reads.read(read));
+      case PartitionRequest.Read<?> read -> Promise.start(() -> reads.read(read));
       case PartitionRequest.Prepare prepare -> prepareBetweenBarriers(sourceNodeId, prepare);
       case PartitionRequest.Resolve resolve -> participant.resolve(resolve);
       case PartitionRequest.RecoverVote(TransactionId id) ->
@@ -246,18 +248,19 @@ final class PartitionLeader {
 
   private Promise<PartitionResponse> prepareBetweenBarriers(
       int sourceNodeId, PartitionRequest.Prepare request) {
-    Supplier<Promise<PartitionResponse>> handler =
+    Supplier<Promise<Vote>> handler =
         () -> tombstones.awaitCascade(request, participant.prepare(sourceNodeId, request));
     // Messages order a step after its delete, and before the acknowledgement of that delete.
     if (request.tag().cascadeStep()) {
-      return handler.get();
+      return handler.get().map(vote -> vote);
     }
     Promise<Unit> passed = reads.getBarriers().passBarriers(Unit.VALUE);
     return delayAcknowledgement(passed.isDone() ? handler.get() : dispatchAfter(passed, handler));
   }
 
   /** Applies to every response after which a gateway may acknowledge a write. */
-  private Promise<PartitionResponse> delayAcknowledgement(Promise<PartitionResponse> response) {
+  private Promise<PartitionResponse> delayAcknowledgement(
+      Promise<? extends PartitionResponse> response) {
     return response.then(reads.getBarriers()::passBarriers);
   }
 
@@ -272,7 +275,9 @@ final class PartitionLeader {
 
   /** Runs {@code handler} once the counter is in memory and no other request has locked it. */
   private Promise<PartitionResponse> dispatchWhenUnlocked(
-      Sequence sequence, PartitionRequest request, Supplier<Promise<PartitionResponse>> handler) {
+      Sequence sequence,
+      PartitionRequest<?> request,
+      Supplier<Promise<PartitionResponse>> handler) {
     return dispatchAfterLoading(
         storage -> storage.get(sequences.createKey(sequence)),
         () -> {
@@ -291,9 +296,8 @@ final class PartitionLeader {
     return storage.hasMisses() ? dispatchAfter(storage.loadMisses(), handler) : handler.get();
   }
 
-  private Promise<PartitionResponse> dispatchAfter(
-      Promise<Unit> wait, Supplier<Promise<PartitionResponse>> handler) {
-    var response = new Promise<PartitionResponse>();
+  private <R> Promise<R> dispatchAfter(Promise<Unit> wait, Supplier<Promise<R>> handler) {
+    var response = new Promise<R>();
     wait.onValue(
         _ -> {
           if (leadership.isActive()) {

@@ -148,7 +148,7 @@ abstract class PartitionTestBase {
     return ((PartitionResponse.Prepared) partition.call(request)).voteTimestamp();
   }
 
-  AbortReason getAbortReason(PartitionRequest request) {
+  AbortReason getAbortReason(PartitionRequest<?> request) {
     return ((PartitionResponse.Aborted) partition.call(request)).reason();
   }
 

@@ -149,7 +149,7 @@ class RowLockProtocolTest extends PartitionTestBase {
     return requestLock(RowLockMode.UPDATE, false).lastPossibleMove();
   }
 
-  private PartitionRequest createLockRequest(RowLockMode mode, long waitMillis, boolean probes) {
+  private PartitionRequest<?> createLockRequest(RowLockMode mode, long waitMillis, boolean probes) {
     return new PartitionRequest.AcquireLocks(
         TAG,
         partition.createId(),

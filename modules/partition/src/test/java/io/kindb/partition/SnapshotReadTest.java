@@ -186,7 +186,7 @@ class SnapshotReadTest extends PartitionTestBase {
     ReadTime time = createSnapshot(inserted);
 
     assertThat(readValue(getParentKey(1), time)).isEqualTo(10L);
-    for (PartitionRequest request :
+    for (PartitionRequest<?> request :
         List.of(
             new PartitionRequest.GetRows(TAG, time, List.of(getParentKey(2))),
             new PartitionRequest.ScanRows(TAG, time, getParentKey(0), getParentKey(9), false, 100),

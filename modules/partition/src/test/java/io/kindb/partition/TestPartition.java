@@ -136,7 +136,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   }
 
   /** Delivers a request, and applies nothing. */
-  Promise<PartitionResponse> send(PartitionRequest request) {
+  Promise<PartitionResponse> send(PartitionRequest<?> request) {
     Promise<PartitionResponse> response =
         getEventLoop()
             .getMessenger()
@@ -147,7 +147,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   }
 
   /** Delivers a request, applies the log and returns the response. */
-  PartitionResponse call(PartitionRequest request) {
+  PartitionResponse call(PartitionRequest<?> request) {
     Promise<PartitionResponse> response = send(request);
     applyLog();
     if (!response.isDone() && request instanceof PartitionRequest.Resolve) {

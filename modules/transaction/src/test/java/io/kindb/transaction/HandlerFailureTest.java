@@ -78,7 +78,8 @@ class HandlerFailureTest extends IntegrityTestBase {
     assertThat(otherClient.gate.hasHeldRequests()).isTrue();
 
     PartitionRequest.ProjectRows read = createDefectiveRead(12);
-    Promise<PartitionResponse> response = client.gateway.router().send(getPartitionId(read), read);
+    Promise<? extends PartitionResponse> response =
+        client.gateway.router().send(getPartitionId(read), read);
     cluster.simulation.runFor(50);
     assertThat(response.isDone()).as("done before the prepared insert is resolved").isFalse();
     otherClient.gate.releaseRequests();
@@ -112,7 +113,7 @@ class HandlerFailureTest extends IntegrityTestBase {
     otherClient.execute(insertRow("projects", 12, 1));
     int partitionId = getPartitionId(createDefectiveRead(12));
 
-    Promise<PartitionResponse> response =
+    Promise<? extends PartitionResponse> response =
         client.gateway.router().send(partitionId, createDefectiveWrite());
 
     assertThatThrownBy(() -> await(response)).isInstanceOf(HandlerException.class);
@@ -150,13 +151,13 @@ class HandlerFailureTest extends IntegrityTestBase {
             });
   }
 
-  private Promise<PartitionResponse> sendDefectiveRead(long projectId) {
+  private Promise<? extends PartitionResponse> sendDefectiveRead(long projectId) {
     PartitionRequest.ProjectRows read = createDefectiveRead(projectId);
     return client.gateway.router().sendOrRefuse(getPartitionId(read), read);
   }
 
   /** An increment of 0 causes a division by zero, after the leader has activated the sequence. */
-  private PartitionRequest createDefectiveWrite() {
+  private PartitionRequest<?> createDefectiveWrite() {
     return new PartitionRequest.AllocateSequenceValues(
         new Sequence(9_999, "defective", DataType.BIGINT, 1, 0, 1, 100, 1, 0, NamespaceKey.DEFAULT),
         client.gateway.getLatestSchema().getVersion(),

@@ -33,7 +33,7 @@ final class RequestGate {
     disownsLocks = true;
   }
 
-  void holdRequests(Predicate<PartitionRequest> predicate) {
+  void holdRequests(Predicate<PartitionRequest<?>> predicate) {
     holdEnvelopes(envelope -> predicate.test(envelope.request()));
   }
 

@@ -82,10 +82,7 @@ final class PartitionBroadcast {
             listPartitionIds(),
             FENCE_CONCURRENCY,
             request,
-            (partitionId, response) -> {
-              if (!(response instanceof PartitionResponse.Tombstones roots)) {
-                return false;
-              }
+            (partitionId, roots) -> {
               cascadeIdsByPartitionId.put(
                   partitionId, streamRoots(roots, keyIds).map(Tombstone::cascadeId).toList());
               return true;
@@ -205,11 +202,7 @@ final class PartitionBroadcast {
     var request =
         new PartitionRequest.DropRelations(
             relationIds.stream().mapToInt(Integer::intValue).toArray());
-    return sendToAll(
-        listPartitionIds(),
-        DROP_CONCURRENCY,
-        request,
-        (_, response) -> response instanceof PartitionResponse.Done);
+    return sendToAll(listPartitionIds(), DROP_CONCURRENCY, request, (_, _) -> true);
   }
 
   private static Fence createFence(
@@ -232,10 +225,7 @@ final class PartitionBroadcast {
         partitionIds,
         FENCE_CONCURRENCY,
         new PartitionRequest.AdvanceFence(fence, drainWaitMillis, previousNextId),
-        (partitionId, response) -> {
-          if (!(response instanceof PartitionResponse.FenceStatus status)) {
-            return false;
-          }
+        (partitionId, status) -> {
           reportUndetectedLoss(status.fence());
           return status.fence().advanceTo(fence).equals(status.fence())
               && requirement.test(partitionId, status);
@@ -259,13 +249,11 @@ final class PartitionBroadcast {
             partitionId,
             new PartitionRequest.ListTombstones(),
             CASCADE_POLL_MILLIS,
-            response ->
-                response instanceof PartitionResponse.Tombstones roots
-                    ? streamRoots(roots, keyIds)
-                        .filter(root -> cascadeIds.contains(root.cascadeId()))
-                        .findFirst()
-                        .map(root -> describeCascade(Keys.getRelationId(root.rowKey())))
-                    : Optional.of(describeLeader(partitionId)));
+            roots ->
+                streamRoots(roots, keyIds)
+                    .filter(root -> cascadeIds.contains(root.cascadeId()))
+                    .findFirst()
+                    .map(root -> describeCascade(Keys.getRelationId(root.rowKey()))));
   }
 
   private static Stream<Tombstone> streamRoots(
@@ -296,11 +284,11 @@ final class PartitionBroadcast {
         .orElse("a cascade from a table that is being dropped");
   }
 
-  private Promise<Unit> sendToAll(
+  private <R extends PartitionResponse> Promise<Unit> sendToAll(
       List<Integer> partitionIds,
       int concurrency,
-      PartitionRequest request,
-      BiPredicate<Integer, PartitionResponse> requirement) {
+      PartitionRequest<R> request,
+      BiPredicate<Integer, R> requirement) {
     return Tasks.runForEach(
         partitionIds,
         concurrency,
@@ -318,11 +306,11 @@ final class PartitionBroadcast {
   /**
    * Repeats {@code request} until {@code obstacleFinder} finds nothing to wait for in its response.
    */
-  private Promise<Unit> sendUntil(
+  private <R extends PartitionResponse> Promise<Unit> sendUntil(
       int partitionId,
-      PartitionRequest request,
+      PartitionRequest<R> request,
       long delayMillis,
-      Function<PartitionResponse, Optional<String>> obstacleFinder) {
+      Function<R, Optional<String>> obstacleFinder) {
     return Promise.repeatWhile(
         () ->
             router

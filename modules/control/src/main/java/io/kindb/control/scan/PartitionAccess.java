@@ -17,6 +17,7 @@ import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.Page;
+import io.kindb.partition.protocol.PartitionResponse.ReadResult;
 import io.kindb.partition.protocol.PartitionResponse.Rows;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.StoredRow;
@@ -38,7 +39,6 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -202,23 +202,16 @@ final class PartitionAccess {
   private Promise<Rows> getFirstRows(List<byte[]> keys, int maxBytes) {
     var request = new PartitionRequest.GetRows(tag, ReadTime.LATEST, keys, maxBytes);
     int partitionId = Keys.getPartitionId(keys.getFirst());
-    return readWithMemory(
-            maxBytes,
-            () ->
-                sendUntil(
-                    partitionId,
-                    request,
-                    keys.size(),
-                    response ->
-                        response instanceof Rows || response instanceof PartitionResponse.TooLarge))
+    return readWithMemory(maxBytes, () -> sendRead(partitionId, request, keys.size()))
         .then(
-            response -> {
-              if (response instanceof PartitionResponse.TooLarge(int requiredBytes)) {
-                responseBytes = LARGE_PAGE_BYTES;
-                return getFirstRows(keys, Math.max(requiredBytes, LARGE_PAGE_BYTES));
-              }
-              return Promise.of((Rows) response);
-            });
+            result ->
+                switch (result) {
+                  case Rows rows -> Promise.of(rows);
+                  case PartitionResponse.TooLarge(int requiredBytes) -> {
+                    responseBytes = LARGE_PAGE_BYTES;
+                    yield getFirstRows(keys, Math.max(requiredBytes, LARGE_PAGE_BYTES));
+                  }
+                });
   }
 
   private <T> Promise<T> readWithMemory(int maxBytes, Supplier<Promise<T>> read) {
@@ -234,11 +227,13 @@ final class PartitionAccess {
         entryKeys,
         key -> key,
         batch ->
-            send(
+            gateway
+                .router()
+                .sendInBackground(
                     Keys.getPartitionId(batch.getFirst()),
                     new PartitionRequest.RemoveEntries(batch),
-                    batch.size(),
-                    PartitionResponse.Done.class)
+                    WorkClass.CLEANUP,
+                    batch.size())
                 .map(_ -> Unit.VALUE));
   }
 
@@ -330,8 +325,8 @@ final class PartitionAccess {
     };
   }
 
-  private Promise<Page> readPage(int partitionId, PartitionRequest request) {
-    return send(partitionId, request, lastPageSize, Page.class)
+  private Promise<Page> readPage(int partitionId, PartitionRequest.Scan request) {
+    return sendRead(partitionId, request, lastPageSize)
         .map(
             page -> {
               lastPageSize = page.keys().size();
@@ -339,36 +334,27 @@ final class PartitionAccess {
             });
   }
 
-  private <R extends PartitionResponse> Promise<R> send(
-      int partitionId, PartitionRequest request, int keyCount, Class<R> expectedType) {
-    return sendUntil(partitionId, request, keyCount, expectedType::isInstance)
-        .map(expectedType::cast);
-  }
-
-  private Promise<PartitionResponse> sendUntil(
-      int partitionId,
-      PartitionRequest request,
-      int keyCount,
-      Predicate<PartitionResponse> isExpected) {
-    WorkClass workClass =
-        request instanceof PartitionRequest.RemoveEntries ? WorkClass.CLEANUP : WorkClass.BACKFILL;
+  private <T extends ReadResult> Promise<T> sendRead(
+      int partitionId, PartitionRequest.Read<T> request, int keyCount) {
     return retry(
         1,
         () ->
             gateway
                 .router()
-                .sendInBackground(partitionId, request, workClass, keyCount)
-                .map(
-                    response -> {
-                      if (response instanceof PartitionResponse.SenderBehind) {
-                        throw new UnreachableException(
-                            "catalog version %d is closed".formatted(tag.version()));
-                      }
-                      if (response instanceof PartitionResponse.IncompleteRelation) {
-                        RetryException.throwIfFenced(response);
-                      }
-                      return Optional.of(response).filter(isExpected);
-                    }));
+                .sendInBackground(partitionId, request, WorkClass.BACKFILL, keyCount)
+                .map(response -> findResult(request, response)));
+  }
+
+  /** Returns nothing if {@code request} is to be sent again. */
+  private <T extends ReadResult> Optional<T> findResult(
+      PartitionRequest.Read<T> request, PartitionResponse.ReadResponse response) {
+    return switch (response) {
+      case ReadResult result -> Optional.of(request.narrowResult(result));
+      case PartitionResponse.SenderBehind _ ->
+          throw new UnreachableException("catalog version %d is closed".formatted(tag.version()));
+      case PartitionResponse.IncompleteRelation refusal -> throw RetryException.forRefusal(refusal);
+      default -> Optional.empty();
+    };
   }
 
   Promise<Unit> delayRetry() {

@@ -249,8 +249,7 @@ public final class TransactionLocks implements LockRegistry.Member {
                 .router()
                 .sendOrRefuse(partitionId, new PartitionRequest.DescribeLocks(owner))
                 .map(
-                    response -> {
-                      var status = (PartitionResponse.LockStatus) response;
+                    status -> {
                       held.checkToken(partitionId, status.token());
                       if (awaitsCascade && status.blocksCascade()) {
                         throw new RetryException(RetryException.Reason.DEADLOCK);

@@ -8,6 +8,7 @@ import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RoundMonitor;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.HybridClock;
@@ -220,7 +221,7 @@ final class BarrierTimestamp {
   }
 
   /** {@code timestampReader} gets each partition's response if one refuses the merged request. */
-  private Promise<Long> runRound(ReadTime time, ToLongFunction<PartitionResponse> timestampReader) {
+  private Promise<Long> runRound(ReadTime time, ToLongFunction<ReadResponse> timestampReader) {
     Promise<Long> round =
         sendMergedRound(sender, time)
             .then(
@@ -232,8 +233,8 @@ final class BarrierTimestamp {
   }
 
   private Promise<Long> askEachPartition(
-      ReadTime time, ToLongFunction<PartitionResponse> timestampReader) {
-    PartitionRequest.Read request = createRequest(time);
+      ReadTime time, ToLongFunction<ReadResponse> timestampReader) {
+    PartitionRequest.Read<?> request = createRequest(time);
     return Parallel.map(
             IntStream.rangeClosed(1, sender.getPartitionCount()).boxed().toList(),
             id -> sender.send(id, request).map(timestampReader::applyAsLong))
@@ -244,7 +245,7 @@ final class BarrierTimestamp {
    * Yields the highest timestamp of {@code partitionIds} at {@code time}, or 0 if there are none.
    */
   private Promise<Long> askPartitions(List<Integer> partitionIds, ReadTime time) {
-    PartitionRequest.Read request = createRequest(time);
+    PartitionRequest.Read<?> request = createRequest(time);
     return Parallel.map(
             partitionIds,
             partitionIds.size(),
@@ -252,13 +253,14 @@ final class BarrierTimestamp {
         .map(timestamps -> timestamps.stream().reduce(0L, Math::max));
   }
 
-  private PartitionRequest.Read createRequest(ReadTime time) {
+  private PartitionRequest.Read<?> createRequest(ReadTime time) {
     return new PartitionRequest.GetRows(sender.getTag(), time, List.of());
   }
 
-  private long getTimestamp(PartitionResponse response) {
-    return response instanceof PartitionResponse.SnapshotUnavailable
-        ? EXPIRED
-        : ((PartitionResponse.Rows) sender.checkFence(response)).timestamp();
+  private long getTimestamp(ReadResponse response) {
+    return !(response instanceof PartitionResponse.SnapshotUnavailable)
+            && sender.checkFence(response) instanceof PartitionResponse.Rows rows
+        ? rows.timestamp()
+        : EXPIRED;
   }
 }

@@ -70,7 +70,8 @@ public record KeyRange(
     return descending ? Keys.LOGICAL_ORDER.reversed() : Keys.LOGICAL_ORDER;
   }
 
-  PartitionRequest.Read createRequest(FenceTag tag, ReadTime time, int limit, int maxBytes) {
+  PartitionRequest.Read<? extends PartitionResponse.PageResult> createRequest(
+      FenceTag tag, ReadTime time, int limit, int maxBytes) {
     PartitionRequest.Scan scan = createScan(tag, time, limit, maxBytes);
     return projection != null && scan instanceof PartitionRequest.ScanRows rows
         ? new PartitionRequest.ProjectRows(rows, projection)

@@ -14,6 +14,7 @@ import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.PageResult;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.Promise;
@@ -166,7 +167,7 @@ public final class KeyReader {
     }
   }
 
-  private void recordPage(KeyRange range, int limit, int maxBytes, PartitionResponse response) {
+  private void recordPage(KeyRange range, int limit, int maxBytes, PageResult response) {
     ReadSet readSet = findReadSet();
     if (readSet != null
         && !sender.isRestarted()
@@ -336,7 +337,7 @@ public final class KeyReader {
             batch.partitionId(),
             alone,
             time -> new PartitionRequest.GetRows(fence.getTag(), time, batch.keys(), maxBytes))
-        .map(response -> storeRows(batch, response, rows));
+        .map(result -> storeResult(batch, result, rows));
   }
 
   /**
@@ -344,16 +345,26 @@ public final class KeyReader {
    * projection. The page is small enough to need no reservation.
    */
   public Promise<PartitionResponse.Page> readPage(KeyRange range, int limit) {
-    return readPage(range, limit, UNRESERVED_BYTES).map(PartitionResponse.Page.class::cast);
+    return sendScan(
+        range,
+        limit,
+        UNRESERVED_BYTES,
+        time -> range.createScan(fence.getTag(), time, limit, UNRESERVED_BYTES));
   }
 
   /** Yields a {@code Page} or, if {@code range} has a projection, possibly {@code TooLarge}. */
-  Promise<PartitionResponse> readPage(KeyRange range, int limit, int maxBytes) {
+  Promise<PageResult> readPage(KeyRange range, int limit, int maxBytes) {
+    return sendScan(
+        range, limit, maxBytes, time -> range.createRequest(fence.getTag(), time, limit, maxBytes));
+  }
+
+  private <T extends PageResult> Promise<T> sendScan(
+      KeyRange range,
+      int limit,
+      int maxBytes,
+      Function<ReadTime, PartitionRequest.Read<? extends T>> requestFactory) {
     recordRequest(range.getPartitionId());
-    return sendRead(
-            range.getPartitionId(),
-            true,
-            time -> range.createRequest(fence.getTag(), time, limit, maxBytes))
+    return sendRead(range.getPartitionId(), true, requestFactory)
         .map(
             response -> {
               recordPage(range, limit, maxBytes, response);
@@ -410,10 +421,9 @@ public final class KeyReader {
   public Promise<PartitionResponse.Page> readTombstones(
       int partitionId, byte[] startKey, int limit) {
     return sendRead(
-            partitionId,
-            true,
-            time -> new PartitionRequest.ScanTombstones(fence.getTag(), time, startKey, limit))
-        .map(PartitionResponse.Page.class::cast);
+        partitionId,
+        true,
+        time -> new PartitionRequest.ScanTombstones(fence.getTag(), time, startKey, limit));
   }
 
   /** Makes later scans of all partitions read only {@code partitionIds}. */
@@ -427,8 +437,10 @@ public final class KeyReader {
         : IntStream.rangeClosed(1, partitionCount).boxed().toList();
   }
 
-  private Promise<PartitionResponse> sendRead(
-      int partitionId, boolean alone, Function<ReadTime, PartitionRequest.Read> requestFactory) {
+  private <T extends PartitionResponse.ReadResult> Promise<T> sendRead(
+      int partitionId,
+      boolean alone,
+      Function<ReadTime, PartitionRequest.Read<? extends T>> requestFactory) {
     return snapshot != null
         ? snapshotReader.read(partitionId, alone, requestFactory)
         : fence
@@ -440,18 +452,23 @@ public final class KeyReader {
                 });
   }
 
-  private Unit storeRows(KeyBatch batch, PartitionResponse answer, @Nullable StoredRow[] rows) {
-    if (answer instanceof PartitionResponse.TooLarge(int requiredBytes)) {
-      getWindow().recordLargeRow(requiredBytes);
-      return Unit.VALUE;
+  private Unit storeResult(
+      KeyBatch batch, PartitionResponse.RowsResult result, @Nullable StoredRow[] rows) {
+    switch (result) {
+      case PartitionResponse.Rows response -> storeRows(batch, response, rows);
+      case PartitionResponse.TooLarge(int requiredBytes) ->
+          getWindow().recordLargeRow(requiredBytes);
     }
-    var response = (PartitionResponse.Rows) answer;
+    return Unit.VALUE;
+  }
+
+  private static void storeRows(
+      KeyBatch batch, PartitionResponse.Rows response, @Nullable StoredRow[] rows) {
     for (int index = 0; index < response.values().size(); index++) {
       rows[batch.positions().get(index)] = new StoredRow(response.values().get(index), false);
     }
     for (int index : response.tombstoneIndexes()) {
       rows[batch.positions().get(index)] = new StoredRow(null, true);
     }
-    return Unit.VALUE;
   }
 }

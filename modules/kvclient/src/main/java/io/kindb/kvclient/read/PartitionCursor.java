@@ -61,14 +61,17 @@ final class PartitionCursor implements KeyCursor {
     return reader
         .readPage(range, Math.clamp(expectedCount, 1, MAX_PAGE_SIZE), maxBytes)
         .map(
-            response -> {
-              if (response instanceof PartitionResponse.Page page) {
-                requiredBytes = 0;
-                remainder = range.getRemainder(page);
-                return KeyValue.listPage(page);
-              }
-              requiredBytes = ((PartitionResponse.TooLarge) response).requiredBytes();
-              return List.of();
-            });
+            result ->
+                switch (result) {
+                  case PartitionResponse.Page page -> {
+                    requiredBytes = 0;
+                    remainder = range.getRemainder(page);
+                    yield KeyValue.listPage(page);
+                  }
+                  case PartitionResponse.TooLarge tooLarge -> {
+                    requiredBytes = tooLarge.requiredBytes();
+                    yield List.of();
+                  }
+                });
   }
 }

@@ -9,6 +9,7 @@ import io.kindb.kvclient.RetryException.Reason;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
@@ -110,8 +111,8 @@ final class ReadSender {
    * Sends {@code request} to the replica on {@code nodeId}, which need not be the leader. Repeats
    * it for {@code retryMillis} while that node is an unreachable member.
    */
-  Promise<PartitionResponse> sendToNode(
-      int nodeId, int partitionId, PartitionRequest request, long retryMillis) {
+  Promise<ReadResponse> sendToNode(
+      int nodeId, int partitionId, PartitionRequest.Read<?> request, long retryMillis) {
     cancellationCheck.run();
     EventLoop loop = gateway.loop();
     long deadlineMillis = loop.getMonotonicMillis() + retryMillis;
@@ -144,7 +145,7 @@ final class ReadSender {
     return new RetryException(Reason.READ_RESTART);
   }
 
-  Promise<PartitionResponse> send(int partitionId, PartitionRequest.Read request) {
+  Promise<ReadResponse> send(int partitionId, PartitionRequest.Read<?> request) {
     cancellationCheck.run();
     if (restarted) {
       return Promise.failed(new RetryException(Reason.READ_RESTART));
@@ -156,8 +157,10 @@ final class ReadSender {
     return gateway.router().interruptOnCancel(wait, cancellationCheck);
   }
 
-  PartitionResponse checkFence(PartitionResponse response) {
-    RetryException.throwIfFenced(response);
+  ReadResponse checkFence(ReadResponse response) {
+    if (response instanceof PartitionResponse.FenceRefusal refusal) {
+      throw RetryException.forRefusal(refusal);
+    }
     versionConfirmed = true;
     return response;
   }

@@ -49,7 +49,7 @@ record ReadValidator(ReadSender sender, ReadWindow window, ReadTime time) {
               read.limit())
           .map(page -> page.isPresent() && hasSameEntries(read, page.get()));
     }
-    PartitionRequest.Read request =
+    PartitionRequest.Read<?> request =
         read.range().createRequest(sender.getTag(), time, read.limit(), read.maxBytes());
     return window
         .runRound(read.maxBytes(), () -> sender.send(read.getPartitionId(), request))

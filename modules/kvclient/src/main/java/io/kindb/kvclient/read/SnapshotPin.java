@@ -151,7 +151,7 @@ final class SnapshotPin {
     return FenceTag.forTransaction(gateway.cluster().getSchemas().getLatestVersion());
   }
 
-  private void sendToHolders(PartitionRequest request) {
+  private void sendToHolders(PartitionRequest<?> request) {
     for (int partitionId = 1; partitionId < nodeIds.length; partitionId++) {
       if (nodeIds[partitionId] != Network.NO_NODE) {
         sendToHolder(partitionId, request);
@@ -159,7 +159,7 @@ final class SnapshotPin {
     }
   }
 
-  private void sendToHolder(int partitionId, PartitionRequest request) {
+  private void sendToHolder(int partitionId, PartitionRequest<?> request) {
     gateway
         .router()
         .sendToNode(

@@ -9,6 +9,8 @@ import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
+import io.kindb.partition.protocol.PartitionResponse.ReadResult;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.read.PinRegistry;
 import io.kindb.runtime.Network;
@@ -80,12 +82,12 @@ final class SnapshotReader {
   }
 
   /** {@code alone} lets the partition choose the timestamp, since no other request is waiting. */
-  Promise<PartitionResponse> read(
-      int partitionId, boolean alone, Function<ReadTime, PartitionRequest.Read> requestFactory) {
+  <T extends ReadResult> Promise<T> read(
+      int partitionId,
+      boolean alone,
+      Function<ReadTime, PartitionRequest.Read<? extends T>> requestFactory) {
     if (snapshot == null) {
-      return sender
-          .send(partitionId, requestFactory.apply(ReadTime.LATEST))
-          .map(sender::checkFence);
+      return readLatest(partitionId, requestFactory.apply(ReadTime.LATEST));
     }
     if (!snapshot.hasTimestamp() && !sender.isRestarted()) {
       Promise<?> pending = snapshot.getPendingTimestamp();
@@ -97,7 +99,7 @@ final class SnapshotReader {
         return runBarrier(snapshot).then(_ -> read(partitionId, alone, requestFactory));
       }
       if (alone) {
-        var first = readAt(snapshot, partitionId, requestFactory.apply(ReadTime.LATEST));
+        Promise<T> first = readAt(snapshot, partitionId, requestFactory.apply(ReadTime.LATEST));
         snapshot.setPendingTimestamp(first);
         return first;
       }
@@ -107,7 +109,7 @@ final class SnapshotReader {
     if (pin != null && pin.getNodeId(partitionId) != Network.NO_NODE && !sender.isRestarted()) {
       return readPinned(pin, partitionId, requestFactory);
     }
-    Promise<PartitionResponse> response =
+    Promise<T> response =
         readAt(snapshot, partitionId, requestFactory.apply(snapshot.getReadTime(partitionId)));
     return pin == null
         ? response
@@ -136,10 +138,10 @@ final class SnapshotReader {
   }
 
   /** Continues a scan at its pin, so that frequent schema changes cannot restart it for ever. */
-  private Promise<PartitionResponse> outliveCatalogVersion(
+  private <T extends ReadResult> Promise<T> outliveCatalogVersion(
       SnapshotPin pin,
       int partitionId,
-      Function<ReadTime, PartitionRequest.Read> requestFactory,
+      Function<ReadTime, PartitionRequest.Read<? extends T>> requestFactory,
       RuntimeException failure) {
     if (!isVersionConfirmed()
         || !(failure instanceof RetryException retry)
@@ -155,52 +157,73 @@ final class SnapshotReader {
   }
 
   /** If the pin is lost, the leader may still have the timestamp. */
-  private Promise<PartitionResponse> readPinned(
-      SnapshotPin pin, int partitionId, Function<ReadTime, PartitionRequest.Read> requestFactory) {
+  private <T extends ReadResult> Promise<T> readPinned(
+      SnapshotPin pin,
+      int partitionId,
+      Function<ReadTime, PartitionRequest.Read<? extends T>> requestFactory) {
     long retryMillis = requireNonNull(snapshot).retainsCatalog() ? PIN_HOLDER_RETRY_MILLIS : 0;
+    PartitionRequest.Read<? extends T> request = requestFactory.apply(pin.getReadTime());
     return sender
-        .sendToNode(
-            pin.getNodeId(partitionId),
-            partitionId,
-            requestFactory.apply(pin.getReadTime()),
-            retryMillis)
+        .sendToNode(pin.getNodeId(partitionId), partitionId, request, retryMillis)
         .recover(
             _ -> {
               sender.throwIfCancelled();
               return Promise.of(new PartitionResponse.SnapshotUnavailable());
             })
         .then(
-            response -> {
-              if (response instanceof PartitionResponse.SnapshotUnavailable
-                  || response instanceof PartitionResponse.NotLeader) {
-                pin.recordLoss(partitionId);
-                return read(partitionId, false, requestFactory);
-              }
-              RetryException.throwIfFenced(response);
-              return Promise.of(response);
-            });
+            response ->
+                switch (response) {
+                  case ReadResult result -> Promise.of(request.narrowResult(result));
+                  case PartitionResponse.FenceRefusal refusal ->
+                      throw RetryException.forRefusal(refusal);
+                  default -> {
+                    pin.recordLoss(partitionId);
+                    yield read(partitionId, false, requestFactory);
+                  }
+                });
   }
 
-  private Promise<PartitionResponse> readAt(
-      Snapshot target, int partitionId, PartitionRequest.Read request) {
+  private <T extends ReadResult> Promise<T> readLatest(
+      int partitionId, PartitionRequest.Read<? extends T> request) {
+    return sender
+        .send(partitionId, request)
+        .map(response -> requireResult(request, sender.checkFence(response)));
+  }
+
+  private <T extends ReadResult> Promise<T> readAt(
+      Snapshot target, int partitionId, PartitionRequest.Read<? extends T> request) {
     return sender
         .send(partitionId, request)
         .map(
             response -> {
-              switch (sender.checkFence(response)) {
-                case PartitionResponse.Rows rows ->
-                    target.recordResponse(partitionId, rows.timestamp(), rows.observedClock());
-                case PartitionResponse.Page page ->
-                    target.recordResponse(partitionId, page.timestamp(), page.observedClock());
-                case PartitionResponse.Uncertain(long restartTimestamp, long observedClock) -> {
-                  target.recordResponse(partitionId, restartTimestamp, observedClock);
-                  throw sender.restart(() -> target.restartAbove(restartTimestamp));
-                }
-                case PartitionResponse.SnapshotUnavailable _ ->
-                    throw sender.restart(target::restartWithGlobalTimestamp);
-                default -> {}
-              }
-              return response;
+              recordResponse(target, partitionId, sender.checkFence(response));
+              return requireResult(request, response);
             });
+  }
+
+  /** Throws if {@code response} restarts the attempt. */
+  private void recordResponse(Snapshot target, int partitionId, ReadResponse response) {
+    switch (response) {
+      case PartitionResponse.Rows rows ->
+          target.recordResponse(partitionId, rows.timestamp(), rows.observedClock());
+      case PartitionResponse.Page page ->
+          target.recordResponse(partitionId, page.timestamp(), page.observedClock());
+      case PartitionResponse.Uncertain(long restartTimestamp, long observedClock) -> {
+        target.recordResponse(partitionId, restartTimestamp, observedClock);
+        throw sender.restart(() -> target.restartAbove(restartTimestamp));
+      }
+      case PartitionResponse.SnapshotUnavailable _ ->
+          throw sender.restart(target::restartWithGlobalTimestamp);
+      default -> {}
+    }
+  }
+
+  private static <T extends ReadResult> T requireResult(
+      PartitionRequest.Read<T> request, ReadResponse response) {
+    if (response instanceof ReadResult result) {
+      return request.narrowResult(result);
+    }
+    throw new IllegalStateException(
+        "a read at time=%s got response=%s".formatted(request.time(), response));
   }
 }

@@ -6,6 +6,7 @@ import io.kindb.partition.leader.commit.TransactionResolver;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.Vote;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -40,10 +41,9 @@ public final class ParticipantRecovery implements TransactionResolver {
       return copyOutcomeFromPrimary(id, participantIds);
     }
     var outcome = new Promise<Long>();
-    List<Promise<PartitionResponse>> votes =
-        sendToAll(participantIds, new PartitionRequest.RecoverVote(id));
+    List<Promise<Vote>> votes = sendToAll(participantIds, new PartitionRequest.RecoverVote(id));
     // One answer can settle the outcome while other participants are unreachable.
-    for (Promise<PartitionResponse> vote : votes) {
+    for (Promise<Vote> vote : votes) {
       vote.onComplete(
           (response, _) -> {
             if (response instanceof PartitionResponse.Committed committed) {
@@ -107,7 +107,8 @@ public final class ParticipantRecovery implements TransactionResolver {
                         new UnreachableException("the primary still holds the outcome")));
   }
 
-  private List<Promise<PartitionResponse>> sendToAll(int[] partitionIds, PartitionRequest request) {
+  private <R extends PartitionResponse> List<Promise<R>> sendToAll(
+      int[] partitionIds, PartitionRequest<R> request) {
     boolean wide = partitionIds.length > PartitionRouter.MAX_FOREGROUND_REQUEST_COUNT;
     return Arrays.stream(partitionIds)
         .mapToObj(
@@ -118,9 +119,9 @@ public final class ParticipantRecovery implements TransactionResolver {
         .toList();
   }
 
-  private static long computeCommitTimestamp(List<PartitionResponse> votes) {
+  private static long computeCommitTimestamp(List<Vote> votes) {
     long timestamp = 0;
-    for (PartitionResponse vote : votes) {
+    for (Vote vote : votes) {
       if (vote instanceof PartitionResponse.Prepared(long voteTimestamp)) {
         timestamp = Math.max(timestamp, voteTimestamp);
       }

@@ -269,7 +269,6 @@ public final class SequenceGenerator {
         .router()
         .sendOrRefuse(
             partitionId, new PartitionRequest.LockSequence(sequence, requestId, timeoutMillis))
-        .map(PartitionResponse.SequenceLocked.class::cast)
         .then(
             lock ->
                 Promise.start(lockConfirmation)
@@ -290,7 +289,7 @@ public final class SequenceGenerator {
   }
 
   /** The request names its generation, so a duplicate of it cannot set the sequence back. */
-  private Promise<PartitionResponse> sendCounter(
+  private Promise<PartitionResponse.SetValueResponse> sendCounter(
       SetValue call, long previousGeneration, long lockToken) {
     Sequence sequence = call.sequence;
     call.sendCheck.run();
@@ -303,7 +302,9 @@ public final class SequenceGenerator {
                 sequence, call.catalogVersion, counter, lockToken))
         .handle(
             response -> {
-              throwIfRefused(sequence, response);
+              if (response instanceof PartitionResponse.FenceRefusal refusal) {
+                throw createRetry(sequence, refusal);
+              }
               if (response instanceof PartitionResponse.Done) {
                 beginGeneration(sequence, counter);
               }
@@ -326,17 +327,19 @@ public final class SequenceGenerator {
             getPartitionId(gateway, sequence),
             new PartitionRequest.AllocateSequenceValues(sequence, catalogVersion, count, fenced))
         .map(
-            response -> {
-              throwIfRefused(sequence, response);
-              return (SequenceValues) response;
-            });
+            response ->
+                switch (response) {
+                  case SequenceValues values -> values;
+                  case PartitionResponse.FenceRefusal refusal ->
+                      throw createRetry(sequence, refusal);
+                });
   }
 
-  private static void throwIfRefused(Sequence sequence, PartitionResponse response) {
-    if (response instanceof PartitionResponse.SenderBehind && sequence.pendingBounds() != null) {
-      throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
-    }
-    RetryException.throwIfFenced(response);
+  private static RetryException createRetry(
+      Sequence sequence, PartitionResponse.FenceRefusal refusal) {
+    return refusal instanceof PartitionResponse.SenderBehind && sequence.pendingBounds() != null
+        ? new RetryException(RetryException.Reason.SCHEMA_CHANGING)
+        : RetryException.forRefusal(refusal);
   }
 
   private static int getPartitionId(Gateway gateway, Sequence sequence) {

@@ -64,7 +64,7 @@ public final class CatalogFence {
   }
 
   /** As the overload for keys. A cascade also reads no entries that await their repair. */
-  public @Nullable PartitionResponse findReadRefusal(PartitionRequest.Read read) {
+  public @Nullable PartitionResponse findReadRefusal(PartitionRequest.Read<?> read) {
     return read instanceof PartitionRequest.ScanEntries scan
             && scan.tag().cascadeStep()
             && leadership.isAwaitingRepair(scan.startKey())

@@ -16,21 +16,21 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A request to a partition. Besides the responses named here, any request may get {@code
- * NotLeader}, and a tagged request other than {@code Prepare} may get {@code PartitionBehind} or
- * {@code SenderBehind}. A read may also get {@code Uncertain}, {@code SnapshotUnavailable} or
- * {@code Overloaded}, and {@code AcquireLocks} the last.
+ * A request to a partition. Any request for a leader may also get {@code NotLeader}, which the
+ * router handles.
+ *
+ * @param <R> the responses that its sender has to handle
  */
-public sealed interface PartitionRequest {
+public sealed interface PartitionRequest<R extends PartitionResponse> {
   /** The service that carries requests. Its shard is the partition id. */
   Service<Envelope, PartitionResponse> SERVICE =
       new Service<>(
           20, RecordCodec.create(Envelope.class), RecordCodec.create(PartitionResponse.class));
 
   /** A request with its destination. */
-  record Envelope(int partitionId, PartitionRequest request, WorkClass workClass)
+  record Envelope(int partitionId, PartitionRequest<?> request, WorkClass workClass)
       implements Deferrable, Relayable {
-    public Envelope(int partitionId, PartitionRequest request) {
+    public Envelope(int partitionId, PartitionRequest<?> request) {
       this(partitionId, request, WorkClass.FOREGROUND);
     }
 
@@ -57,8 +57,11 @@ public sealed interface PartitionRequest {
   /**
    * A read of rows or entries. Its {@code maxBytes} bounds the values of the response, so that the
    * sender can reserve their memory first.
+   *
+   * @param <T> its result, unless it is refused
    */
-  sealed interface Read extends PartitionRequest {
+  sealed interface Read<T extends PartitionResponse.ReadResult>
+      extends PartitionRequest<PartitionResponse.ReadResponse> {
     /**
      * The {@code maxBytes} for a sender that accepts every row. A page still ends at about 1 MB.
      */
@@ -70,6 +73,12 @@ public sealed interface PartitionRequest {
 
     /** Returns the most keys that the request reads. */
     int limit();
+
+    /** Returns {@code result}, which a partition has sent for this read, with its declared type. */
+    @SuppressWarnings("unchecked")
+    default T narrowResult(PartitionResponse.ReadResult result) {
+      return (T) result;
+    }
 
     /** Returns a key of each relation whose rows or entries the request reads. */
     default Stream<byte[]> streamKeys() {
@@ -84,7 +93,7 @@ public sealed interface PartitionRequest {
   }
 
   /** A read of a range of keys, which yields {@code Page}. */
-  sealed interface Scan extends Read {
+  sealed interface Scan extends Read<PartitionResponse.Page> {
     boolean descending();
 
     /** Returns the same scan in another partition. */
@@ -96,7 +105,8 @@ public sealed interface PartitionRequest {
    * the first keys whose rows fit, or {@code TooLarge}.
    */
   @Tag(1)
-  record GetRows(FenceTag tag, ReadTime time, List<byte[]> keys, int maxBytes) implements Read {
+  record GetRows(FenceTag tag, ReadTime time, List<byte[]> keys, int maxBytes)
+      implements Read<PartitionResponse.RowsResult> {
     public GetRows(FenceTag tag, ReadTime time, List<byte[]> keys) {
       this(tag, time, keys, ANY_SIZE);
     }
@@ -150,7 +160,8 @@ public sealed interface PartitionRequest {
    * bounds that result; if one row exceeds it, the response is {@code TooLarge}.
    */
   @Tag(30)
-  record ProjectRows(ScanRows scan, RowProjection projection) implements Read {
+  record ProjectRows(ScanRows scan, RowProjection projection)
+      implements Read<PartitionResponse.PageResult> {
     @Override
     public FenceTag tag() {
       return scan.tag();
@@ -212,14 +223,13 @@ public sealed interface PartitionRequest {
   /**
    * Keeps the state at {@code timestamp}, which must follow every commit that the reader needs,
    * until {@code Unpin} or until no request has used {@code pinId} on the partition's event loop
-   * for a minute. {@code pinId} is random and may be used for many partitions. Yields {@code
-   * Pinned}.
+   * for a minute. {@code pinId} is random and may be used for many partitions.
    *
    * @param includesTombstones whether the pin serves {@code ScanTombstones}
    */
   @Tag(4)
   record Pin(long pinId, long timestamp, @Since(4) boolean includesTombstones)
-      implements PartitionRequest {
+      implements PartitionRequest<PartitionResponse.PinResponse> {
     public Pin(long pinId, long timestamp) {
       this(pinId, timestamp, /* includesTombstones= */ false);
     }
@@ -231,11 +241,12 @@ public sealed interface PartitionRequest {
    */
   @Tag(31)
   @Since(4)
-  record ScanTombstones(FenceTag tag, ReadTime time, byte[] startKey, int limit) implements Read {}
+  record ScanTombstones(FenceTag tag, ReadTime time, byte[] startKey, int limit)
+      implements Read<PartitionResponse.Page> {}
 
-  /** Sent to the node that holds the pin. Yields {@code Done}. */
+  /** Sent to the node that holds the pin. */
   @Tag(5)
-  record Unpin(long pinId) implements PartitionRequest {}
+  record Unpin(long pinId) implements PartitionRequest<PartitionResponse.Done> {}
 
   /**
    * Asks for a vote. With one participant, a yes vote is the commit. Yields {@code Prepared},
@@ -265,7 +276,7 @@ public sealed interface PartitionRequest {
       boolean awaitsCascade,
       @Since(4) boolean hasCascadePermit,
       @Since(4) int deletingPartitionCount)
-      implements PartitionRequest {
+      implements PartitionRequest<PartitionResponse.Vote> {
     /** A later response would count as lost on a relayed call. */
     public static final long MAX_CASCADE_WAIT_MILLIS = 80;
   }
@@ -285,7 +296,7 @@ public sealed interface PartitionRequest {
    */
   @Tag(7)
   record Resolve(TransactionId id, long commitTimestamp, boolean isDeferrable)
-      implements PartitionRequest {
+      implements PartitionRequest<PartitionResponse.Done> {
     public static final long ABORT = 0;
 
     public Resolve(TransactionId id, long commitTimestamp) {
@@ -295,11 +306,11 @@ public sealed interface PartitionRequest {
 
   /** Yields this partition's vote as {@code Prepare} does. If it has not voted, it votes no. */
   @Tag(8)
-  record RecoverVote(TransactionId id) implements PartitionRequest {}
+  record RecoverVote(TransactionId id) implements PartitionRequest<PartitionResponse.Vote> {}
 
   /**
    * Takes row locks, and reads their rows. The locks are in the leader's memory until their
-   * transaction ends. The request can be repeated. Yields {@code Locks}.
+   * transaction ends. The request can be repeated.
    *
    * @param waitMillis 0, or for a single lock how long the response may wait for it. A lock that is
    *     still {@code BUSY} then keeps its position in the queue.
@@ -317,21 +328,19 @@ public sealed interface PartitionRequest {
       boolean probes,
       long followedTerm,
       @Since(4) boolean stagesSchema)
-      implements PartitionRequest {}
+      implements PartitionRequest<PartitionResponse.LockResponse> {}
 
-  /**
-   * Releases the held and queued locks whose numbers are in {@code [startNumber, endNumber)}.
-   * Yields {@code Done}.
-   */
+  /** Releases the held and queued locks whose numbers are in {@code [startNumber, endNumber)}. */
   @Tag(10)
   record ReleaseLocks(TransactionId owner, long startNumber, long endNumber)
-      implements PartitionRequest {
+      implements PartitionRequest<PartitionResponse.Done> {
     public static final long END_OF_TRANSACTION = Long.MAX_VALUE;
   }
 
-  /** Yields {@code LockStatus}. */
+  /** Asks for the token and the blockers of {@code owner}. */
   @Tag(60)
-  record DescribeLocks(TransactionId owner) implements PartitionRequest {}
+  record DescribeLocks(TransactionId owner)
+      implements PartitionRequest<PartitionResponse.LockStatus> {}
 
   /**
    * Waits until the rows {@code keys} have no prepared write and no tombstone (or, with {@code
@@ -339,10 +348,10 @@ public sealed interface PartitionRequest {
    */
   @Tag(11)
   record AwaitRows(List<byte[]> keys, boolean childrenOnly, long timeoutMillis)
-      implements PartitionRequest {}
+      implements PartitionRequest<PartitionResponse.WaitResponse> {}
 
   /**
-   * Deletes or nulls each row that still holds its entry (I8). Yields {@code StepResults}.
+   * Deletes or nulls each row that still holds its entry (I8).
    *
    * @param width the estimated number of steps at {@code depth}, in the whole cluster
    * @param tombstoneWidth the estimated number of those steps that can create a tombstone
@@ -359,7 +368,7 @@ public sealed interface PartitionRequest {
       int tombstoneWidth,
       boolean longPoll,
       @Since(4) long lockWaitMillis)
-      implements PartitionRequest {
+      implements PartitionRequest<PartitionResponse.StepResponse> {
     private static final long WAIT_MILLIS_PER_DEPTH = 4;
     private static final long MAX_EXTRA_WAIT_MILLIS = 20_000;
 
@@ -383,37 +392,35 @@ public sealed interface PartitionRequest {
       boolean atAllParticipants,
       long timeoutMillis,
       @Since(4) boolean atAllPartitions)
-      implements PartitionRequest {}
+      implements PartitionRequest<PartitionResponse.OverlapResponse> {}
 
-  /** Removes entries that their rows are known not to hold any more. Yields {@code Done}. */
+  /** Removes entries that their rows are known not to hold any more. */
   @Tag(13)
-  record RemoveEntries(List<byte[]> entryKeys) implements PartitionRequest {}
+  record RemoveEntries(List<byte[]> entryKeys)
+      implements PartitionRequest<PartitionResponse.Done> {}
 
   /**
    * Advances the fence, then waits up to {@code drainTimeoutMillis} for the prepared transactions
-   * below {@code minTransactionVersion}, and the earlier cascades that it affects. Yields {@code
-   * FenceStatus}.
+   * below {@code minTransactionVersion}, and the earlier cascades that it affects.
    *
    * @param previousNextId the {@code nextId} of the catalog before the installed version, which
    *     bounds the relations that the partition can have missed; or 0 to check for none
    */
   @Tag(14)
   record AdvanceFence(Fence fence, long drainTimeoutMillis, @Since(4) int previousNextId)
-      implements PartitionRequest {
+      implements PartitionRequest<PartitionResponse.FenceStatus> {
     public AdvanceFence(Fence fence, long drainTimeoutMillis) {
       this(fence, drainTimeoutMillis, 0);
     }
   }
 
-  /**
-   * Deletes the data of tables, indexes or sequences that no live version has. Yields {@code Done}.
-   */
+  /** Deletes the data of tables, indexes or sequences that no live version has. */
   @Tag(15)
-  record DropRelations(int[] relationIds) implements PartitionRequest {}
+  record DropRelations(int[] relationIds) implements PartitionRequest<PartitionResponse.Done> {}
 
-  /** Lists the running roots, and the progress below them. Yields {@code Tombstones}. */
+  /** Lists the running roots, and the progress below them. */
   @Tag(16)
-  record ListTombstones() implements PartitionRequest {}
+  record ListTombstones() implements PartitionRequest<PartitionResponse.Tombstones> {}
 
   /**
    * Changes the lease of the transaction {@code age} on one of the cluster's {@code permitCount}
@@ -427,7 +434,7 @@ public sealed interface PartitionRequest {
   @Since(4)
   record UpdateCascadePermit(
       TransactionId age, int holderId, Action action, int permitCount, @Since(5) int stepCount)
-      implements PartitionRequest {
+      implements PartitionRequest<PartitionResponse.WaitResponse> {
     /** The partition whose leader grants the permits. */
     public static final int PARTITION_ID = 1;
 
@@ -453,27 +460,28 @@ public sealed interface PartitionRequest {
    */
   @Tag(67)
   @Since(4)
-  record ConfirmPermitRelease(TransactionId age) implements PartitionRequest {}
+  record ConfirmPermitRelease(TransactionId age)
+      implements PartitionRequest<PartitionResponse.WaitResponse> {}
 
   /**
    * Counts about {@code limit} steps below the first {@code targets}. It waits for no lock, and
-   * checks neither the fence nor the leadership. Yields {@code ChildCount}.
+   * checks neither the fence nor the leadership.
    *
    * @param listsLeafPartitions whether the partitions of childless rows become targets too
    */
   @Tag(68)
   @Since(5)
   record CountChildren(List<CountTarget> targets, int limit, boolean listsLeafPartitions)
-      implements PartitionRequest {}
+      implements PartitionRequest<PartitionResponse.ChildCount> {}
 
   /**
    * Counts up to {@code limit} entries in {@code [startKey, endKey)}. Only a node that lacks
-   * cluster version 5 sends it. Yields {@code EntrySample}.
+   * cluster version 5 sends it.
    */
   @Tag(66)
   @Since(4)
   record SampleEntries(byte[] startKey, byte[] endKey, int limit, int sampleSize)
-      implements PartitionRequest {
+      implements PartitionRequest<PartitionResponse.EntrySample> {
     /** Returns the sample of {@code keys}, which is smaller if they are long. */
     public List<byte[]> selectKeys(List<byte[]> keys) {
       long fittingCount =
@@ -490,17 +498,18 @@ public sealed interface PartitionRequest {
 
   /**
    * Makes every replica hash its state at one log index. {@code checksumId} is a hybrid timestamp
-   * that follows the start of every replica's node. Yields {@code Done}.
+   * that follows the start of every replica's node.
    */
   @Tag(17)
-  record ComputeChecksum(long checksumId) implements PartitionRequest {}
+  record ComputeChecksum(long checksumId) implements PartitionRequest<PartitionResponse.Done> {}
 
   /**
    * Sent to each replica. Yields {@code Checksum}, or {@code SnapshotUnavailable} if the replica
    * has not applied that {@code ComputeChecksum}.
    */
   @Tag(18)
-  record GetChecksum(long checksumId) implements PartitionRequest {}
+  record GetChecksum(long checksumId)
+      implements PartitionRequest<PartitionResponse.ChecksumResponse> {}
 
   /**
    * Allocates up to {@code count} values, or only reads with 0. Yields {@code SequenceValues}, or
@@ -511,7 +520,7 @@ public sealed interface PartitionRequest {
   @Tag(40)
   record AllocateSequenceValues(
       Sequence sequence, long catalogVersion, long count, @Since(4) boolean fenced)
-      implements PartitionRequest {}
+      implements PartitionRequest<PartitionResponse.AllocationResponse> {}
 
   /**
    * Stores {@code counter} if its generation is the next one. Yields {@code Done}, or {@code
@@ -523,7 +532,7 @@ public sealed interface PartitionRequest {
   @Tag(41)
   record SetSequenceValue(
       Sequence sequence, long catalogVersion, SequenceCounter counter, @Since(4) long lockToken)
-      implements PartitionRequest {
+      implements PartitionRequest<PartitionResponse.SetValueResponse> {
     public SetSequenceValue(Sequence sequence, long catalogVersion, SequenceCounter counter) {
       this(sequence, catalogVersion, counter, 0);
     }
@@ -531,17 +540,18 @@ public sealed interface PartitionRequest {
 
   /**
    * Makes the other requests that read, advance or lock {@code sequence} wait for this lock, which
-   * ends after {@code timeoutMillis} or with the leadership. Yields {@code SequenceLocked}.
+   * ends after {@code timeoutMillis} or with the leadership.
    *
    * @param requestId a random number, so that a duplicate does not wait for its own lock
    */
   @Tag(42)
   @Since(4)
   record LockSequence(Sequence sequence, long requestId, long timeoutMillis)
-      implements PartitionRequest {}
+      implements PartitionRequest<PartitionResponse.SequenceLocked> {}
 
-  /** Releases the lock of a {@link LockSequence}, unless it has ended. Yields {@code Done}. */
+  /** Releases the lock of a {@link LockSequence}, unless it has ended. */
   @Tag(43)
   @Since(4)
-  record UnlockSequence(int sequenceId, long lockToken) implements PartitionRequest {}
+  record UnlockSequence(int sequenceId, long lockToken)
+      implements PartitionRequest<PartitionResponse.Done> {}
 }

@@ -9,10 +9,53 @@ import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link PartitionRequest}. */
 public sealed interface PartitionResponse {
-  PartitionResponse DONE = new Done();
+  Done DONE = new Done();
+
+  /** A participant's vote, or the outcome that has replaced it. */
+  sealed interface Vote extends PartitionResponse {}
+
+  /** Whether what the request waits for has happened. */
+  sealed interface WaitResponse extends PartitionResponse {}
+
+  /** The result or the refusal of a read. */
+  sealed interface ReadResponse extends PartitionResponse {}
+
+  /** What a read has found. */
+  sealed interface ReadResult extends ReadResponse {}
+
+  /** The result of a read by key. */
+  sealed interface RowsResult extends ReadResult {}
+
+  /** The result of a scan, with or without a projection. */
+  sealed interface PageResult extends ReadResult {}
+
+  /** A pin, or its refusal. */
+  sealed interface PinResponse extends PartitionResponse {}
+
+  /** Row locks, or their refusal. */
+  sealed interface LockResponse extends PartitionResponse {}
+
+  /** The results of cascade steps, or their refusal. */
+  sealed interface StepResponse extends PartitionResponse {}
+
+  /** The overlaps of finished steps, or a timeout. */
+  sealed interface OverlapResponse extends PartitionResponse {}
+
+  /** A replica's checksum, if it has that one. */
+  sealed interface ChecksumResponse extends PartitionResponse {}
+
+  /** Values of a sequence, or their refusal. */
+  sealed interface AllocationResponse extends PartitionResponse {}
+
+  /** Whether a sequence's counter was stored. */
+  sealed interface SetValueResponse extends PartitionResponse {}
+
+  /** The refusal of a request for its catalog version (I13). */
+  sealed interface FenceRefusal
+      extends ReadResponse, LockResponse, StepResponse, AllocationResponse, SetValueResponse {}
 
   @Tag(1)
-  record Done() implements PartitionResponse {}
+  record Done() implements WaitResponse, SetValueResponse {}
 
   /** The node does not lead the partition, or stopped leading while the request was in progress. */
   @Tag(2)
@@ -20,28 +63,28 @@ public sealed interface PartitionResponse {
 
   /** The partition's leader lacks the request's catalog version and is fetching it. */
   @Tag(3)
-  record PartitionBehind() implements PartitionResponse {}
+  record PartitionBehind() implements FenceRefusal {}
 
   /**
    * The request depends on a relation in {@link Fence#incompleteIds}, named by {@code description}.
    */
   @Tag(81)
   @Since(4)
-  record IncompleteRelation(String description) implements PartitionResponse {}
+  record IncompleteRelation(String description) implements FenceRefusal {}
 
   /** The request's catalog version is below the fence. */
   @Tag(4)
-  record SenderBehind(long minimumVersion) implements PartitionResponse {}
+  record SenderBehind(long minimumVersion) implements FenceRefusal {}
 
   /**
    * The statement must restart at {@code restartTimestamp} or later, keeping its observed clocks.
    */
   @Tag(5)
-  record Uncertain(long restartTimestamp, long observedClock) implements PartitionResponse {}
+  record Uncertain(long restartTimestamp, long observedClock) implements ReadResponse {}
 
   /** The partition no longer has that timestamp, pin or checksum. */
   @Tag(6)
-  record SnapshotUnavailable() implements PartitionResponse {}
+  record SnapshotUnavailable() implements ReadResponse, PinResponse, ChecksumResponse {}
 
   /**
    * Stored values in the order of the keys, null for an absent row. They end before the first row
@@ -52,15 +95,15 @@ public sealed interface PartitionResponse {
   @Tag(7)
   record Rows(
       long timestamp, long observedClock, List<byte @Nullable []> values, int[] tombstoneIndexes)
-      implements PartitionResponse {}
+      implements RowsResult {}
 
   /** The read needs the disk, and too many others wait for it. The router sends it again. */
   @Tag(71)
-  record Overloaded() implements PartitionResponse {}
+  record Overloaded() implements ReadResponse, LockResponse {}
 
   /** The first result of a read needs a {@code maxBytes} of at least {@code requiredBytes}. */
   @Tag(70)
-  record TooLarge(int requiredBytes) implements PartitionResponse {}
+  record TooLarge(int requiredBytes) implements RowsResult, PageResult {}
 
   /**
    * Keys in scan order. For {@code ScanRows}, {@code values} are their stored values. For {@code
@@ -77,7 +120,7 @@ public sealed interface PartitionResponse {
       List<byte[]> keys,
       List<byte @Nullable []> values,
       boolean hasMore)
-      implements PartitionResponse {
+      implements PageResult {
     public long computeSizeBytes() {
       long byteCount = 0;
       for (int index = 0; index < keys.size(); index++) {
@@ -111,23 +154,23 @@ public sealed interface PartitionResponse {
   }
 
   @Tag(9)
-  record Pinned(int nodeId) implements PartitionResponse {}
+  record Pinned(int nodeId) implements PinResponse {}
 
   /** A durable yes vote. */
   @Tag(10)
-  record Prepared(long voteTimestamp) implements PartitionResponse {}
+  record Prepared(long voteTimestamp) implements Vote {}
 
   /** {@code mayCascade} is false if no deleted row of this partition has children to wait for. */
   @Tag(11)
-  record Committed(long commitTimestamp, boolean mayCascade) implements PartitionResponse {}
+  record Committed(long commitTimestamp, boolean mayCascade) implements Vote {}
 
   /** A no vote. {@code conditionIndex} is -1 unless a condition is the cause. */
   @Tag(12)
-  record Aborted(AbortReason reason, int conditionIndex) implements PartitionResponse {}
+  record Aborted(AbortReason reason, int conditionIndex) implements Vote {}
 
   /** The id is below the watermark (I5). It is not executed now, but may have been earlier. */
   @Tag(13)
-  record OutcomeUnknown() implements PartitionResponse {}
+  record OutcomeUnknown() implements Vote {}
 
   /**
    * The results in the order of the requests.
@@ -142,7 +185,7 @@ public sealed interface PartitionResponse {
       List<LockResult> results,
       @Since(4) boolean waited,
       @Since(4) boolean blockedByMigration)
-      implements PartitionResponse {
+      implements LockResponse {
     public Locks(long token, List<LockResult> results) {
       this(token, results, false, false);
     }
@@ -160,7 +203,7 @@ public sealed interface PartitionResponse {
       implements PartitionResponse {}
 
   @Tag(15)
-  record TimedOut() implements PartitionResponse {}
+  record TimedOut() implements WaitResponse, OverlapResponse, SetValueResponse {}
 
   /**
    * The results of steps, in their order.
@@ -177,7 +220,7 @@ public sealed interface PartitionResponse {
       List<CascadeAddress> overlaps,
       int maxRowBytes,
       @Nullable String failure)
-      implements PartitionResponse {}
+      implements StepResponse {}
 
   /**
    * The overlaps of the tombstones that {@code AwaitSteps} found.
@@ -186,7 +229,7 @@ public sealed interface PartitionResponse {
    */
   @Tag(50)
   record Overlaps(List<CascadeAddress> overlaps, @Since(4) long spilledBatchCount)
-      implements PartitionResponse {}
+      implements OverlapResponse {}
 
   /** {@code cascadeTableId} is the table of a tombstone that the drain waits for, or 0. */
   @Tag(17)
@@ -213,11 +256,11 @@ public sealed interface PartitionResponse {
       implements PartitionResponse {}
 
   @Tag(19)
-  record Checksum(long value) implements PartitionResponse {}
+  record Checksum(long value) implements ChecksumResponse {}
 
   /** The {@code count} values that follow {@code previous}. */
   @Tag(40)
-  record SequenceValues(SequenceCounter previous, long count) implements PartitionResponse {}
+  record SequenceValues(SequenceCounter previous, long count) implements AllocationResponse {}
 
   /** A lock on a sequence whose counter has {@code generation}. */
   @Tag(42)

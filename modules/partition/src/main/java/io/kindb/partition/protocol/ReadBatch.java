@@ -33,7 +33,7 @@ public record ReadBatch(
    *     leader may count that replica instead of asking for a confirmation, so the sender must
    *     discard the answer unless the replica still follows that term when the answer arrives (I6).
    */
-  public record Item(int partitionId, long followedTerm, PartitionRequest.Read request) {}
+  public record Item(int partitionId, long followedTerm, PartitionRequest.Read<?> request) {}
 
   /**
    * A read of one row at a snapshot, at a fraction of the cost of an {@link Item}. It is answered

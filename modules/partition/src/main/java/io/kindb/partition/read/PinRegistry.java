@@ -102,7 +102,7 @@ public final class PinRegistry {
   }
 
   public Promise<PartitionResponse> answerRead(
-      long pinId, int partitionId, PartitionRequest.Read request) {
+      long pinId, int partitionId, PartitionRequest.Read<?> request) {
     Pin pin = pinsById.get(pinId);
     PinnedState state = pin == null ? null : pin.statesByPartitionId.get(partitionId);
     if (pin == null || state == null) {
@@ -114,7 +114,8 @@ public final class PinRegistry {
     return response != null ? response : Promise.of(new PartitionResponse.Overloaded());
   }
 
-  private Promise<PartitionResponse> enqueueRead(PinnedState state, PartitionRequest.Read request) {
+  private Promise<PartitionResponse> enqueueRead(
+      PinnedState state, PartitionRequest.Read<?> request) {
     Promise<Unit> earlierReadsEnded = readsEnded;
     var ended = new Promise<Unit>();
     readsEnded = ended;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class PinnedState implements ChangeSource {
   /** Refuses the reads of incomplete relations. Thread-safe. */
   public interface RelationCheck {
-    @Nullable PartitionResponse findRefusal(PartitionRequest.Read read);
+    @Nullable PartitionResponse findRefusal(PartitionRequest.Read<?> read);
   }
 
   private static final int OVERHEAD_BYTES = 200;
@@ -71,7 +71,7 @@ public final class PinnedState implements ChangeSource {
   }
 
   /** Blocks. It may be called from any thread. */
-  PartitionResponse answerRead(PartitionRequest.Read request) {
+  PartitionResponse answerRead(PartitionRequest.Read<?> request) {
     PartitionResponse refusal = relationCheck.findRefusal(request);
     if (refusal != null) {
       return refusal;

@@ -65,7 +65,7 @@ public final class ReadAdmission {
    * is never refused: its sender's window bounds it.
    */
   public <T> @Nullable Promise<T> tryStartWait(
-      PartitionRequest.Read request, Supplier<Promise<T>> wait) {
+      PartitionRequest.Read<?> request, Supplier<Promise<T>> wait) {
     return selectBacklog(request)
         .tryStartWait(estimateBytes(request), request.tag().cascadeStep(), wait);
   }
@@ -84,14 +84,14 @@ public final class ReadAdmission {
     return backlog.tryStartWait(REQUEST_BYTES + byteCount, /* isExempt= */ false, wait);
   }
 
-  private Backlog selectBacklog(PartitionRequest.Read request) {
+  private Backlog selectBacklog(PartitionRequest.Read<?> request) {
     if (request.time() instanceof ReadTime.Pinned) {
       return pinnedReads;
     }
     return request instanceof PartitionRequest.GetRows ? lookups : scans;
   }
 
-  private static long estimateBytes(PartitionRequest.Read request) {
+  private static long estimateBytes(PartitionRequest.Read<?> request) {
     return switch (request) {
       case PartitionRequest.GetRows get ->
           REQUEST_BYTES + get.keys().stream().mapToLong(key -> ELEMENT_BYTES + key.length).sum();

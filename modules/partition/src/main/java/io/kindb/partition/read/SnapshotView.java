@@ -133,7 +133,7 @@ public final class SnapshotView {
   }
 
   public PartitionResponse answerRead(
-      PartitionRequest.Read request, Predicate<byte[]> hasTombstone) {
+      PartitionRequest.Read<?> request, Predicate<byte[]> hasTombstone) {
     return switch (request) {
       case PartitionRequest.GetRows get -> getRows(get, hasTombstone);
       case PartitionRequest.ScanRows scan ->

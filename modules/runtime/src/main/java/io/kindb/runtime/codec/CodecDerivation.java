@@ -162,7 +162,7 @@ public final class CodecDerivation {
   /** Derives the layout of a component or a type argument. */
   private Layout deriveLayout(AnnotatedType use) throws ReflectiveOperationException {
     Layout layout =
-        use instanceof AnnotatedParameterizedType parameterized
+        use instanceof AnnotatedParameterizedType parameterized && !getRawType(use).isSealed()
             ? deriveContainer(parameterized)
             : Layout.findScalar(getRawType(use));
     if (layout == null) {

@@ -19,7 +19,7 @@ import io.kindb.runtime.Tag;
  *   <li>{@code List}, {@code SortedSet} and {@code SortedMap}, which are decoded as modifiable
  *       collections in natural order, or in {@link Bytes#ORDER} for {@code byte[]} keys;
  *   <li>records (recursive ones too), and enums and sealed interfaces whose constants and
- *       alternatives have a {@link Tag};
+ *       alternatives have a {@link Tag}. A sealed interface's type arguments are ignored;
  *   <li>any other class that has a static {@code CODEC} field;
  *   <li>any of these marked {@code @Nullable}, which adds a presence byte.
  * </ul>

@@ -71,7 +71,7 @@ final class RarePathCounter implements CallObserver {
   public void observeCall(
       SimulatedNode server, int sourceNodeId, Object request, Promise<?> response) {
     if (request
-        instanceof PartitionRequest.Envelope(int partitionId, PartitionRequest content, _)) {
+        instanceof PartitionRequest.Envelope(int partitionId, PartitionRequest<?> content, _)) {
       switch (content) {
         case PartitionRequest.ApplySteps apply ->
             observeSteps(partitionId, new StepRoute(sourceNodeId, server), apply, response);

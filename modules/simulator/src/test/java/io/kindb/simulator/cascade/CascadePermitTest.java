@@ -37,7 +37,6 @@ class CascadePermitTest {
 
   @BeforeEach
   void createTables() {
-    cluster.waitUntilLatestVersionIsActive();
     connection.query(
         """
         CREATE TABLE workspaces (id int PRIMARY KEY);

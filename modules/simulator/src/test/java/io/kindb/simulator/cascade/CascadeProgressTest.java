@@ -214,11 +214,11 @@ class CascadeProgressTest {
     simulation.runFor(1_000);
   }
 
-  private void delayRequests(Class<? extends PartitionRequest> type, long delayMillis) {
+  private void delayRequests(Class<?> type, long delayMillis) {
     simulation.setCallDelay(request -> isRequestOf(type, request) ? delayMillis : 0);
   }
 
-  private static boolean isRequestOf(Class<? extends PartitionRequest> type, Object request) {
+  private static boolean isRequestOf(Class<?> type, Object request) {
     return request instanceof PartitionRequest.Envelope envelope
         && type.isInstance(envelope.request());
   }

@@ -21,7 +21,6 @@ class DescendantCountTest {
 
   @BeforeEach
   void createTables() {
-    cluster.waitUntilLatestVersionIsActive();
     connection.query(
         """
         CREATE TABLE nodes (id int PRIMARY KEY, code int UNIQUE,

@@ -189,7 +189,8 @@ class ClockSkewTest {
         request ->
             (request instanceof MergedScan scan && scan.partitionIds()[0] == 1)
                     || (request
-                            instanceof PartitionRequest.Envelope(int id, PartitionRequest.Read _, _)
+                            instanceof
+                            PartitionRequest.Envelope(int id, PartitionRequest.Read<?> _, _)
                         && id == 1)
                 ? 5_000
                 : 0);
@@ -206,7 +207,7 @@ class ClockSkewTest {
 
   private static boolean isRead(Object request) {
     return request instanceof MergedScan
-        || request instanceof PartitionRequest.Envelope(_, PartitionRequest.Read _, _);
+        || request instanceof PartitionRequest.Envelope(_, PartitionRequest.Read<?> _, _);
   }
 
   /** Runs {@code query} on each reader while the rows get {@code value}, one after the other. */

@@ -663,7 +663,7 @@ class AdvisoryLockTest {
                     : 0);
   }
 
-  private void delayRequests(Class<? extends PartitionRequest> requestType, long delayMillis) {
+  private void delayRequests(Class<? extends PartitionRequest<?>> requestType, long delayMillis) {
     cluster
         .getSimulation()
         .setCallDelay(

@@ -23,7 +23,7 @@ final class ReadCounter {
     return readCount;
   }
 
-  private void countRequest(PartitionRequest request) {
+  private void countRequest(PartitionRequest<?> request) {
     if (request instanceof PartitionRequest.Read) {
       readCount += request instanceof PartitionRequest.GetRows read ? read.keys().size() : 1;
     }

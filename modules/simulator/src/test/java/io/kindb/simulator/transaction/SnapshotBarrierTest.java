@@ -133,7 +133,8 @@ class SnapshotBarrierTest {
           Arrays.stream(scan.partitionIds()).anyMatch(id -> id == SLOW_PARTITION_ID);
       case ReadBatch batch ->
           batch.items().stream().anyMatch(item -> item.partitionId() == SLOW_PARTITION_ID);
-      case PartitionRequest.Envelope(int id, PartitionRequest.Read _, _) -> id == SLOW_PARTITION_ID;
+      case PartitionRequest.Envelope(int id, PartitionRequest.Read<?> _, _) ->
+          id == SLOW_PARTITION_ID;
       default -> false;
     };
   }

@@ -31,7 +31,6 @@ public final class SubtreeRemover {
   private static final long BARRIER_TIMEOUT_MILLIS = 5_000;
 
   private final Leadership leadership;
-  private final CascadeContext context;
   private final CatalogFence fence;
   private final CleanupWriter cleanup;
   private final Supplier<Promise<Unit>> transactionBarrier;
@@ -47,7 +46,6 @@ public final class SubtreeRemover {
       CleanupWriter cleanup,
       Supplier<Promise<Unit>> transactionBarrier) {
     this.leadership = leadership;
-    this.context = context;
     this.fence = fence;
     this.cleanup = cleanup;
     this.transactionBarrier = transactionBarrier;

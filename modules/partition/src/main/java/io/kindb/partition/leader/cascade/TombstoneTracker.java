@@ -7,6 +7,7 @@ import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.Vote;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
@@ -214,8 +215,7 @@ public final class TombstoneTracker {
    * Delays a commit's response until its cascade is complete, or for a short time. That needs no
    * confirmation of leadership: a replica that has applied the commit has its unfinished roots.
    */
-  public Promise<PartitionResponse> awaitCascade(
-      PartitionRequest.Prepare request, Promise<PartitionResponse> vote) {
+  public Promise<Vote> awaitCascade(PartitionRequest.Prepare request, Promise<Vote> vote) {
     if (!request.awaitsCascade()) {
       return vote;
     }
@@ -225,7 +225,7 @@ public final class TombstoneTracker {
               && mayCascade)) {
             return Promise.of(response);
           }
-          Promise<PartitionResponse> complete =
+          Promise<Vote> complete =
               awaitRoots(request.id()).map(_ -> new PartitionResponse.Committed(timestamp, false));
           return limitWait(
               _ -> complete, PartitionRequest.Prepare.MAX_CASCADE_WAIT_MILLIS, response);
@@ -357,11 +357,9 @@ public final class TombstoneTracker {
         .then(confirmed -> confirmed ? response : Promise.of(leadership.createNotLeader()));
   }
 
-  private Promise<PartitionResponse> limitWait(
-      Function<CallbackScope, Promise<PartitionResponse>> wait,
-      long timeoutMillis,
-      PartitionResponse timeoutResponse) {
-    var response = new Promise<PartitionResponse>();
+  private <R> Promise<R> limitWait(
+      Function<CallbackScope, Promise<R>> wait, long timeoutMillis, R timeoutResponse) {
+    var response = new Promise<R>();
     var scope = new CallbackScope();
     wait.apply(scope).forwardTo(response);
     EventLoop.Timer timer =

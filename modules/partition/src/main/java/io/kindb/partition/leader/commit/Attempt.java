@@ -3,7 +3,7 @@ package io.kindb.partition.leader.commit;
 import io.kindb.partition.leader.PendingMutation;
 import io.kindb.partition.leader.admission.SmallDeleteCheck;
 import io.kindb.partition.lock.LockOwner;
-import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.Vote;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ final class Attempt {
   final int gatewayNodeId;
 
   /** Completes when the vote is applied. */
-  final Promise<PartitionResponse> vote = new Promise<>();
+  final Promise<Vote> vote = new Promise<>();
 
   Phase phase = Phase.WAITING;
   SmallDeleteCheck.Result cascadeSize = SmallDeleteCheck.Result.ADMITTED;

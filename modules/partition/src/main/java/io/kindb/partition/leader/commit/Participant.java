@@ -16,6 +16,7 @@ import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.Vote;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
@@ -106,10 +107,10 @@ public final class Participant {
     deleteBudget.releasePartition(leadership.getPartitionId());
   }
 
-  public Promise<PartitionResponse> prepare(int gatewayNodeId, PartitionRequest.Prepare request) {
+  public Promise<Vote> prepare(int gatewayNodeId, PartitionRequest.Prepare request) {
     context.outcomeHorizon().recordResolved(request.id().origin(), request.resolved());
     context.outcomeHorizon().recordRequest(request.id());
-    Promise<PartitionResponse> earlierVote = findVote(request.id());
+    Promise<Vote> earlierVote = findVote(request.id());
     if (earlierVote != null) {
       return earlierVote;
     }
@@ -184,11 +185,11 @@ public final class Participant {
     return Leadership.awaitReleases(owners).map(_ -> Unit.VALUE);
   }
 
-  public Promise<PartitionResponse> recoverVote(TransactionId id) {
+  public Promise<Vote> recoverVote(TransactionId id) {
     context.outcomeHorizon().recordRequest(id);
     Attempt attempt = attemptsById.get(id);
     if (attempt == null) {
-      Promise<PartitionResponse> earlierVote = findVote(id);
+      Promise<Vote> earlierVote = findVote(id);
       if (earlierVote != null) {
         return earlierVote;
       }
@@ -246,7 +247,7 @@ public final class Participant {
   /**
    * Returns the vote that {@code id} has or will get, or null if the attempt may still be executed.
    */
-  private @Nullable Promise<PartitionResponse> findVote(TransactionId id) {
+  private @Nullable Promise<Vote> findVote(TransactionId id) {
     Attempt attempt = attemptsById.get(id);
     if (attempt != null) {
       return attempt.vote;

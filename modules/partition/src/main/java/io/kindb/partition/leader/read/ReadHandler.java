@@ -57,7 +57,7 @@ public final class ReadHandler {
     return leadership;
   }
 
-  public Promise<PartitionResponse> read(PartitionRequest.Read request) {
+  public Promise<PartitionResponse> read(PartitionRequest.Read<?> request) {
     ReadTime.Snapshot time = startRead(request);
     if (time == null) {
       return Promise.of(new PartitionResponse.SnapshotUnavailable());
@@ -76,7 +76,7 @@ public final class ReadHandler {
    * result is void if {@code storage} has missed.
    */
   @Nullable PartitionResponse readWithoutWaiting(
-      NonBlockingReader storage, PartitionRequest.Read request) {
+      NonBlockingReader storage, PartitionRequest.Read<?> request) {
     ReadTime.Snapshot time = startRead(request);
     if (time == null) {
       return new PartitionResponse.SnapshotUnavailable();
@@ -119,7 +119,7 @@ public final class ReadHandler {
    * Raises the clock, and chooses the timestamp and observed clock that the request leaves open.
    * Returns null if the request closes a barrier that has not lasted.
    */
-  private ReadTime.@Nullable Snapshot startRead(PartitionRequest.Read request) {
+  private ReadTime.@Nullable Snapshot startRead(PartitionRequest.Read<?> request) {
     if (request.time() instanceof ReadTime.CloseBarrier close) {
       leadership.context.runtime().getClock().observeTimestamp(close.timestamp());
       return barriers.closeBarrier(close.id())
@@ -183,7 +183,7 @@ public final class ReadHandler {
    */
   private Promise<PartitionResponse> attemptRead(
       NonBlockingReader storage,
-      PartitionRequest.@Nullable Read request,
+      PartitionRequest.@Nullable Read<?> request,
       long timestamp,
       long observedClock,
       boolean mayAdvance,

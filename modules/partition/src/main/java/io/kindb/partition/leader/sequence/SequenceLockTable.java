@@ -30,7 +30,7 @@ public final class SequenceLockTable {
   }
 
   /** Returns the release that {@code request} must wait for, or null if there is none. */
-  public @Nullable Promise<Unit> findConflict(int sequenceId, PartitionRequest request) {
+  public @Nullable Promise<Unit> findConflict(int sequenceId, PartitionRequest<?> request) {
     SequenceLock lock = locksBySequenceId.get(sequenceId);
     return lock == null
             || (request instanceof PartitionRequest.LockSequence duplicate
