@@ -13,6 +13,8 @@ public enum MemoryClass {
   SNAPSHOTS(0.125, false),
   /** The responses to the reads that this node has sent. */
   READS(0.125, true),
+  /** The parse trees of long queries, while worker threads build them. */
+  PARSES(0.125, true),
   /** The ancestors of written and blocking rows, while constraint checks read them. */
   ANCESTORS(0.125, true),
   /** The ancestors that statements retain while they lock them. A refusal only repeats a walk. */

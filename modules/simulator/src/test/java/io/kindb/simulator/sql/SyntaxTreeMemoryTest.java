@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryAccount;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -74,6 +76,22 @@ class SyntaxTreeMemoryTest extends MemoryTestBase {
         "UPDATE tasks SET position = 1 WHERE id IN (%s)".formatted(formatList("%d", 1_000));
 
     assertThat(measureBlockedStatement(sql)).isGreaterThan(400_000);
+  }
+
+  @Test
+  void longQueryWaitsWhileOtherLoopsParse() {
+    var parses = new ArrayList<MemoryReservation>();
+    while (parses.size() < 2) {
+      parses.add(getBudget().createReservation(MemoryClass.PARSES));
+      assertThat(parses.getLast().tryResize(getBudget().getShareBytes(MemoryClass.PARSES)))
+          .isTrue();
+    }
+
+    Promise<Unit> update = startUpdate(/* isExtended= */ false);
+
+    assertThat(update.isDone()).isFalse();
+    parses.forEach(MemoryReservation::close);
+    simulation.await(update);
   }
 
   @Test

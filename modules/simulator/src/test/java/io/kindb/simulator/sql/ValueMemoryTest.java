@@ -39,9 +39,14 @@ class ValueMemoryTest extends MemoryTestBase {
     assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery(sql));
   }
 
-  @Test
-  void longStringIsNotBuiltWhileOthersHoldTheMemory() {
-    String sql = "SELECT length(repeat('x', 8000000))";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT length(repeat('x', 8000000))",
+        "SELECT 10 * cardinality(string_to_array(repeat('a,', 799999), ','))",
+        "SELECT 10 * jsonb_array_length(('[' || repeat('1,', 799999) || '1]')::jsonb)"
+      })
+  void largeValueIsNotBuiltWhileOthersHoldTheMemory(String sql) {
     MemoryAccount competing = openOtherAccount();
     competing.forceResize(20 << 20);
     assertFails(SqlState.SERIALIZATION_FAILURE, () -> client.executeQuery(sql));

@@ -275,9 +275,10 @@ final class ArrayFunctions {
       return null;
     }
     if (arguments.findValue(1) instanceof String delimiter && !text.isEmpty()) {
-      return Strings.split(text, delimiter);
+      return Strings.split(text, delimiter, arguments.getContext());
     }
     ValueLimits.checkElementCount(text.length());
+    ValueLimits.reserveElements(text.length(), arguments.getContext());
     return text.codePoints().mapToObj(Character::toString).toList();
   }
 

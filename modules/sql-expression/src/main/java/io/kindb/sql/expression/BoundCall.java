@@ -17,7 +17,7 @@ public record BoundCall(ScalarFunction function, List<BoundExpression> operands,
     for (int index = 0; index < values.length; index++) {
       values[index] = operands.get(index).evaluate(row, context);
       hasNull |= values[index] == null;
-      ValueLimits.recordOperand(operands.get(index), values[index], context);
+      ValueLimits.recordOperand(this, operands.get(index), values[index], context);
       if (index < values.length - 1) {
         retainedBytes += ValueLimits.retainOperand(operands.get(index), values[index], context);
       }

@@ -15,7 +15,7 @@ public record BoundCast(
   @Override
   public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
     Object value = operand.evaluate(row, context);
-    ValueLimits.recordOperand(operand, value, context);
+    ValueLimits.recordOperand(this, operand, value, context);
     Object result = value == null ? null : conversion.convert(value, context);
     if (result instanceof String text
         && text.length() > (value instanceof String input ? input.length() : 0)) {

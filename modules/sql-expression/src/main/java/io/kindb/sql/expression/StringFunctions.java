@@ -186,7 +186,8 @@ final class StringFunctions {
   }
 
   private static String replaceText(Arguments arguments) {
-    List<String> parts = Strings.split(arguments.getText(0), arguments.getText(1));
+    List<String> parts =
+        Strings.split(arguments.getText(0), arguments.getText(1), arguments.getContext());
     recordResultLength(arguments, (parts.size() - 1L) * arguments.getText(2).length());
     return Strings.join(arguments.getText(2), parts);
   }
@@ -209,7 +210,8 @@ final class StringFunctions {
     if (position == 0) {
       throw TypeErrors.createInvalidParameter("field position must not be zero");
     }
-    List<String> fields = Strings.split(arguments.getText(0), arguments.getText(1));
+    List<String> fields =
+        Strings.split(arguments.getText(0), arguments.getText(1), arguments.getContext());
     long index = position > 0 ? position - 1 : fields.size() + position;
     return index >= 0 && index < fields.size() ? fields.get((int) index) : "";
   }

@@ -30,7 +30,7 @@ final class Strings {
   }
 
   /** Splits at each occurrence of {@code delimiter}. An empty delimiter splits nothing. */
-  static List<String> split(String text, String delimiter) {
+  static List<String> split(String text, String delimiter, EvaluationContext context) {
     var parts = new ArrayList<String>();
     int start = 0;
     var finder = new SubstringFinder(delimiter);
@@ -38,6 +38,7 @@ final class Strings {
         end >= 0 && !delimiter.isEmpty();
         end = finder.findIndex(text, start)) {
       ValueLimits.checkElementCount(parts.size());
+      ValueLimits.reserveElements(parts.size(), context);
       parts.add(text.substring(start, end));
       start = end + delimiter.length();
     }

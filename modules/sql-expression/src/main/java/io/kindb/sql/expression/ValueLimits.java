@@ -27,6 +27,8 @@ final class ValueLimits {
   /** The copies of a value that a function makes, with up to two bytes for each character. */
   private static final int TEMPORARY_BYTES_PER_CHARACTER = 5;
 
+  private static final int TEMPORARY_BYTES_PER_ELEMENT = 40;
+  private static final int MIN_RESERVED_ELEMENT_COUNT = 32 << 10;
   private static final int MIN_RESERVED_LENGTH = 256 << 10;
 
   private ValueLimits() {}
@@ -38,14 +40,35 @@ final class ValueLimits {
     }
   }
 
-  /** As {@link #recordValue}. Also reserves the copies of a computed string or of a document. */
+  /** Reserves the memory for splitting a value into {@code elementCount} objects. */
+  static void reserveElements(long elementCount, EvaluationContext context) {
+    if (elementCount >= MIN_RESERVED_ELEMENT_COUNT) {
+      context.reserveTemporaryBytes(
+          TEMPORARY_BYTES_PER_ELEMENT * Math.min(elementCount, MAX_ELEMENT_COUNT));
+    }
+  }
+
+  /**
+   * As {@link #recordValue}, for an operand of {@code parent}. Also reserves the copies of a
+   * computed string, and the elements of a document or array that may be parsed.
+   */
   static void recordOperand(
-      BoundExpression operand, @Nullable Object value, EvaluationContext context) {
+      BoundExpression parent,
+      BoundExpression operand,
+      @Nullable Object value,
+      EvaluationContext context) {
     recordValue(value, context);
-    if (value instanceof String text
-        && text.length() >= MIN_RESERVED_LENGTH
-        && (operand.createsValue() || operand.type().equals(SqlType.JSONB))) {
-      reserveText(text.length(), context);
+    if (value instanceof String text && text.length() >= MIN_RESERVED_LENGTH) {
+      boolean mayBeParsed =
+          operand.type().equals(SqlType.JSONB)
+              || parent.type().equals(SqlType.JSONB)
+              || parent.type().isArray();
+      if (mayBeParsed || operand.createsValue()) {
+        reserveText(text.length(), context);
+      }
+      if (mayBeParsed) {
+        reserveElements(text.chars().filter(character -> character == ',').count(), context);
+      }
     }
   }
 
