@@ -139,12 +139,6 @@
         <version>2.23.0</version>
       </dependency>
       <dependency>
-        <!-- Stored expressions of release 0.2.0 need the results of exactly this version. -->
-        <groupId>com.google.re2j</groupId>
-        <artifactId>re2j</artifactId>
-        <version>1.8</version>
-      </dependency>
-      <dependency>
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-simple</artifactId>
         <version>2.0.20</version>

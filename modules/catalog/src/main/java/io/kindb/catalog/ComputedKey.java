@@ -18,13 +18,8 @@ final class ComputedKey {
     return getFunction().computeKeyValues(rowValues);
   }
 
-  /** An older index that no longer compiles is outdated too. Only its writers get the error. */
-  boolean isOutdated() {
-    try {
-      return expressions.hasOlderSemantics() && getFunction().isOutdated();
-    } catch (SqlException _) {
-      return true;
-    }
+  boolean isStale() {
+    return getFunction().equals(IndexExpressions.KeyFunction.STALE);
   }
 
   private IndexExpressions.KeyFunction getFunction() {

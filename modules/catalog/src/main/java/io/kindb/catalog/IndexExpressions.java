@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns the columns that the SQL texts name
  * @param predicate the SQL text of the condition for a row to have an entry
- * @param semanticsVersion {@link #SEMANTICS_VERSION} if every node evaluated expressions by that
- *     version's rules when the index was created, and otherwise 0
+ * @param semanticsVersion {@link #SEMANTICS_VERSION}, or 0 if the index was created in format
+ *     version 3
  */
 public record IndexExpressions(
     List<Column> columns,
@@ -40,26 +40,20 @@ public record IndexExpressions(
           throw new IllegalStateException("no compiler for expressions=" + expressions);
         };
 
+    /** Returns {@link KeyFunction#STALE} if release 0.2.0 may have computed other entries. */
     KeyFunction compileKey(IndexExpressions expressions);
   }
 
   /** A deterministic, thread-safe function of a row's values. */
   public interface KeyFunction {
+    /** Of an index whose stored entries this release cannot compute. It gives no row an entry. */
+    KeyFunction STALE = _ -> null;
+
     /**
      * Returns null if the predicate excludes the row. Throws {@link SqlException} if an expression
      * fails.
      */
     @Nullable Object @Nullable [] computeKeyValues(@Nullable Object[] rowValues);
-
-    /** Returns whether the same expressions may have other results in a query. */
-    default boolean isOutdated() {
-      return false;
-    }
-  }
-
-  /** Returns whether entries are computed by the rules before {@link #SEMANTICS_VERSION}. */
-  public boolean hasOlderSemantics() {
-    return semanticsVersion < SEMANTICS_VERSION;
   }
 
   /** Returns the texts of the predicate and of the keys that are not columns. */

@@ -62,9 +62,12 @@ public final class IndexSchema {
 
   /**
    * Throws if an expression fails for {@code rowValues}, or if their entry would be too large, now
-   * or after SET NULL.
+   * or after SET NULL. A stale unique index refuses all values, since it cannot find a duplicate.
    */
   public void checkValues(@Nullable Object[] rowValues) {
+    if (isUnique() && isStale() && index.state() == ElementState.PUBLIC) {
+      throw createStaleError(index);
+    }
     keyCodec.encodeRow(rowValues);
     checkSizeAfterSetNull(rowValues);
   }
@@ -114,11 +117,21 @@ public final class IndexSchema {
   }
 
   /**
-   * Returns whether a query may compute other values than the entries hold. No lookup may rely on
-   * such an index.
+   * Returns whether the entries may have the results of release 0.2.0. Such an index is neither
+   * read nor maintained, until a rebuild replaces it.
    */
-  public boolean isOutdated() {
-    return computedKey != null && computedKey.isOutdated();
+  public boolean isStale() {
+    return computedKey != null && computedKey.isStale();
+  }
+
+  public static SqlException createStaleError(Index index) {
+    return new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "index \"%s\" has the entries of release 0.2.0, and must be rebuilt"
+                .formatted(index.name()))
+        .withField(
+            SqlException.Field.HINT,
+            "Wait for its REINDEX in kindb.schema_changes. If that has failed, drop the index and create it again.");
   }
 
   public KeyCodec getKeyCodec() {

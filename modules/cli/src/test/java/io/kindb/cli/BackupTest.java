@@ -223,30 +223,11 @@ class BackupTest {
   }
 
   @Test
-  void postgresLoadsCheckOfAnArrayWhoseTypeHasChanged() throws Exception {
-    assertPostgresLoadsDump(
-        """
-        SET kindb.outdated_expressions = on;
-        CREATE TABLE altered (a varchar[] CHECK (a <> '{}')); ALTER TABLE altered ALTER a TYPE text[];
-        """);
-  }
-
-  @Test
   void postgresLoadsRegclassDefaultOfAnotherSearchPath() throws Exception {
     assertPostgresLoadsDump(
         """
         CREATE SCHEMA "Old data"; SET search_path = "Old data"; CREATE TABLE p (id integer);
         CREATE TABLE public.altered (a text DEFAULT 'p'::regclass::text);
-        """);
-  }
-
-  @Test
-  void postgresLoadsIndexOfAnArrayWhoseTypeHasChanged() throws Exception {
-    assertPostgresLoadsDump(
-        """
-        SET kindb.outdated_expressions = on;
-        CREATE TABLE altered (a integer[]); CREATE INDEX ON altered ((a @> '{1}')) WHERE a <> '{}';
-        ALTER TABLE altered ALTER a TYPE bigint[];
         """);
   }
 

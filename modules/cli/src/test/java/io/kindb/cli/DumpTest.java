@@ -233,58 +233,6 @@ class DumpTest {
     assertSameAfterRestore("SELECT b FROM t");
   }
 
-  /** A node of 0.2.0 ignores kindb.dumping, and has no kindb.doomed_keys. */
-  @Test
-  void restoresOutdatedDefinitionsThatTheNodeDoesNotMark() throws Exception {
-    runSql(
-        """
-        SET kindb.outdated_expressions = on;
-        CREATE TABLE t (a text CHECK (length(decode(a, 'base64')) > 0),
-          b bytea DEFAULT decode('YQ', 'base64'), c bpchar[] DEFAULT '{de}');
-        CREATE INDEX ON t (decode(a, 'base64'));
-        INSERT INTO t (a) VALUES ('YQ')""");
-    var output = new StringWriter();
-    Dump.writeDump(() -> emulateRelease3(Connection.class, cluster.connect(0)), output, _ -> {});
-
-    restoreDump(output.toString());
-
-    assertThat(queryValue("INSERT INTO t (a) SELECT a FROM t RETURNING concat(a, b, c)"))
-        .isEqualTo("YQ\\x61{de}");
-  }
-
-  /** Without retain_catalog, the server refuses kindb.doomed_keys as it does during an upgrade. */
-  @Test
-  void takesAnotherSnapshotIfThePendingDeleteKeysAreUnavailable() throws Exception {
-    runSql(LINKS);
-    runSql("DELETE FROM links");
-    String dump =
-        createInterceptedDump(
-            (statement, beginSql, snapshotNumber) -> {
-              statement.execute("SET retain_catalog = off");
-              if (snapshotNumber == 1) {
-                beginDuringCascade(statement, beginSql, START_CASCADE);
-              } else {
-                statement.execute(beginSql);
-              }
-            });
-    assertThat(dump.lines().filter(line -> line.endsWith("\t99")).count()).isZero();
-  }
-
-  /** A cascade that outlasts every snapshot has the same effect as these dangling rows. */
-  @Test
-  @ExpectedFailure("until cluster version 4 is active, the server refuses kindb.doomed_keys")
-  void dumpsDanglingRowsIfThePendingDeleteKeysAreUnavailable() throws Exception {
-    runSql(LINKS);
-    StatementInterceptor interceptor =
-        (statement, beginSql, snapshotNumber) -> {
-          // The rows do not change, so all further snapshots would be refused too.
-          assertThat(snapshotNumber).isLessThan(3);
-          statement.execute("SET retain_catalog = off");
-          statement.execute(beginSql);
-        };
-    assertThat(createInterceptedDump(interceptor)).contains("-1\t7", "-2\t99");
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"CASCADE", "SET NULL", "NO ACTION"})
   void restoresRowsWhoseParentsAreLost(String action) throws Exception {
@@ -691,27 +639,6 @@ class DumpTest {
           return result instanceof Statement statement
               ? interceptStatements(Statement.class, statement, prefix, interceptor, snapshotCount)
               : result;
-        };
-    return createProxy(type, handler);
-  }
-
-  /** Returns a proxy of a JDBC object whose catalog queries have the results of release 0.2.0. */
-  private static <T> T emulateRelease3(Class<T> type, T target) {
-    InvocationHandler handler =
-        (_, method, arguments) -> {
-          if (method.getName().startsWith("execute")) {
-            arguments[0] =
-                arguments[0]
-                    .toString()
-                    .replaceAll("kindb\\.(dumping|doomed_keys)", "kindb.unknown");
-          }
-          return switch (invokeMethod(target, method, arguments)) {
-            case Statement statement -> emulateRelease3(Statement.class, statement);
-            case ResultSet rows -> emulateRelease3(ResultSet.class, rows);
-            case String text -> text.replace("bpchar[]", "character[]");
-            case Object other -> other;
-            case null -> null;
-          };
         };
     return createProxy(type, handler);
   }

@@ -1,16 +1,13 @@
 package io.kindb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,7 +21,7 @@ class ReleasedDataTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "format-2", "0.2.0", "0.3.0"})
+  @ValueSource(strings = {"0.1.0", "format-2", "0.2.0", "0.3.0", "format-4"})
   void opensDataOfRelease(String version) throws Exception {
     var cluster = new TestCluster(directory);
     extractFixture(version, cluster.getAddress(0).port());
@@ -42,7 +39,7 @@ class ReleasedDataTest {
           .isEqualTo("t");
       assertThatThrownBy(() -> cluster.execute("INSERT INTO projects (name) VALUES ('kept')"))
           .hasMessageContaining("projects_name_key");
-      if (version.equals("0.2.0") || version.equals("0.3.0")) {
+      if (!version.equals("0.1.0") && !version.equals("format-2")) {
         checkAdditionsOfVersion3(cluster);
       }
       cluster.assertClean();
@@ -55,10 +52,10 @@ class ReleasedDataTest {
 
   /** scripts/create-migration-fixture has the rows and the migration. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
-  void completesAMigrationThatSigkillInterrupted(int formatVersion) throws Exception {
+  @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4", "0.3.0"})
+  void completesAMigrationThatSigkillInterrupted(String version) throws Exception {
     var cluster = new TestCluster(directory);
-    extractFixture("format-%d-migration".formatted(formatVersion), cluster.getAddress(0).port());
+    extractFixture(version + "-migration", cluster.getAddress(0).port());
     try {
       cluster.runClusterCommand("start");
       cluster.execute("CREATE TABLE later (id int)"); // Waits for the interrupted migration.
@@ -76,16 +73,23 @@ class ReleasedDataTest {
   }
 
   /** scripts/create-cascade-fixture has the rows and the delete. */
-  @Test
-  void activatesTheLatestVersionAfterALongCascadeOfFormatVersion1() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4})
+  void completesALongCascadeAndActivatesTheLatestVersion(int formatVersion) throws Exception {
     var cluster = new TestCluster(directory);
-    extractFixture("format-1-cascade", cluster.getAddress(0).port());
+    extractFixture("format-%d-cascade".formatted(formatVersion), cluster.getAddress(0).port());
     try {
       cluster.runClusterCommand("start");
 
       cluster.execute("SET cascade_wait = '60s'; DELETE FROM comments WHERE id = -1");
 
+      // A node serves only after the cascades of format version 1.
+      if (formatVersion > 1) {
+        TestCluster.waitUntil(
+            () -> runQuery(cluster, "SELECT count(*) FROM kindb.cascades").equals("0"));
+      }
       assertThat(runQuery(cluster, "SELECT count(*) FROM comments")).isEqualTo("0");
+      cluster.assertClean();
       Path logPath = directory.resolve("node0.log");
       TestCluster.waitUntil(() -> Files.readString(logPath).contains("activating it"));
       assertThat(logPath).content().doesNotContain("internal error");
@@ -95,10 +99,11 @@ class ReleasedDataTest {
   }
 
   /** format-3-expressions.sql has the definitions and rows. */
-  @Test
-  void rebuildsIndexesWhoseExpressionsHaveOtherResults() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void convertsDefinitionsWhoseExpressionsHaveOtherResults(int formatVersion) throws Exception {
     var cluster = new TestCluster(directory);
-    extractFixture("format-3-expressions", cluster.getAddress(0).port());
+    extractFixture("format-%d-expressions".formatted(formatVersion), cluster.getAddress(0).port());
     try {
       cluster.runClusterCommand("start");
       for (String condition :
@@ -117,11 +122,46 @@ class ReleasedDataTest {
       cluster.execute("UPDATE people SET age = 1");
       assertThatThrownBy(() -> cluster.execute("UPDATE people SET name = 'R2'"))
           .hasMessageContaining("people_name_check");
+      TestCluster.waitUntil(
+          () ->
+              runQuery(
+                      cluster,
+                      "SELECT string_agg(conname, ' ' ORDER BY conname) FROM pg_constraint WHERE NOT convalidated")
+                  .equals("codes_check quotes_check"));
+      if (formatVersion == 4) {
+        checkAccounts(cluster);
+        TestCluster.waitUntil(
+            () ->
+                Files.readString(directory.resolve("node0.log"))
+                    .contains("column code of table accounts"));
+      }
       checkIndexesThatCannotBeRebuilt(cluster);
       cluster.assertClean();
     } finally {
       cluster.stop();
     }
+  }
+
+  /** format-4-expressions.sql has the table. */
+  private static void checkAccounts(TestCluster cluster) throws Exception {
+    String changeQuery =
+        "SELECT statement FROM kindb.schema_changes WHERE state = 'succeeded' AND statement ~ 'public.accounts'";
+    TestCluster.waitUntil(() -> !runQuery(cluster, changeQuery).isEmpty());
+    assertThat(runQuery(cluster, changeQuery))
+        .hasLineCount(1)
+        .contains("SET DEFAULT", "'public.owners'");
+    assertThat(
+            runQuery(
+                cluster, "EXPLAIN SELECT id FROM accounts WHERE lower(email) = 'a' AND active"))
+        .contains("accounts_email");
+    assertThatThrownBy(
+            () -> cluster.execute("INSERT INTO accounts VALUES (3, 'ANN@example.com', true)"))
+        .hasMessageContaining("duplicate key");
+    assertThat(
+            runQuery(
+                cluster,
+                "SET search_path = pg_catalog; INSERT INTO public.accounts VALUES (3) RETURNING origin, code"))
+        .isEqualTo("public.owners|1");
   }
 
   private static void checkIndexesThatCannotBeRebuilt(TestCluster cluster) throws Exception {
@@ -130,75 +170,54 @@ class ReleasedDataTest {
                 cluster,
                 "SELECT count(*) FROM tickets WHERE substring(label from '^.*?(\\d+)') = '1'"))
         .isEqualTo("2");
-    assertThatThrownBy(() -> cluster.execute("INSERT INTO tickets VALUES (3, 'other 12')"))
-        .hasMessageContaining("duplicate key");
-    cluster.execute("INSERT INTO tickets VALUES (4, 'ticket 13')");
-    cluster.execute("DELETE FROM quotes WHERE id = 4");
+    for (String write :
+        List.of(
+            "INSERT INTO tickets VALUES (3, 'other 12')",
+            "INSERT INTO tickets VALUES (3, 'other 12') ON CONFLICT DO NOTHING",
+            "UPDATE tickets SET label = 'other 12' WHERE id = 1")) {
+      assertThatThrownBy(() -> cluster.execute(write)).hasMessageContaining("must be rebuilt");
+    }
+    assertThatThrownBy(() -> cluster.execute("UPDATE codes SET code = code"))
+        .hasMessageContaining("codes_check");
+    cluster.execute("DELETE FROM quotes WHERE id = 4"); assertThatThrownBy(() -> cluster.execute("DELETE FROM owners WHERE id = 1")).hasMessageContaining("invalid regular expression");
+cluster.execute("ALTER TABLE quotes DROP CONSTRAINT quotes_check");
     cluster.execute("SET cascade_wait = '60s'; DELETE FROM owners WHERE id = 1");
-    cluster.execute(
-        "SET cascade_wait = '60s'; BEGIN; DELETE FROM owners WHERE id = 3; TABLE quotes; COMMIT");
-    assertThat(runQuery(cluster, "SELECT count(*), count(editor_id) FROM quotes")).isEqualTo("2|0");
+    cluster.execute("SET cascade_wait = '60s'; BEGIN; DELETE FROM owners WHERE id = 3; TABLE quotes; COMMIT");
+assertThat(runQuery(cluster, "SELECT count(*), count(editor_id) FROM quotes")).isEqualTo("2|0");
+    cluster.assertClean();
     cluster.execute("DROP INDEX tickets_number, quotes_body");
-    cluster.execute("ALTER TABLE quotes DROP CONSTRAINT quotes_check");
-    cluster.execute("ALTER TABLE codes DROP CONSTRAINT codes_check");
+cluster.execute("ALTER TABLE codes DROP CONSTRAINT codes_check");
     cluster.execute(
         "INSERT INTO tickets VALUES (3, 'ticket 3'); INSERT INTO quotes VALUES (5, '')");
   }
 
   @Test
-  void rowsSatisfyTheirValidatedCheck() throws Exception {
-    executeOnStoredExpressions("UPDATE codes SET code = code");
-  }
-
-  @Test
-  void storedPatternWithQuotedTextEvaluates() throws Exception {
-    executeOnStoredExpressions("INSERT INTO quotes VALUES (5, 'a.')");
-  }
-
-  @Test
-  void dumpWithAnIndexThatCannotBeRebuiltRestores() throws Exception {
+  void restoresAllOfADumpButTheIndexesThatCannotBeRebuilt() throws Exception {
     var cluster = new TestCluster(directory);
-    extractFixture("format-3-expressions", cluster.getAddress(0).port());
+    extractFixture("format-4-expressions", cluster.getAddress(0).port());
     Path file = directory.resolve("dump.sql");
     try {
       cluster.runClusterCommand("start");
-      cluster.execute(
-          """
-          SET kindb.outdated_expressions = on;
-          CREATE TABLE notes (id serial, body text DEFAULT regexp_replace('a.b', '\\Q.\\E', ''),
-            created_at timestamptz DEFAULT now(), token uuid DEFAULT gen_random_uuid(), state text DEFAULT 'open')""");
-      cluster.execute("CREATE DATABASE restored");
       TestCluster.Result dump =
           TestCluster.runCommand("dump", "--host", cluster.getAddress(0), "--file", file);
       assertThat(dump.exitStatus()).as(dump.output()).isZero();
-      TestCluster.Result restore =
-          TestCluster.runCommand(
-              "restore", "--host", cluster.getAddress(0), "--file", file, "--database", "restored");
-      assertThat(restore.exitStatus()).as(restore.output()).isZero();
-      assertThat(file).content().containsOnlyOnce("= on;\nALTER TABLE public.notes ALTER COLUMN");
-      try (Connection connection =
-              DriverManager.getConnection(
-                  "jdbc:postgresql://%s/restored?user=kindb".formatted(cluster.getAddress(0)));
-          Statement statement = connection.createStatement()) {
-        assertThat(statement.executeUpdate("UPDATE codes SET code = code")).isOne();
-        statement.execute("INSERT INTO quotes VALUES (5, 'a.'); INSERT INTO notes DEFAULT VALUES");
-        assertThat(statement.executeUpdate("DELETE FROM notes WHERE body = 'ab'")).isOne();
-        assertThatThrownBy(() -> statement.execute("INSERT INTO quotes VALUES (6, 'ab')"))
-            .hasMessageContaining("quotes_check");
-        assertThatThrownBy(() -> statement.execute("INSERT INTO tickets VALUES (3, 'other 12')"))
-            .hasMessageContaining("tickets_number");
-      }
-    } finally {
-      cluster.stop();
-    }
-  }
 
-  private void executeOnStoredExpressions(String sql) throws Exception {
-    var cluster = new TestCluster(directory);
-    extractFixture("format-3-expressions", cluster.getAddress(0).port());
-    try {
-      cluster.runClusterCommand("start");
-      assertThatCode(() -> cluster.execute(sql)).doesNotThrowAnyException();
+      for (Path script :
+          List.of(file, Path.of("src/test/resources/released/format-4-expressions-dump.sql"))) {
+        cluster.execute("DROP TABLE accounts, codes, orders, owners, people, quotes, tickets");
+        TestCluster.Result restore =
+            TestCluster.runCommand("restore", "--host", cluster.getAddress(0), "--file", script);
+
+        assertThat(restore.exitStatus()).isOne();
+        assertThat(restore.output())
+            .containsSubsequence("except 2 definitions", "tickets_number", "quotes_body");
+        assertThat(
+                runQuery(cluster, "SELECT count(*) FROM pg_constraint WHERE contype IN ('c', 'f')"))
+            .isEqualTo("8");
+        assertThat(runQuery(cluster, "SELECT count(*) FROM tickets, quotes")).isEqualTo("8");
+        assertThat(runQuery(cluster, "INSERT INTO accounts VALUES (3) RETURNING origin, code"))
+            .isEqualTo("owners|1");
+      }
     } finally {
       cluster.stop();
     }

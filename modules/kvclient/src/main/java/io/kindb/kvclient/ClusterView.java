@@ -27,14 +27,6 @@ public interface ClusterView {
     return Set.of();
   }
 
-  /**
-   * Returns whether cascades of format version 1 may be running. Their tombstones keep no entries
-   * under their parents, so the delete of an ancestor cannot find them.
-   */
-  default boolean mayHaveVersion1Cascades() {
-    return false;
-  }
-
   /** Returns the least memory budget that a member has stated, or {@code Long.MAX_VALUE}. */
   default long getMinMemoryBudgetBytes() {
     return Long.MAX_VALUE;

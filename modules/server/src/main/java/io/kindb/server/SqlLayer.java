@@ -12,7 +12,7 @@ import io.kindb.runtime.NodeRuntime;
 import io.kindb.sql.activity.ActivityCollector;
 import io.kindb.sql.activity.ActivityMonitor;
 import io.kindb.sql.ddl.DdlExecutor;
-import io.kindb.sql.ddl.IndexRebuilder;
+import io.kindb.sql.ddl.DefinitionUpgrader;
 import io.kindb.sql.ddl.SqlRowEvaluator;
 import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.expression.BuiltinFunctions;
@@ -87,8 +87,7 @@ final class SqlLayer {
             SqlEngine.listSettingNames());
     SchemaChanger schemaChanger = control.getSchemaChanger(gateway, rowEvaluator);
     if (loop.getIndex() == 0) {
-      new IndexRebuilder(
-              loop, schemas, schemaChanger, gateway.clusterVersion(), control::isMetadataLeader)
+      new DefinitionUpgrader(loop, schemas, schemaChanger, control::isMetadataLeader)
           .watchCatalog();
     }
     var engine =
@@ -100,7 +99,6 @@ final class SqlLayer {
             new DdlExecutor(
                 schemaChanger,
                 FUNCTIONS,
-                gateway.clusterVersion(),
                 sequence -> SequenceGenerator.readCounter(gateway, sequence)),
             this::getSessionDefaults,
             monitor,

@@ -258,19 +258,6 @@ class CascadeRaceTest extends IntegrityTestBase {
     assertThat(lastId.get()).isEqualTo(chainLength);
   }
 
-  @Test
-  void deleteWithoutEntriesWaitsForTheCascadesOfFormatVersion1() {
-    startTracker();
-    otherClient.execute(insertRow("workspaces", 9));
-    cluster.hasVersion1Cascades = true;
-
-    Promise<Integer> delete = client.start(deleteRow("workspaces", 9));
-    cluster.simulation.runFor(2_000);
-
-    assertThat(delete.isDone()).isFalse();
-    cluster.hasVersion1Cascades = false;
-    cluster.simulation.runUntil(delete::isDone, 500);
-  }
 
   @Test
   void violationIsNotReportedForRowThatWasDeletedFirst() {

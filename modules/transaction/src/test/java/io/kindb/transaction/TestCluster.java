@@ -54,7 +54,6 @@ final class TestCluster {
   /** Carries the requests of the cascade drivers. */
   final RequestGate cascadeGate = new RequestGate();
 
-  boolean hasVersion1Cascades;
 
   /** Wraps each tombstone before a cascade driver gets it. */
   UnaryOperator<TombstoneHandle> handleDecorator = UnaryOperator.identity();
@@ -192,10 +191,7 @@ final class TestCluster {
   }
 
   private final class FixedView implements ClusterView {
-    @Override
-    public boolean mayHaveVersion1Cascades() {
-      return hasVersion1Cascades;
-    }
+    
 
     private final SchemaRegistry localSchemas;
 

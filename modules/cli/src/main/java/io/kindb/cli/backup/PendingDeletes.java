@@ -70,11 +70,7 @@ final class PendingDeletes {
       }
     }
     if (hasUnvalidatedOrphans.get()) {
-      try {
-        deletes.readPendingDeleteKeys();
-      } catch (SQLException exception) {
-        throw convertUpgradeRefusal(exception);
-      }
+      deletes.readPendingDeleteKeys();
     }
     while (deletes.foreignKeys.stream().anyMatch(key -> !key.unvisited().isEmpty())) {
       for (RemovedKeys foreignKey : deletes.foreignKeys) {
@@ -84,18 +80,6 @@ final class PendingDeletes {
       }
     }
     return deletes;
-  }
-
-  /**
-   * A cluster of version 3 cannot list its pending-delete keys, but a later snapshot may have none.
-   */
-  private static SQLException convertUpgradeRefusal(SQLException exception) {
-    return "55000".equals(exception.getSQLState()) || "42P01".equals(exception.getSQLState())
-        ? new SQLException(
-            "a NOT VALID foreign key has rows without a parent. Unless a running cascade removes them, upgrade every node first, or use the kindb dump of 0.2.0",
-            "40001",
-            exception)
-        : exception;
   }
 
   private void readPendingDeleteKeys() throws SQLException, IOException {

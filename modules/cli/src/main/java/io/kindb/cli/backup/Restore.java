@@ -1,6 +1,7 @@
 package io.kindb.cli.backup;
 
 import io.kindb.cli.client.CommandException;
+import io.kindb.sql.ddl.DumpMarkers;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -28,10 +29,22 @@ public final class Restore {
   private static final int MAX_BATCH_FIELD_COUNT = 100_000;
   private static final Pattern SET_CONFIG_CALL = Pattern.compile("(?i)\\bset_config\\b");
 
+  /** Encloses a definition of release 0.2.0 in a dump of 0.3.0. The setting has no effect. */
+  private static final Pattern OLDER_RULES_STATEMENT =
+      Pattern.compile("(RE)?SET kindb\\.outdated_expressions\\b");
+
+  private static final Pattern SEPARATE_DEFINITION =
+      Pattern.compile("CREATE (UNIQUE )?INDEX |ALTER TABLE ");
+
+  /** The SQLSTATEs of an expression that is invalid, or that disagrees with a row. */
+  private static final Pattern EXPRESSION_ERROR = Pattern.compile("22|23|42|54");
+
   private final ScriptReader script;
   private final Connection connection;
   private final BatchLoader loader;
   private final Progress progress;
+  private final List<String> omittedDefinitions = new ArrayList<>();
+  private boolean hasOlderRules;
   private long rowCount;
   private boolean mayHaveRolledBackRows;
 
@@ -69,17 +82,36 @@ public final class Restore {
       try {
         runStatement(DumpFormat.revealLocalClause(sql));
       } catch (SQLException exception) {
-        throw new CommandException(
-            "the statement that ends at line %d failed: %s",
-            script.getLineNumber(), exception.getMessage());
+        handleFailure(sql, exception);
       }
     }
     if (isInBlock()) {
       throw new CommandException("the script ends inside a transaction, which was rolled back");
     }
+    if (!omittedDefinitions.isEmpty()) {
+      throw new CommandException(
+          "everything was restored, except %d definitions that only release 0.2.0 accepted. Correct and create them:%n%s",
+          omittedDefinitions.size(), String.join(System.lineSeparator(), omittedDefinitions));
+    }
     progress.printStep(
         "Restored %,d rows%s.",
         rowCount, mayHaveRolledBackRows ? ", less any that the script rolled back" : "");
+  }
+
+  /** Continues after a definition of release 0.2.0, so that the later constraints are restored. */
+  private void handleFailure(String sql, SQLException exception) throws SQLException {
+    boolean isOlderDefinition =
+        (hasOlderRules || sql.endsWith(DumpMarkers.CHANGED_EXPRESSION))
+            && SEPARATE_DEFINITION.matcher(sql).lookingAt();
+    if (!isOlderDefinition
+        || !EXPRESSION_ERROR.matcher(String.valueOf(exception.getSQLState())).lookingAt()
+        || isInBlock()) {
+      throw new CommandException(
+          "the statement that ends at line %d failed: %s",
+          script.getLineNumber(), exception.getMessage());
+    }
+    omittedDefinitions.add(
+        "line %d: %s%n  %s".formatted(script.getLineNumber(), sql, exception.getMessage()));
   }
 
   private void runStatement(String sql) throws IOException, InterruptedException, SQLException {
@@ -102,6 +134,9 @@ public final class Restore {
                 || kind == ScriptStatementKind.ROLLBACK_TO_SAVEPOINT);
     hasComputedSetting |=
         kind != ScriptStatementKind.SETTING && SET_CONFIG_CALL.matcher(sql).find();
+    if (OLDER_RULES_STATEMENT.matcher(sql).lookingAt()) {
+      hasOlderRules = sql.startsWith("SET");
+    }
     if (kind.affectsSettings()) {
       pendingSettingStatements.add(sql);
     }

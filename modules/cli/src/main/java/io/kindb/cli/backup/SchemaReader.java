@@ -3,7 +3,7 @@ package io.kindb.cli.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Table;
-import io.kindb.sql.ddl.OutdatedDefinitions;
+import io.kindb.sql.ddl.DumpMarkers;
 import io.kindb.sql.ddl.RegclassConstants;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -60,9 +59,6 @@ final class SchemaReader {
         concat_ws(' ', conrelid, conkey, confrelid, confkey) AS edge
       FROM pg_catalog.pg_constraint WHERE contype = 'f'""";
 
-  private static final String RELEASE_3_QUERY =
-      "SELECT 1 WHERE to_regclass('kindb.doomed_keys') IS NULL";
-
   private static final Pattern UNQUALIFIED_REGCLASS =
       Pattern.compile("('(\\w+|\"[^\"']+\")')::regclass", Pattern.UNICODE_CHARACTER_CLASS);
 
@@ -88,13 +84,6 @@ final class SchemaReader {
 
   private final DumpSnapshotReader snapshot;
 
-  /**
-   * Whether the node runs release 0.2.0. All its definitions have the rules of cluster version 3,
-   * but it marks none as outdated. It also prints {@code bpchar[]} as {@code character[]}, which
-   * means {@code character(1)[]}.
-   */
-  private final boolean isRelease3;
-
   /** The names in pg_catalog, as string literals. They resolve under every search path. */
   private final List<String> systemRelationLiterals;
 
@@ -105,7 +94,6 @@ final class SchemaReader {
 
   SchemaReader(DumpSnapshotReader snapshot) throws SQLException {
     this.snapshot = snapshot;
-    isRelease3 = !snapshot.queryStrings(RELEASE_3_QUERY).isEmpty();
     systemRelationLiterals =
         snapshot.queryStrings(
             "SELECT quote_literal(relname::text) FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = 'pg_catalog'");
@@ -114,7 +102,7 @@ final class SchemaReader {
         snapshot.queryMap(
             "SELECT adrelid, adnum, adbin FROM pg_catalog.pg_attrdef",
             ColumnId::readFrom,
-            row -> correctArrayType(row.getString(3)));
+            row -> row.getString(3));
     List<String> indexConstants = snapshot.queryStrings(INDEX_CONSTANTS_QUERY);
     constraints = snapshot.queryRows(CONSTRAINTS_QUERY, row -> readConstraint(row, indexConstants));
     constraints.sort(Comparator.comparingLong(TableConstraint::oid));
@@ -180,9 +168,7 @@ final class SchemaReader {
   /** Includes the primary keys, because they decide where KinDB stores a row. */
   List<String> listStatementsBeforeRows() throws SQLException {
     var statements = new ArrayList<>(formatSchemas());
-    if (isRelease3) {
-      statements.addFirst("SET " + OutdatedDefinitions.SETTING + " = on");
-    }
+
     statements.addAll(formatEnums());
     statements.addAll(sequences.formatCreations());
     Map<Long, List<TableConstraint>> constraintsByOid =
@@ -224,15 +210,8 @@ final class SchemaReader {
         formatDefault(table, column, SchemaReader::isSetLast).ifPresent(statements::add);
       }
     }
-    if (isRelease3) {
-      statements.add("RESET " + OutdatedDefinitions.SETTING);
-    }
-    return statements;
-  }
 
-  /** {@code text} is a column's type or default. */
-  private String correctArrayType(String text) {
-    return isRelease3 ? text.replaceFirst("^(|('[^']*+')++::)character\\[]$", "$1bpchar[]") : text;
+    return statements;
   }
 
   /** Each database starts with the schema {@code public}. */
@@ -280,31 +259,11 @@ final class SchemaReader {
     constraints.stream()
         .filter(constraint -> !constraint.isForeignKey())
         .forEach(constraint -> definitionsByOid.remove(constraint.indexOid()));
-    return definitionsByOid.values().stream()
-        .sorted()
-        .map(definition -> formatUnderItsRules(definition, DumpFormat::hideLocalClause))
-        .toList();
-  }
-
-  /**
-   * Applies {@code formatter}, and selects the older expression rules for an outdated definition.
-   */
-  private static String formatUnderItsRules(String definition, UnaryOperator<String> formatter) {
-    if (!definition.endsWith(OutdatedDefinitions.MARKER)) {
-      return formatter.apply(definition);
-    }
-    String unmarked =
-        definition.substring(0, definition.length() - OutdatedDefinitions.MARKER.length());
-    return "SET "
-        + OutdatedDefinitions.SETTING
-        + " = on;\n"
-        + formatter.apply(unmarked)
-        + ";\nRESET "
-        + OutdatedDefinitions.SETTING;
+    return definitionsByOid.values().stream().sorted().map(DumpFormat::hideLocalClause).toList();
   }
 
   private static boolean isSetLast(String expression) {
-    return namesRelation(expression) || expression.endsWith(OutdatedDefinitions.MARKER);
+    return namesRelation(expression) || expression.endsWith(DumpMarkers.CHANGED_EXPRESSION);
   }
 
   /** Such a default is set after all tables exist, because the sequence may be another table's. */
@@ -326,19 +285,16 @@ final class SchemaReader {
         .filter(filter)
         .map(
             expression ->
-                formatUnderItsRules(
-                    expression,
-                    text ->
-                        "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s"
-                            .formatted(
-                                table.name(),
-                                column.name(),
-                                RegclassConstants.deferUnqualifiedNames(text))));
+                "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s"
+                    .formatted(
+                        table.name(),
+                        column.name(),
+                        RegclassConstants.deferUnqualifiedNames(expression)));
   }
 
   private DumpTable.DumpColumn readColumn(ResultSet row) throws SQLException {
     ColumnId id = ColumnId.readFrom(row);
-    String type = correctArrayType(row.getString("type"));
+    String type = row.getString("type");
     String identity = row.getString("attidentity");
     String expression = defaultsByColumn.get(id);
     String clauses = row.getBoolean("attnotnull") ? " NOT NULL" : "";
@@ -368,7 +324,7 @@ final class SchemaReader {
             .replaceAll(
                 match ->
                     systemRelationLiterals.contains(match.group(1)) ? "$0" : "$1::text::regclass");
-    boolean validated = row.getBoolean(5) && !definition.endsWith(OutdatedDefinitions.MARKER);
+    boolean validated = row.getBoolean(5) && !definition.endsWith(DumpMarkers.CHANGED_EXPRESSION);
     if (validated
         && namesRelation(definition)
         && (!definition.equals(storedDefinition)
@@ -407,11 +363,8 @@ final class SchemaReader {
         .filter(filter)
         .map(
             constraint ->
-                formatUnderItsRules(
-                    constraint.definition(),
-                    definition ->
-                        "ALTER TABLE %s ADD %s"
-                            .formatted(getTable(constraint.tableOid()).name(), definition)))
+                "ALTER TABLE %s ADD %s"
+                    .formatted(getTable(constraint.tableOid()).name(), constraint.definition()))
         .toList();
   }
 

@@ -8,7 +8,7 @@ import io.kindb.runtime.Since;
  *
  * @param storeId a random number that identifies the node's data directory
  * @param maxClusterVersion the newest cluster version that the node's release supports
- * @param memoryBudgetBytes 0 until cluster version 4 is active
+ * @param memoryBudgetBytes 0 until the node has reported it
  */
 public record NodeDescriptor(
     long storeId,

@@ -10,7 +10,7 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 
-/** Ends {@link Topology#mayHaveVersion1Cascades}, during which all cascading deletes wait. */
+/** Ends {@link Topology#mayHaveVersion1Cascades}, during which no node serves clients. */
 final class Version1CascadeMonitor {
   private static final long POLL_MILLIS = 200;
 

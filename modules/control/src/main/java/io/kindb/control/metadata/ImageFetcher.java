@@ -86,11 +86,6 @@ public final class ImageFetcher implements ClusterView {
   }
 
   @Override
-  public boolean mayHaveVersion1Cascades() {
-    return store.getTopology().mayHaveVersion1Cascades();
-  }
-
-  @Override
   public void requestRefresh() {
     if (store.findImage() != null && fetchSuppressed.compareAndSet(false, true)) {
       loop.execute(this::fetchUpdate);

@@ -28,7 +28,7 @@ public sealed interface MetadataRequest {
    *
    * @param servesReads whether the sender has pinned snapshots, or replicas that can still pin one
    * @param hasPins whether it has pinned snapshots
-   * @param catalogVersion that of the sender's image, or 0 before cluster version 4
+   * @param catalogVersion that of the sender's image
    * @param reportsRestore whether the sender's store may have lost synced writes. The request then
    *     yields {@code Done} once the log has recorded that
    */

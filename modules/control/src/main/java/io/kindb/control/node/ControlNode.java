@@ -62,6 +62,8 @@ public final class ControlNode {
   /** How long a starting node waits for the newest image before it serves from its cached one. */
   private static final long FIRST_UPDATE_TIMEOUT_MILLIS = 2_000;
 
+  private static final long VERSION_1_POLL_MILLIS = 100;
+
   private final NodeRuntime runtime;
   private final EventLoop controlLoop;
   private final ImageStore store;
@@ -254,7 +256,18 @@ public final class ControlNode {
     var ready = new Promise<Unit>();
     watcher.start(membership.getDescriptor(), replication).forwardTo(ready);
     controlLoop.sleep(FIRST_UPDATE_TIMEOUT_MILLIS).forwardTo(ready);
-    return ready;
+    return ready.then(_ -> awaitVersion1Cascades());
+  }
+
+  /**
+   * Their tombstones keep no entries under their parents, so a new delete could not wait for them.
+   */
+  private Promise<Unit> awaitVersion1Cascades() {
+    return Promise.repeatWhile(
+        () ->
+            store.getTopology().mayHaveVersion1Cascades()
+                ? controlLoop.sleep(VERSION_1_POLL_MILLIS).map(_ -> true)
+                : Promise.of(false));
   }
 
   /** Returns whether this node leads the metadata group. Called on loop 0. */

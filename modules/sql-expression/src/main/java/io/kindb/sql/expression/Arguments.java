@@ -18,30 +18,11 @@ public final class Arguments {
   private final @Nullable Object[] values;
   private final List<BoundExpression> operands;
   private final EvaluationContext context;
-  private final boolean hasOlderSemantics;
 
   Arguments(@Nullable Object[] values, List<BoundExpression> operands, EvaluationContext context) {
-    this(values, operands, context, false);
-  }
-
-  private Arguments(
-      @Nullable Object[] values,
-      List<BoundExpression> operands,
-      EvaluationContext context,
-      boolean hasOlderSemantics) {
     this.values = values;
     this.operands = operands;
     this.context = context;
-    this.hasOlderSemantics = hasOlderSemantics;
-  }
-
-  Arguments withOlderSemantics() {
-    return new Arguments(values, operands, context, true);
-  }
-
-  /** As {@link FunctionRegistry#hasOlderSemantics}. */
-  boolean hasOlderSemantics() {
-    return hasOlderSemantics;
   }
 
   public int getCount() {
@@ -98,7 +79,7 @@ public final class Arguments {
 
   /** Returns an argument of any type as its cast to {@code text} does. */
   public String convertToText(int index) {
-    return Casts.convertToText(getType(index), getValue(index), context, hasOlderSemantics);
+    return Casts.convertToText(getType(index), getValue(index), context);
   }
 
   public byte[] getBytes(int index) {
@@ -126,7 +107,7 @@ public final class Arguments {
   }
 
   OutputStyle getOutputStyle() {
-    return context.getOutputStyle().withOlderSemantics(hasOlderSemantics);
+    return context.getOutputStyle();
   }
 
   List<BoundExpression> getOperands() {

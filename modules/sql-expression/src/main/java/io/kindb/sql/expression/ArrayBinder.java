@@ -90,10 +90,7 @@ record ArrayBinder(TypeCoercer coercer, ComparisonBinder comparisons, CallResolv
             ? array
             : coercer.coerce(
                 array,
-                (coercer.hasOlderSemantics()
-                        ? subject.type()
-                        : calls.resolveRightOperandType(operator, subject))
-                    .getArrayType(),
+                calls.resolveRightOperandType(operator, subject).getArrayType(),
                 CastContext.IMPLICIT);
     BoundExpression test =
         calls.resolveCall(

@@ -57,14 +57,10 @@ final class BinaryFunctions {
         arguments -> computeDigest("SHA-256", arguments.getBytes(0)));
     registry.addImmutable(
         Signature.of("encode", TEXT, BYTEA, TEXT),
-        arguments ->
-            encodeBytes(
-                arguments.getBytes(0), arguments.getText(1), !arguments.hasOlderSemantics()));
+        arguments -> encodeBytes(arguments.getBytes(0), arguments.getText(1)));
     registry.addImmutable(
         Signature.of("decode", BYTEA, TEXT, TEXT),
-        arguments ->
-            decodeBytes(
-                arguments.getText(0), arguments.getText(1), !arguments.hasOlderSemantics()));
+        arguments -> decodeBytes(arguments.getText(0), arguments.getText(1)));
     registry.addImmutable(
         Signature.of("convert_to", BYTEA, TEXT, NAME),
         arguments -> {
@@ -96,27 +92,23 @@ final class BinaryFunctions {
     }
   }
 
-  private static String encodeBytes(byte[] bytes, String format, boolean endsFullLine) {
+  private static String encodeBytes(byte[] bytes, String format) {
     ValueLimits.checkLength(2L * bytes.length);
     return switch (format.toLowerCase(Locale.ROOT)) {
       case "hex" -> HexFormat.of().formatHex(bytes);
       case "base64" ->
           Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'}).encodeToString(bytes)
-              + (endsFullLine
-                      && bytes.length > 0
-                      && bytes.length % (BASE64_LINE_LENGTH / 4 * 3) == 0
-                  ? "\n"
-                  : "");
+              + (bytes.length > 0 && bytes.length % (BASE64_LINE_LENGTH / 4 * 3) == 0 ? "\n" : "");
       default -> throw createFormatError(format);
     };
   }
 
-  private static Object decodeBytes(String text, String format, boolean isStrict) {
+  private static Object decodeBytes(String text, String format) {
     return switch (format.toLowerCase(Locale.ROOT)) {
       case "hex" -> TypeCodec.of(BYTEA).parseText("\\x" + text, ZoneOffset.UTC);
       case "base64" -> {
-        String digits = text.replaceAll(isStrict ? "[ \t\n\r]" : "\\s", "");
-        if (isStrict && digits.length() % 4 != 0) {
+        String digits = text.replaceAll("[ \t\n\r]", "");
+        if (digits.length() % 4 != 0) {
           throw TypeErrors.createInvalidParameter("invalid base64 end sequence");
         }
         try {

@@ -81,9 +81,7 @@ public final class CallResolver {
     List<SqlType> types = TypeCoercer.getTypes(arguments);
     List<Signature> signatures = overloads.stream().map(getSignature).toList();
     Signature signature = chooseOverload(name, signatures, types);
-    if (!registry.hasOlderSemantics()
-        && isOperator(name)
-        && signature.returnType() == SqlType.BOOLEAN) {
+    if (isOperator(name) && signature.returnType() == SqlType.BOOLEAN) {
       checkArrayTypes(name, types);
     }
     SqlType elementType = requireNonNull(OverloadResolver.findElementType(signature, types));
@@ -101,11 +99,7 @@ public final class CallResolver {
   private Signature chooseOverload(String name, List<Signature> signatures, List<SqlType> types) {
     List<Signature> best =
         OverloadResolver.findBestOverloads(
-            registry.hasOlderSemantics()
-                ? signatures
-                : PostgresOverloads.addCompetitors(name, signatures),
-            types,
-            isOperator(name));
+            PostgresOverloads.addCompetitors(name, signatures), types, isOperator(name));
     if (best.stream().noneMatch(signatures::contains)) {
       throw !best.isEmpty() || PostgresOverloads.acceptsCall(name, types)
           ? SqlException.createUnsupported(

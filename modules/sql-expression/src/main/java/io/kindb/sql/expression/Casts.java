@@ -47,17 +47,13 @@ final class Casts {
    * Returns the cast, or null if there is none. Casts to {@code reg} types are functions instead.
    */
   static @Nullable Cast findCast(SqlType source, SqlType target) {
-    return findCast(source, target, /* isOlder= */ false);
-  }
 
-  /** {@code isOlder} selects the text formats of cluster version 3. */
-  static @Nullable Cast findCast(SqlType source, SqlType target, boolean isOlder) {
     // Two definitions of one enum meet while a change of it is rolled out.
     if (source == target || (source.findEnumType() != null && source.getOid() == target.getOid())) {
       return new Cast(CastContext.IMPLICIT, IDENTITY);
     }
     if (source == SqlType.UNKNOWN) {
-      return new Cast(CastContext.IMPLICIT, createTextInput(target, isOlder));
+      return new Cast(CastContext.IMPLICIT, createTextInput(target));
     }
     if (source == SqlType.INTERNAL_CHAR && target == SqlType.INTEGER) {
       return new Cast(
@@ -72,13 +68,13 @@ final class Casts {
           });
     }
     if (target.getCategory() == TypeCategory.STRING) {
-      return createCastToString(source, target, isOlder);
+      return createCastToString(source, target);
     }
     if (source.getCategory() == TypeCategory.STRING) {
-      return new Cast(CastContext.EXPLICIT, createTextInput(target, isOlder));
+      return new Cast(CastContext.EXPLICIT, createTextInput(target));
     }
     if (source.isArray() && target.isArray()) {
-      return findArrayCast(source.getElementType(), target.getElementType(), isOlder);
+      return findArrayCast(source.getElementType(), target.getElementType());
     }
     if (source == SqlType.TIME || target == SqlType.TIME) {
       return TimeFunctions.findCast(source, target);
@@ -94,44 +90,42 @@ final class Casts {
   }
 
   /** Returns the text that a cast of {@code value} to {@code text} yields. */
-  static String convertToText(
-      SqlType type, Object value, EvaluationContext context, boolean isOlder) {
+  static String convertToText(SqlType type, Object value, EvaluationContext context) {
     return switch (type.getKind()) {
       case BOOLEAN -> value.toString();
       case CHAR -> ValueCodec.stripPadding((String) value);
       default ->
           isStyled(type)
-              ? context.getOutputStyle().withOlderSemantics(isOlder).formatValue(type, value)
-              : TypeCodec.of(type).withOlderSemantics(isOlder).formatText(value, ZoneOffset.UTC);
+              ? context.getOutputStyle().formatValue(type, value)
+              : TypeCodec.of(type).formatText(value, ZoneOffset.UTC);
     };
   }
 
-  private static Conversion createTextInput(SqlType target, boolean isOlder) {
-    TypeCodec codec = TypeCodec.of(target).withOlderSemantics(isOlder);
+  private static Conversion createTextInput(SqlType target) {
+    TypeCodec codec = TypeCodec.of(target);
     return (value, context) -> codec.parseText((String) value, getZone(target, context));
   }
 
-  private static Cast createCastToString(SqlType source, SqlType target, boolean isOlder) {
+  private static Cast createCastToString(SqlType source, SqlType target) {
     boolean isImplicit =
         source.getCategory() == TypeCategory.STRING
             && (target == SqlType.TEXT
                 || (source != SqlType.NAME
                     && source != SqlType.INTERNAL_CHAR
                     && target != SqlType.INTERNAL_CHAR));
-    if (source == SqlType.BOOLEAN && target == SqlType.NAME && !isOlder) {
+    if (source == SqlType.BOOLEAN && target == SqlType.NAME) {
       return new Cast(
           CastContext.ASSIGNMENT,
           (value, _) -> TypeCodec.of(source).formatText(value, ZoneOffset.UTC));
     }
-    Conversion input = createTextInput(target, isOlder);
+    Conversion input = createTextInput(target);
     return new Cast(
         isImplicit ? CastContext.IMPLICIT : CastContext.ASSIGNMENT,
-        (value, context) -> input.convert(convertToText(source, value, context, isOlder), context));
+        (value, context) -> input.convert(convertToText(source, value, context), context));
   }
 
-  private static @Nullable Cast findArrayCast(
-      SqlType sourceElement, SqlType targetElement, boolean isOlder) {
-    Cast elementCast = findCast(sourceElement, targetElement, isOlder);
+  private static @Nullable Cast findArrayCast(SqlType sourceElement, SqlType targetElement) {
+    Cast elementCast = findCast(sourceElement, targetElement);
     if (elementCast == null) {
       return null;
     }
@@ -171,7 +165,7 @@ final class Casts {
 
   private static @Nullable Cast findJsonCast(SqlType source, SqlType target) {
     if (target == SqlType.JSON || target == SqlType.JSONB) {
-      return new Cast(CastContext.ASSIGNMENT, createTextInput(target, /* isOlder= */ false));
+      return new Cast(CastContext.ASSIGNMENT, createTextInput(target));
     }
     Cast scalarCast = findCast(target == SqlType.BOOLEAN ? target : SqlType.NUMERIC, target);
     if (source != SqlType.JSONB || scalarCast == null) {

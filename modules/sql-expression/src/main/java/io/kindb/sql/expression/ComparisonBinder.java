@@ -65,9 +65,7 @@ public final class ComparisonBinder {
    * then compared by itself, and those that convert the operand alike form one list.
    */
   BoundExpression bindInList(BoundExpression operand, List<BoundExpression> candidates) {
-    if (coercer.hasOlderSemantics() && candidates.size() > 1) {
-      return bindOlderInList(operand, candidates);
-    }
+
     var unifiedCandidates = new ArrayList<BoundExpression>();
     var columnCandidates = new ArrayList<BoundExpression>();
     for (BoundExpression candidate : candidates) {
@@ -97,42 +95,6 @@ public final class ComparisonBinder {
     return tests.size() == 1 ? tests.getFirst() : new BoundOr(tests);
   }
 
-  /** Cluster version 3 gives all candidates a common type, also those that read a column. */
-  private BoundExpression bindOlderInList(
-      BoundExpression operand, List<BoundExpression> candidates) {
-    var types = new ArrayList<>(TypeCoercer.getTypes(candidates));
-    types.addFirst(operand.type());
-    SqlType commonType = TypeCoercer.findCommonType(types);
-    if (commonType == null) {
-      return new BoundOr(
-          candidates.stream()
-              .map(candidate -> bindComparison(ComparisonOperator.EQUAL, operand, candidate))
-              .toList());
-    }
-    List<BoundExpression> converted =
-        convertToOneType(
-            operand,
-            candidates.stream()
-                .map(candidate -> coercer.coerce(candidate, commonType, CastContext.IMPLICIT))
-                .toList());
-    return ConstantFolder.fold(
-        new BoundInList(converted.getFirst(), List.copyOf(converted.subList(1, converted.size()))));
-  }
-
-  /** Returns {@code subject} followed by {@code candidates}, as cluster version 3 compares them. */
-  private List<BoundExpression> convertToOneType(
-      BoundExpression subject, List<BoundExpression> candidates) {
-    SqlType type = subject.type();
-    for (BoundExpression candidate : candidates) {
-      type = resolveComparisonType(ComparisonOperator.EQUAL, type, candidate.type());
-    }
-    var converted = new ArrayList<>(List.of(convertOperand(subject, type)));
-    for (BoundExpression candidate : candidates) {
-      converted.add(convertOperand(candidate, type));
-    }
-    return converted;
-  }
-
   /** {@code operands} holds the converted operand, then its candidates. */
   private BoundExpression createInList(List<BoundExpression> operands) {
     return ConstantFolder.fold(
@@ -152,9 +114,7 @@ public final class ComparisonBinder {
   BoundExpression bindNullIf(BoundExpression left, BoundExpression right) {
     List<BoundExpression> operands = convertPair(ComparisonOperator.EQUAL, left, right);
     SqlType type = operands.getFirst().type();
-    if (!coercer.hasOlderSemantics()
-        && type != left.type()
-        && (left.type() == SqlType.DATE || left.type() == SqlType.TIMESTAMP)) {
+    if (type != left.type() && (left.type() == SqlType.DATE || left.type() == SqlType.TIMESTAMP)) {
       // PostgreSQL compares these types without a cast, so the result keeps the first one.
       var subject = new BoundSimpleCase.Subject(left.type());
       List<BoundExpression> pair = convertPair(ComparisonOperator.EQUAL, subject, right);
@@ -173,13 +133,7 @@ public final class ComparisonBinder {
   /** Returns {@code subject} with each of {@code candidates}, converted so that they compare. */
   List<List<BoundExpression>> convertPairs(
       BoundExpression subject, List<BoundExpression> candidates) {
-    if (coercer.hasOlderSemantics()) {
-      List<BoundExpression> converted = convertToOneType(subject, candidates);
-      return converted.stream()
-          .skip(1)
-          .map(candidate -> List.of(converted.getFirst(), candidate))
-          .toList();
-    }
+
     return candidates.stream()
         .map(candidate -> convertPair(ComparisonOperator.EQUAL, subject, candidate))
         .toList();
@@ -201,9 +155,7 @@ public final class ComparisonBinder {
   List<BoundExpression> convertPair(
       ComparisonOperator operator, BoundExpression left, BoundExpression right) {
     SqlType type = resolveComparisonType(operator, left.type(), right.type());
-    if (!coercer.hasOlderSemantics()) {
-      CallResolver.checkArrayTypes(operator.getSymbol(), List.of(left.type(), right.type()));
-    }
+    CallResolver.checkArrayTypes(operator.getSymbol(), List.of(left.type(), right.type()));
     return List.of(convertOperand(left, type), convertOperand(right, type));
   }
 
@@ -218,8 +170,7 @@ public final class ComparisonBinder {
   private BoundExpression coerceWithSaturation(BoundExpression operand, SqlType type) {
     BoundExpression converted = coercer.coerce(operand, type, CastContext.IMPLICIT);
     SqlType source = operand.type().getScalarType();
-    if (coercer.hasOlderSemantics()
-        || (source != SqlType.DATE && source != SqlType.TIMESTAMP)
+    if ((source != SqlType.DATE && source != SqlType.TIMESTAMP)
         || !(converted instanceof BoundCast)) {
       return converted;
     }

@@ -39,7 +39,6 @@ public final class ExpressionBinder {
   private final CallResolver calls;
   private final FunctionCallBinder functionCalls;
   private final ArrayBinder arrays;
-  private final PredicateRewriter predicates;
 
   /**
    * The fields of rows that were bound in advance: parameters, and the columns of an expanded
@@ -58,7 +57,6 @@ public final class ExpressionBinder {
     comparisons = new ComparisonBinder(coercer);
     calls = new CallResolver(registry, coercer);
     functionCalls = new FunctionCallBinder(registry, coercer, comparisons, calls);
-    predicates = registry.hasOlderSemantics() ? PredicateRewriter.OLDER : PredicateRewriter.CURRENT;
     arrays = new ArrayBinder(coercer, comparisons, calls);
   }
 
@@ -89,7 +87,7 @@ public final class ExpressionBinder {
       if (intercepted != null) {
         return intercepted;
       }
-      Expression rewritten = predicates.rewrite(node, this::expandStars);
+      Expression rewritten = PredicateRewriter.rewrite(node, this::expandStars);
       if (rewritten == null) {
         return bindNode(node);
       }

@@ -1,6 +1,5 @@
 package io.kindb.sql.expression;
 
-import io.kindb.catalog.IndexExpressions;
 import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
@@ -11,7 +10,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The functions, operators and aggregates by name. It is filled at startup and only read
@@ -21,45 +19,10 @@ import org.jspecify.annotations.Nullable;
  * regclass(text)} or {@code regclass(oid)}.
  */
 public final class FunctionRegistry {
-  /** A record, so that two bindings of one call are equal. */
-  private record OlderBody(ScalarFunction.Body body) implements ScalarFunction.Body {
-    @Override
-    public @Nullable Object invoke(Arguments arguments) {
-      return body.invoke(arguments.withOlderSemantics());
-    }
-  }
 
-  private final Map<String, List<ScalarFunction>> scalarFunctions;
-  private final Map<String, List<AggregateFunction>> aggregates;
-  private final Map<String, List<SetFunction>> setFunctions;
-  private final boolean hasOlderSemantics;
-
-  public FunctionRegistry() {
-    scalarFunctions = new HashMap<>();
-    aggregates = new HashMap<>();
-    setFunctions = new HashMap<>();
-    hasOlderSemantics = false;
-  }
-
-  private FunctionRegistry(FunctionRegistry source, boolean hasOlderSemantics) {
-    scalarFunctions = source.scalarFunctions;
-    aggregates = source.aggregates;
-    setFunctions = source.setFunctions;
-    this.hasOlderSemantics = hasOlderSemantics;
-  }
-
-  /**
-   * Returns a view with which expressions have the results of {@code semanticsVersion}. A check or
-   * index is bound with the version that it stores, so it keeps agreeing with its rows and entries.
-   */
-  public FunctionRegistry withSemantics(int semanticsVersion) {
-    return new FunctionRegistry(this, semanticsVersion < IndexExpressions.SEMANTICS_VERSION);
-  }
-
-  /** Returns whether expressions have the results of cluster version 3. */
-  boolean hasOlderSemantics() {
-    return hasOlderSemantics;
-  }
+  private final Map<String, List<ScalarFunction>> scalarFunctions = new HashMap<>();
+  private final Map<String, List<AggregateFunction>> aggregates = new HashMap<>();
+  private final Map<String, List<SetFunction>> setFunctions = new HashMap<>();
 
   public void add(ScalarFunction function) {
     addOverload(scalarFunctions, function.signature(), function);
@@ -132,18 +95,7 @@ public final class FunctionRegistry {
   }
 
   List<ScalarFunction> getScalarFunctions(String name) {
-    List<ScalarFunction> overloads = scalarFunctions.getOrDefault(name, List.of());
-    return hasOlderSemantics
-        ? overloads.stream().map(FunctionRegistry::createOlderFunction).toList()
-        : overloads;
-  }
-
-  private static ScalarFunction createOlderFunction(ScalarFunction function) {
-    return new ScalarFunction(
-        function.signature(),
-        function.volatility(),
-        function.isStrict(),
-        new OlderBody(function.body()));
+    return scalarFunctions.getOrDefault(name, List.of());
   }
 
   List<AggregateFunction> getAggregates(String name) {

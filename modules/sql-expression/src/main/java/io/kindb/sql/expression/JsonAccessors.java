@@ -27,17 +27,13 @@ record JsonAccessors(FunctionRegistry registry, SqlType type) {
     addSelector(
         Signature.of("#>", type, type, SqlType.TEXT_ARRAY),
         ">",
-        arguments ->
-            findAtPath(
-                arguments.getText(0), arguments.getArray(1), !arguments.hasOlderSemantics()));
+        arguments -> findAtPath(arguments.getText(0), arguments.getArray(1)));
     addSelector(
         Signature.ofVariadic(getName("extract_path"), type, type, SqlType.TEXT),
         "_text",
         arguments ->
             findAtPath(
-                arguments.getText(0),
-                arguments.getValues().subList(1, arguments.getCount()),
-                !arguments.hasOlderSemantics()));
+                arguments.getText(0), arguments.getValues().subList(1, arguments.getCount())));
     registry.addImmutable(
         Signature.of(getName("typeof"), SqlType.TEXT, type),
         arguments -> JsonSource.getKindName(arguments.getText(0)));
@@ -108,11 +104,8 @@ record JsonAccessors(FunctionRegistry registry, SqlType type) {
     return JsonSource.findElement(isWrapped ? "[" + text + "]" : text, arguments.getLong(1));
   }
 
-  private @Nullable String findAtPath(String text, List<?> path, boolean hasCurrentSemantics) {
-    if (hasCurrentSemantics
-        && path.isEmpty()
-        && !JsonSource.isArray(text)
-        && !JsonSource.isObject(text)) {
+  private @Nullable String findAtPath(String text, List<?> path) {
+    if (path.isEmpty() && !JsonSource.isArray(text) && !JsonSource.isObject(text)) {
       return text.stripTrailing(); // PostgreSQL keeps the whitespace before a top-level scalar.
     }
     String current = text.strip();
@@ -120,10 +113,7 @@ record JsonAccessors(FunctionRegistry registry, SqlType type) {
       if (current == null || !(element instanceof String step)) {
         return null;
       }
-      Integer index =
-          JsonSource.isArray(current)
-              ? JsonDocuments.tryParseIndex(step, hasCurrentSemantics)
-              : null;
+      Integer index = JsonSource.isArray(current) ? JsonDocuments.tryParseIndex(step) : null;
       current = index == null ? findMember(current, step) : JsonSource.findElement(current, index);
     }
     return current;

@@ -99,14 +99,9 @@ final class JsonDocuments {
    * Replaces the value at {@code path}, or removes it if {@code replacement} is null.
    *
    * @param createsMissing whether to add the value if only the last step of the path is missing
-   * @param skipsSpace whether whitespace may precede an array index
    */
   static JsonValue replaceAtPath(
-      JsonValue document,
-      List<?> path,
-      @Nullable JsonValue replacement,
-      boolean createsMissing,
-      boolean skipsSpace) {
+      JsonValue document, List<?> path, @Nullable JsonValue replacement, boolean createsMissing) {
     if (path.isEmpty() || isScalar(document)) {
       return document;
     }
@@ -116,7 +111,7 @@ final class JsonDocuments {
     boolean isLastStep = path.size() == 1;
     JsonValue child =
         document instanceof JsonArray
-            ? findElement(document, parseIndex(step, skipsSpace))
+            ? findElement(document, parseIndex(step))
             : findMember(document, step);
     if (child == null && !(isLastStep && createsMissing)) {
       return document;
@@ -124,15 +119,14 @@ final class JsonDocuments {
     JsonValue newChild =
         (child == null || isLastStep)
             ? replacement
-            : replaceAtPath(
-                child, path.subList(1, path.size()), replacement, createsMissing, skipsSpace);
+            : replaceAtPath(child, path.subList(1, path.size()), replacement, createsMissing);
     if (document instanceof JsonObject object) {
       JsonObject copy = object.createCopy();
       copy.members().compute(step, (_, _) -> newChild);
       return copy;
     }
     var elements = new ArrayList<>(wrapInArray(document));
-    int index = parseIndex(step, skipsSpace);
+    int index = parseIndex(step);
     int position = Math.clamp(index < 0 ? index + elements.size() : index, 0, elements.size());
     if (child != null) {
       elements.remove(position);
@@ -180,8 +174,8 @@ final class JsonDocuments {
     return value instanceof JsonArray array ? array.elements() : List.of(value);
   }
 
-  private static int parseIndex(String step, boolean skipsSpace) {
-    Integer index = tryParseIndex(step, skipsSpace);
+  private static int parseIndex(String step) {
+    Integer index = tryParseIndex(step);
     if (index == null) {
       throw new SqlException(
           SqlState.INVALID_TEXT_REPRESENTATION, "path element is not an integer: \"" + step + "\"");
@@ -189,9 +183,9 @@ final class JsonDocuments {
     return index;
   }
 
-  static @Nullable Integer tryParseIndex(String step, boolean skipsSpace) {
+  static @Nullable Integer tryParseIndex(String step) {
     try {
-      return Integer.valueOf(skipsSpace ? step.stripLeading() : step);
+      return Integer.valueOf(step.stripLeading());
     } catch (NumberFormatException _) {
       return null;
     }

@@ -97,8 +97,7 @@ final class JsonFunctions {
                 new JsonArray(getElements(arguments)),
                 List.of(arguments.convertToText(1)),
                 null,
-                false,
-                /* skipsSpace= */ false));
+                false));
     addModifier.accept(
         Signature.of("jsonb_strip_nulls", JSONB, JSONB),
         arguments -> JsonDocuments.stripNulls(arguments.getJson(0)));
@@ -119,12 +118,7 @@ final class JsonFunctions {
     // PostgreSQL does not validate the path if the document is empty and nothing can be added.
     return !createsMissing && JsonDocuments.isEmpty(document)
         ? document
-        : JsonDocuments.replaceAtPath(
-            document,
-            arguments.getArray(1),
-            replacement,
-            createsMissing,
-            !arguments.hasOlderSemantics());
+        : JsonDocuments.replaceAtPath(document, arguments.getArray(1), replacement, createsMissing);
   }
 
   private static Stream<Boolean> testKeys(Arguments arguments) {

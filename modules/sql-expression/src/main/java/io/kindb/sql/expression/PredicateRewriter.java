@@ -7,7 +7,6 @@ import io.kindb.sql.ast.Expression.And;
 import io.kindb.sql.ast.Expression.Between;
 import io.kindb.sql.ast.Expression.BinaryOperation;
 import io.kindb.sql.ast.Expression.InList;
-import io.kindb.sql.ast.Expression.Is;
 import io.kindb.sql.ast.Expression.IsDistinct;
 import io.kindb.sql.ast.Expression.Not;
 import io.kindb.sql.ast.Expression.Or;
@@ -20,19 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Rewrites BETWEEN, negated predicates and predicates over rows into simpler ones. */
 public final class PredicateRewriter {
-  public static final PredicateRewriter CURRENT = new PredicateRewriter(false);
-
-  /** Cluster version 3 rewrites inner rows like outer ones. */
-  static final PredicateRewriter OLDER = new PredicateRewriter(true);
-
-  private final boolean rewritesInnerRows;
-
-  private PredicateRewriter(boolean rewritesInnerRows) {
-    this.rewritesInnerRows = rewritesInnerRows;
-  }
+  private PredicateRewriter() {}
 
   /** Returns an equivalent of {@code node}, or null if the binder handles it directly. */
-  public @Nullable Expression rewrite(Expression node, UnaryOperator<RowConstructor> starExpander) {
+  public static @Nullable Expression rewrite(
+      Expression node, UnaryOperator<RowConstructor> starExpander) {
     return switch (node) {
       case Between(var operand, var low, var high, boolean negated) -> {
         var range =
@@ -57,19 +48,13 @@ public final class PredicateRewriter {
                   starExpander.apply(left),
                   starExpander.apply(right),
                   (leftField, rightField) -> new IsDistinct(leftField, rightField, false)));
-      case Is(RowConstructor row, Is.Test test, boolean negated)
-          when rewritesInnerRows && test == Is.Test.NULL ->
-          new And(
-              row.fields().stream()
-                  .<Expression>map(field -> new Is(field, test, negated))
-                  .toList());
       case BinaryOperation(String operator, RowConstructor left, RowConstructor right) ->
           rewriteRowComparison(operator, starExpander.apply(left), starExpander.apply(right));
       default -> null;
     };
   }
 
-  private @Nullable Expression rewriteRowComparison(
+  private static @Nullable Expression rewriteRowComparison(
       String operator, RowConstructor left, RowConstructor right) {
     List<Expression> comparisons =
         pairFields(
@@ -100,14 +85,14 @@ public final class PredicateRewriter {
   }
 
   /** An inner row is compared as one value, so a COALESCE hides it from a further rewrite. */
-  private Expression getFieldValue(RowConstructor row, int index) {
+  private static Expression getFieldValue(RowConstructor row, int index) {
     Expression field = row.fields().get(index);
-    return !rewritesInnerRows && field instanceof RowConstructor
+    return field instanceof RowConstructor
         ? Expression.FunctionCall.of("coalesce", List.of(field))
         : field;
   }
 
-  private List<Expression> pairFields(
+  private static List<Expression> pairFields(
       RowConstructor left,
       RowConstructor right,
       BiFunction<Expression, Expression, Expression> combiner) {

@@ -8,9 +8,8 @@ import static io.kindb.sql.type.SqlType.TEXT_ARRAY;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.kindb.catalog.SqlException;
-import io.kindb.sql.regex.Re2Matcher;
 import io.kindb.sql.regex.Regex;
-import io.kindb.sql.regex.TextMatcher;
+import io.kindb.sql.regex.RegexMatcher;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
 import java.util.Objects;
@@ -47,7 +46,7 @@ final class RegexFunctions {
         Signature.of("substring", TEXT, TEXT, TEXT),
         LongCall.limitSteps(
             (arguments, steps) -> {
-              TextMatcher matcher = createMatcher(arguments, false, steps);
+              RegexMatcher matcher = createMatcher(arguments, false, steps);
               return matcher.findNextMatch()
                   ? matcher.findGroup(Math.min(1, matcher.getGroupCount()))
                   : null;
@@ -56,7 +55,7 @@ final class RegexFunctions {
         Signature.of("regexp_match", TEXT_ARRAY, TEXT, TEXT),
         LongCall.limitSteps(
             (arguments, steps) -> {
-              TextMatcher matcher = createMatcher(arguments, false, steps);
+              RegexMatcher matcher = createMatcher(arguments, false, steps);
               return matcher.findNextMatch()
                   ? IntStream.rangeClosed(
                           Math.min(1, matcher.getGroupCount()), matcher.getGroupCount())
@@ -72,18 +71,11 @@ final class RegexFunctions {
         LongCall.limitSteps(RegexFunctions::replaceMatches));
   }
 
-  private static TextMatcher createMatcher(
+  private static RegexMatcher createMatcher(
       Arguments arguments, boolean ignoresCase, StepCounter steps) {
-    TextMatcher olderMatcher =
-        arguments.hasOlderSemantics()
-            ? Re2Matcher.tryCreateMatcher(
-                arguments.getText(1), ignoresCase, arguments.getText(0), steps::addSteps)
-            : null;
-    return olderMatcher != null
-        ? olderMatcher
-        : COMPILED_PATTERNS
-            .get(new Source(arguments.getText(1), ignoresCase))
-            .createMatcher(arguments.getText(0), steps::addSteps);
+    return COMPILED_PATTERNS
+        .get(new Source(arguments.getText(1), ignoresCase))
+        .createMatcher(arguments.getText(0), steps::addSteps);
   }
 
   private static String replaceMatches(Arguments arguments, StepCounter steps) {
@@ -92,7 +84,7 @@ final class RegexFunctions {
     if (!Strings.trim(flags, "gi", true, true).isEmpty()) {
       throw SqlException.createUnsupported("the regular expression flags \"" + flags + "\"");
     }
-    TextMatcher matcher = createMatcher(arguments, flags.contains("i"), steps);
+    RegexMatcher matcher = createMatcher(arguments, flags.contains("i"), steps);
     var output = new StringBuilder();
     int copiedEnd = 0;
     for (boolean isMatch = matcher.findNextMatch();
@@ -108,7 +100,7 @@ final class RegexFunctions {
 
   /** Expands {@code \1} to {@code \9}, {@code \&} and a doubled backslash. */
   private static void appendReplacement(
-      StringBuilder output, String replacement, TextMatcher match) {
+      StringBuilder output, String replacement, RegexMatcher match) {
     int index = 0;
     while (index < replacement.length()) {
       boolean hasEscape = replacement.charAt(index) == '\\' && index + 1 < replacement.length();

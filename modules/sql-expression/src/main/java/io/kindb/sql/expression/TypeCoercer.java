@@ -28,11 +28,6 @@ public final class TypeCoercer {
     this.parameterTypes = parameterTypes;
   }
 
-  /** As {@link FunctionRegistry#hasOlderSemantics}. */
-  boolean hasOlderSemantics() {
-    return registry.hasOlderSemantics();
-  }
-
   /**
    * Converts {@code expression} to {@code target}, or throws if {@code context} has no such cast.
    */
@@ -189,7 +184,7 @@ public final class TypeCoercer {
   }
 
   /** Starts from the first known type, and widens it until it is preferred in its category. */
-  static @Nullable SqlType findCommonType(List<SqlType> types) {
+  public static @Nullable SqlType findCommonType(List<SqlType> types) {
     SqlType candidate = SqlType.UNKNOWN;
     for (SqlType type : types) {
       if (candidate == SqlType.UNKNOWN
@@ -245,7 +240,7 @@ public final class TypeCoercer {
     if (parsed != null) {
       return parsed;
     }
-    Cast cast = Casts.findCast(source, target, hasOlderSemantics());
+    Cast cast = Casts.findCast(source, target);
     if (cast == null || !context.permits(cast.context())) {
       return null;
     }
@@ -264,8 +259,7 @@ public final class TypeCoercer {
     if (!(literal.value() instanceof String text)) {
       return new BoundConstant(null, target);
     }
-    TypeCodec codec = TypeCodec.of(target).withOlderSemantics(hasOlderSemantics());
-    codec = hasOlderSemantics() ? codec.withDumpLimits() : codec;
+    TypeCodec codec = TypeCodec.of(target);
     Object value = codec.parseText(text, ZoneOffset.UTC);
     boolean dependsOnZone =
         Casts.readsSettings(SqlType.UNKNOWN, target)
@@ -280,9 +274,8 @@ public final class TypeCoercer {
     return countLiteral(text, new BoundConstant(value, target));
   }
 
-  /** The definitions of cluster version 3 were stored without this limit. */
   BoundConstant countLiteral(String text, BoundConstant constant) {
-    return hasOlderSemantics() ? constant : getConstantMemory().countLiteral(text, constant);
+    return getConstantMemory().countLiteral(text, constant);
   }
 
   /** Converts a name or an OID to a {@code reg} type, through the function of the type's name. */

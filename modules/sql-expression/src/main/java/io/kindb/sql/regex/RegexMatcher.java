@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * the shortest there, by the preference of the whole pattern. Its groups then divide that text, and
  * earlier ones choose first. Positions are indexes of the string, and never split a surrogate pair.
  */
-public final class RegexMatcher implements TextMatcher {
+public final class RegexMatcher {
   private final Fragment root;
   private final String text;
   private final AutomatonScan scan;
@@ -29,12 +29,11 @@ public final class RegexMatcher implements TextMatcher {
     groupStarts[0] = -1;
   }
 
-  @Override
   public boolean containsMatch() {
     return scanToFirstMatchEnd(0);
   }
 
-  @Override
+  /** Finds the first match, or the one after the previous. Returns false if there is none. */
   public boolean findNextMatch() {
     int position = groupEnds[0];
     if (groupStarts[0] == position) {
@@ -58,22 +57,19 @@ public final class RegexMatcher implements TextMatcher {
     return true;
   }
 
-  @Override
   public int getStart() {
     return groupStarts[0];
   }
 
-  @Override
   public int getEnd() {
     return groupEnds[0];
   }
 
-  @Override
   public int getGroupCount() {
     return groupStarts.length - 1;
   }
 
-  @Override
+  /** Returns a group's text, or null if it took no part in the match. Group 0 is the match. */
   public @Nullable String findGroup(int number) {
     if (number > 0 && !groupsAssigned) {
       Arrays.fill(groupStarts, 1, groupStarts.length, -1);

@@ -98,11 +98,6 @@ record ArrayCodec(SqlType type, TypeCodec elementCodec, boolean isForDump, long 
   }
 
   @Override
-  public TypeCodec withOlderSemantics(boolean isOlder) {
-    return isOlder ? new ArrayCodec(type, elementCodec.withOlderSemantics(true), isForDump) : this;
-  }
-
-  @Override
   public TypeCodec withArrayInputLimit(long byteCount) {
     return byteCount < maxInputBytes
         ? new ArrayCodec(type, elementCodec, isForDump, byteCount)

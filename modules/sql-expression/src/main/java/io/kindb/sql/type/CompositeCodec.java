@@ -9,20 +9,13 @@ import java.util.List;
 import java.util.StringJoiner;
 
 /** The output formats of a row value. A row type has no name, and so no input. */
-record CompositeCodec(
-    List<SqlType> fieldTypes, IntervalStyle intervalStyle, boolean hasOlderSemantics)
-    implements TypeCodec {
+record CompositeCodec(List<SqlType> fieldTypes, IntervalStyle intervalStyle) implements TypeCodec {
   private static final int MAX_TEXT_LENGTH = 32 << 20;
   private static final String SPECIAL_CHARACTERS = "(),\"\\" + ArrayTextParser.WHITESPACE;
 
   @Override
   public Object parseText(String text, ZoneId zone) {
     throw createInputError();
-  }
-
-  @Override
-  public TypeCodec withOlderSemantics(boolean isOlder) {
-    return isOlder ? new CompositeCodec(fieldTypes, intervalStyle, true) : this;
   }
 
   @Override
@@ -33,7 +26,7 @@ record CompositeCodec(
   @Override
   public String formatText(Object value, ZoneId zone) {
     var output = new StringJoiner(",", "(", ")");
-    var style = new OutputStyle(zone, intervalStyle, hasOlderSemantics);
+    var style = new OutputStyle(zone, intervalStyle);
     for (int index = 0; index < fieldTypes.size(); index++) {
       Object field = ((Object[]) value)[index];
       output.add(
@@ -49,7 +42,7 @@ record CompositeCodec(
 
   @Override
   public TypeCodec withIntervalStyle(IntervalStyle style) {
-    return new CompositeCodec(fieldTypes, style, hasOlderSemantics);
+    return new CompositeCodec(fieldTypes, style);
   }
 
   @Override

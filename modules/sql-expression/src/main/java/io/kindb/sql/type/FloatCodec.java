@@ -12,7 +12,7 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** The formats of the floating-point types. Output is the shortest text that reads back exactly. */
-record FloatCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec {
+record FloatCodec(SqlType type) implements TypeCodec {
   private static final Pattern HEXADECIMAL_SYNTAX =
       Pattern.compile("[+-]?0x([\\da-f]++\\.?[\\da-f]*+|\\.[\\da-f]++)(p[+-]?\\d++)?");
   private static final Pattern NAN_SYNTAX = Pattern.compile("[+-]?nan(\\(\\w*+\\))?");
@@ -59,9 +59,7 @@ record FloatCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec 
                     ? Float.toString((float) magnitude)
                     : Double.toString(magnitude))
             .stripTrailingZeros();
-    if (!hasOlderSemantics) {
-      decimal = adjustDigits(decimal, magnitude);
-    }
+    decimal = adjustDigits(decimal, magnitude);
     int exponent = decimal.precision() - decimal.scale() - 1;
     int maxPlainExponent =
         type == SqlType.REAL ? MAX_PLAIN_REAL_EXPONENT : MAX_PLAIN_DOUBLE_EXPONENT;
@@ -71,11 +69,6 @@ record FloatCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec 
     return sign
         + decimal.scaleByPowerOfTen(-exponent).toPlainString()
         + String.format(Locale.ROOT, "e%+03d", exponent);
-  }
-
-  @Override
-  public TypeCodec withOlderSemantics(boolean isOlder) {
-    return isOlder ? new FloatCodec(type, true) : this;
   }
 
   @Override

@@ -8,7 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 
 /** The formats of the types whose values are strings. Their binary form is their text in UTF-8. */
-record StringCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec {
+record StringCodec(SqlType type) implements TypeCodec {
   private static final int JSONB_FORMAT_VERSION = 1;
   private static final int MAX_NAME_BYTES = 63;
 
@@ -20,11 +20,6 @@ record StringCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec
   @Override
   public String formatText(Object value, ZoneId zone) {
     return (String) value;
-  }
-
-  @Override
-  public TypeCodec withOlderSemantics(boolean isOlder) {
-    return isOlder ? new StringCodec(type, true) : this;
   }
 
   @Override
@@ -60,9 +55,7 @@ record StringCodec(SqlType type, boolean hasOlderSemantics) implements TypeCodec
       }
       case NAME -> Utf8.truncateText(text, MAX_NAME_BYTES);
       case INTERNAL_CHAR ->
-          !hasOlderSemantics && text.matches("\\\\[0-3][0-7]{2}")
-              ? decodeOctalEscape(text)
-              : Utf8.truncateText(text, 1);
+          text.matches("\\\\[0-3][0-7]{2}") ? decodeOctalEscape(text) : Utf8.truncateText(text, 1);
       case VOID -> "";
 
       default -> text;

@@ -39,11 +39,6 @@ public interface TypeCodec {
     return this;
   }
 
-  /** Returns a codec with the text format of cluster version 3 if {@code isOlder}. */
-  default TypeCodec withOlderSemantics(boolean isOlder) {
-    return this;
-  }
-
   /** Returns a codec that also converts the stored values beyond the limits of ordinary input. */
   default TypeCodec withDumpLimits() {
     return this;

@@ -14,13 +14,11 @@ final class TypeCodecs {
       case ENUM -> new EnumCodec(type);
       case RECORD ->
           new CompositeCodec(
-              type.getFields().stream().map(SqlType.Field::type).toList(),
-              IntervalStyle.POSTGRES,
-              /* hasOlderSemantics= */ false);
+              type.getFields().stream().map(SqlType.Field::type).toList(), IntervalStyle.POSTGRES);
       case BOOLEAN -> new BooleanCodec();
       case SMALLINT, INTEGER, BIGINT, OID -> new IntegerCodec(type);
       case NUMERIC -> new NumericCodec();
-      case REAL, DOUBLE -> new FloatCodec(type, /* hasOlderSemantics= */ false);
+      case REAL, DOUBLE -> new FloatCodec(type);
       case BYTEA -> new ByteaCodec();
       case UUID -> new UuidCodec();
       case DATE, TIMESTAMP, TIMESTAMPTZ -> new DateTimeCodec(type);
@@ -28,7 +26,7 @@ final class TypeCodecs {
       case INTERVAL -> new IntervalCodec(IntervalStyle.POSTGRES);
       case REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
           new ObjectReferenceCodec();
-      default -> new StringCodec(type, /* hasOlderSemantics= */ false);
+      default -> new StringCodec(type);
     };
   }
 }

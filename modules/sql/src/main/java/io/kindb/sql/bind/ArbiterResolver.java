@@ -1,11 +1,8 @@
 package io.kindb.sql.bind;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
-import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -17,7 +14,6 @@ import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundParameter;
-import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.logical.Premises;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,9 +42,7 @@ record ArbiterResolver(TableSchema table, Scope scope) {
     for (IndexSchema index : table.getIndexes()) {
       if (index.isUnique()
           && index.getIndex().state() == ElementState.PUBLIC
-          && ((clause.key() != null && index.isOutdated())
-              ? matchesOutdatedIndex(clause.key(), requireNonNull(index.getIndex().expressions()))
-              : isArbiter.test(index.getIndex()))) {
+          && isArbiter.test(index.getIndex())) {
         arbiters.add(Optional.of(index));
       }
     }
@@ -74,17 +68,6 @@ record ArbiterResolver(TableSchema table, Scope scope) {
             SqlState.UNDEFINED_OBJECT,
             "constraint \"%s\" for table \"%s\" does not exist"
                 .formatted(constraintName, table.getTable().name()));
-  }
-
-  /** Binds both sides by the rules of {@code index}, which may be invalid by the current ones. */
-  private boolean matchesOutdatedIndex(IndexKey key, IndexExpressions index) {
-    BindContext context = scope.environment().context();
-    FunctionRegistry functions = context.getFunctions().withSemantics(index.semanticsVersion());
-    var binder = new ClauseBinder(scope, CLAUSE, table.getTable().columns(), functions);
-    return matchesIndex(
-        bindParts(binder, key),
-        new Premises(binder.bindConjuncts(key.predicate())),
-        BoundIndex.bind(functions, index, 0));
   }
 
   private static Set<BoundExpression> bindParts(ClauseBinder binder, IndexKey key) {

@@ -90,11 +90,11 @@ public final class BindContext {
     this.systemRelations = systemRelations;
     this.parameterTypes = parameterTypes;
     this.schemaSupplier = schemaSupplier;
-    binder = createBinder(functions, BindingScope.EMPTY);
+    binder = createBinder(BindingScope.EMPTY);
   }
 
-  ExpressionBinder createBinder(FunctionRegistry registry, BindingScope scope) {
-    return new ExpressionBinder(registry, parameterTypes, scope);
+  ExpressionBinder createBinder(BindingScope scope) {
+    return new ExpressionBinder(functions, parameterTypes, scope);
   }
 
   List<EnumType> getEnumTypes() {

@@ -12,7 +12,6 @@ import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.ExpressionBinder;
-import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
@@ -49,28 +48,20 @@ final class ClauseBinder {
       CallCollector calls,
       Set<CallBinder.Kind> allowedKinds,
       KeyExpressions keys) {
-    this(
-        scope,
-        clause,
-        calls,
-        allowedKinds,
-        keys,
-        scope.environment().context()::getEnumTypes,
-        scope.environment().context().getFunctions());
+    this(scope, clause, calls, allowedKinds, keys, scope.environment().context()::getEnumTypes);
   }
 
   /**
    * Creates the binder of a stored expression, which names the enum types of its {@code columns}.
    */
-  ClauseBinder(Scope scope, String clause, List<Column> columns, FunctionRegistry functions) {
+  ClauseBinder(Scope scope, String clause, List<Column> columns) {
     this(
         scope,
         clause,
         new CallCollector(0),
         EnumSet.noneOf(CallBinder.Kind.class),
         new KeyExpressions(List.of(), /* grouped= */ false),
-        () -> Column.listEnumTypes(columns),
-        functions);
+        () -> Column.listEnumTypes(columns));
   }
 
   private ClauseBinder(
@@ -79,12 +70,11 @@ final class ClauseBinder {
       CallCollector calls,
       Set<CallBinder.Kind> allowedKinds,
       KeyExpressions keys,
-      Supplier<List<EnumType>> enumTypes,
-      FunctionRegistry functions) {
+      Supplier<List<EnumType>> enumTypes) {
     this.keys = keys;
     this.scope = scope;
     BindingScope nodes = this::interceptNode;
-    binder = getContext().createBinder(functions, nodes.withEnumTypes(enumTypes));
+    binder = getContext().createBinder(nodes.withEnumTypes(enumTypes));
     callBinder = new CallBinder(scope, clause, calls, allowedKinds);
   }
 

@@ -10,18 +10,13 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
-import io.kindb.sql.ddl.OutdatedDefinitions;
 import io.kindb.sql.ddl.SequenceReferences;
 import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.execution.RowConstraints;
-import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
-import io.kindb.sql.expression.CastContext;
-import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.parser.SqlParser;
-import io.kindb.sql.type.ModifiedType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -93,18 +88,10 @@ final class TargetTable {
           String text = column.state().isWritable() ? column.defaultExpression() : null;
           Expression expression =
               text == null ? Expression.Literal.NULL : SequenceReferences.parseDefault(text);
-          FunctionRegistry functions =
-              context.getFunctions().withSemantics(column.defaultSemanticsVersion());
           BoundExpression value =
-              new ClauseBinder(
-                      createScope(List.of()), "DEFAULT expressions", List.of(column), functions)
+              new ClauseBinder(createScope(List.of()), "DEFAULT expressions", List.of(column))
                   .bindExpression(expression);
-          return OutdatedDefinitions.hasOversizedDefault(column)
-              ? context
-                  .createBinder(functions, BindingScope.EMPTY)
-                  .getCoercer()
-                  .coerce(value, ModifiedType.of(column.type()), CastContext.ASSIGNMENT)
-              : context.getCoercer().coerceToColumn(value, column);
+          return context.getCoercer().coerceToColumn(value, column);
         });
   }
 
@@ -207,11 +194,7 @@ final class TargetTable {
   private BoundExpression bindCheck(CheckConstraint check) {
     List<Column> columns = check.columnIds().stream().distinct().map(table.columns()::get).toList();
     return BoundAnd.combine(
-        new ClauseBinder(
-                createScope(columns),
-                "CHECK",
-                columns,
-                context.getFunctions().withSemantics(check.semanticsVersion()))
+        new ClauseBinder(createScope(columns), "CHECK", columns)
             .bindConjuncts(SqlParser.parseExpression(check.expression())));
   }
 

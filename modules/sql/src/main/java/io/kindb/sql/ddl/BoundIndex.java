@@ -28,13 +28,7 @@ public record BoundIndex(List<BoundExpression> keys, BoundExpression predicate)
 
   /** Implements {@link IndexExpressions.Compiler}. */
   public static IndexExpressions.KeyFunction compileKey(IndexExpressions expressions) {
-    BoundIndex bound = bindStoredIndex(expressions);
-    return ChangedExpressions.affectsIndex(expressions) ? new OutdatedKey(bound) : bound;
-  }
-
-  /** Binds {@code expressions} by the rules with which their entries are computed. */
-  static BoundIndex bindStoredIndex(IndexExpressions expressions) {
-    return bind(FUNCTIONS.withSemantics(expressions.semanticsVersion()), expressions, 0);
+    return ChangedExpressions.affectsIndex(expressions) ? STALE : bind(FUNCTIONS, expressions, 0);
   }
 
   /** Binds {@code expressions} over rows that hold the table's columns from {@code offset} on. */

@@ -4,7 +4,6 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
-import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,12 +36,6 @@ public sealed interface CatalogConstraint {
     @Override
     public String getName() {
       return check.name();
-    }
-
-    /** Returns whether the rows may violate a new constraint with the same condition. */
-    public boolean isOutdated() {
-      return check.semanticsVersion() < IndexExpressions.SEMANTICS_VERSION
-          && ChangedExpressions.affectsTexts(table.columns(), List.of(check.expression()));
     }
   }
 

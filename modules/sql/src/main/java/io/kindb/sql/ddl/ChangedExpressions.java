@@ -1,12 +1,15 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.Table;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.regex.Regex;
 import io.kindb.sql.type.SqlType;
@@ -14,12 +17,13 @@ import io.kindb.sql.type.TypeCategory;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes the immutable expressions whose result may have changed with cluster version 4. A
- * false positive costs a rebuild, and a false negative gives wrong results.
+ * Recognizes the immutable expressions whose result may have changed since release 0.2.0. A false
+ * positive costs a rebuild, and a false negative gives wrong results.
  */
-record ChangedExpressions(ExpressionBinder binder) {
+public record ChangedExpressions(ExpressionBinder binder) {
   private static final Set<String> COMPARISON_OPERATORS =
       Set.of("=", "<>", "!=", "<", "<=", ">", ">=");
   private static final Set<String> PATTERN_OPERATORS = Set.of("~", "~*", "!~", "!~*");
@@ -40,13 +44,43 @@ record ChangedExpressions(ExpressionBinder binder) {
       "(?s)(?![\\s{}]*$)(?!.*\\p{javaWhitespace}[-+\\p{Nd}])[^\\\\]*";
 
   /** Returns whether the index may have entries that differ from those of this release. */
-  static boolean affectsIndex(IndexExpressions expressions) {
-    return expressions.hasOlderSemantics()
+  public static boolean affectsIndex(@Nullable IndexExpressions expressions) {
+    return expressions != null
+        && expressions.semanticsVersion() < IndexExpressions.SEMANTICS_VERSION
         && affectsTexts(expressions.columns(), expressions.listComputedTexts());
   }
 
+  /** Returns whether the rows of {@code table} may violate {@code check} in this release. */
+  public static boolean affectsCheck(Table table, CheckConstraint check) {
+    return check.semanticsVersion() < IndexExpressions.SEMANTICS_VERSION
+        && affectsTexts(table.columns(), List.of(replaceRelationNames(check.expression())));
+  }
+
+  /** Returns whether the default of {@code column} may give another value now, or an error. */
+  public static boolean affectsDefault(Column column) {
+    String text = column.defaultExpression();
+    return text != null
+        && column.defaultSemanticsVersion() < IndexExpressions.SEMANTICS_VERSION
+        && affectsTexts(List.of(column), List.of(replaceRelationNames(text)));
+  }
+
+  private static String replaceRelationNames(String text) {
+    return SqlFormatter.formatExpression(
+        SqlParser.parseExpression(text), ChangedExpressions::replaceRelationName);
+  }
+
+  /** A relation's name binds only with a catalog, so a NULL of a similar type replaces it. */
+  private static Expression replaceRelationName(Expression node) {
+    if (SequenceReferences.isNextValueCall(node)) {
+      return new Expression.Cast(Expression.Literal.NULL, TypeName.of("int8"));
+    }
+    return node instanceof Expression.Cast cast && cast.type().equals(SequenceReferences.REGCLASS)
+        ? new Expression.Cast(Expression.Literal.NULL, TypeName.of("oid"))
+        : node;
+  }
+
   /** Returns whether one of {@code texts} over {@code columns} may have another result now. */
-  static boolean affectsTexts(List<Column> columns, List<String> texts) {
+  private static boolean affectsTexts(List<Column> columns, List<String> texts) {
     var changes = new ChangedExpressions(BoundIndex.createBinder(BoundIndex.FUNCTIONS, columns, 0));
     try {
       List<Expression> roots = texts.stream().map(SqlParser::parseExpression).toList();

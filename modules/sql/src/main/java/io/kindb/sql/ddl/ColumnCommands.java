@@ -4,6 +4,7 @@ import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.DataType;
 import io.kindb.catalog.ElementState;
+import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -204,7 +205,7 @@ final class ColumnCommands {
         column.id(),
         builder -> {
           builder.defaultExpression = text;
-          builder.defaultSemanticsVersion = expressions.getSemanticsVersion();
+          builder.defaultSemanticsVersion = IndexExpressions.SEMANTICS_VERSION;
         });
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -141,7 +142,7 @@ final class ConstraintCommands {
             columnIds,
             isValidated(check.notValid()),
             ElementState.PUBLIC,
-            expressions.getSemanticsVersion());
+            IndexExpressions.SEMANTICS_VERSION);
     draft.editTable(tableId, builder -> builder.checks.add(constraint));
   }
 

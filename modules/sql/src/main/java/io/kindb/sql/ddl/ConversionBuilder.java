@@ -79,8 +79,7 @@ final class ConversionBuilder {
       Expression condition = SqlParser.parseExpression(check.expression());
       StoredExpressions.checkEnumTypes(
           draft, condition, StoredExpressions.listColumns(table, condition));
-      StoredExpressions.bindCheck(
-          functions.withSemantics(check.semanticsVersion()), table, condition);
+      StoredExpressions.bindCheck(functions, table, condition);
     }
     Stream.concat(
             table.primaryKeyColumnIds().stream(),

@@ -9,7 +9,6 @@ import io.kindb.control.SchemaChange;
 import io.kindb.control.SchemaChanger;
 import io.kindb.control.StagedChanges;
 import io.kindb.partition.protocol.SequenceCounter;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlCommand;
@@ -43,18 +42,15 @@ import java.util.function.Function;
 public final class DdlExecutor {
   private final SchemaChanger schemaChanger;
   private final FunctionRegistry functions;
-  private final ClusterVersion clusterVersion;
   private final Function<Sequence, Promise<SequenceCounter>> counterReader;
 
   public DdlExecutor(
       SchemaChanger schemaChanger,
       FunctionRegistry functions,
-      ClusterVersion clusterVersion,
       Function<Sequence, Promise<SequenceCounter>> counterReader) {
     this.counterReader = counterReader;
     this.schemaChanger = schemaChanger;
     this.functions = functions;
-    this.clusterVersion = clusterVersion;
   }
 
   /** Returns the means of executing DDL inside {@code transaction}. */
@@ -171,12 +167,7 @@ public final class DdlExecutor {
 
   private SchemaChange bindCommand(
       DdlCommand command, CatalogDraft draft, EvaluationContext context) {
-    var expressions =
-        new StoredExpressions(
-            draft,
-            functions,
-            context,
-            OutdatedDefinitions.selectVersion(context, clusterVersion.getActive()));
+    var expressions = new StoredExpressions(draft, functions, context);
     var roles = new RoleCommands(draft, context);
     var namespaces = new NamespaceCommands(draft, expressions, roles);
     if (!(command instanceof RoleCommand)) {

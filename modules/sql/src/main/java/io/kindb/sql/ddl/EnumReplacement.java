@@ -26,9 +26,7 @@ record EnumReplacement(StoredExpressions expressions, EnumType oldType, EnumType
       builder.replaceCheck(
           check,
           check.name(),
-          convertText(
-              check.expression(),
-              expressions.withSemantics(check.semanticsVersion()).createRowProbe(table)),
+          convertText(check.expression(), expressions.createRowProbe(table)),
           check.validated());
     }
     builder.indexes.replaceAll(
@@ -40,8 +38,7 @@ record EnumReplacement(StoredExpressions expressions, EnumType oldType, EnumType
   }
 
   private IndexExpressions convertIndex(Table table, IndexExpressions index) {
-    StringLiterals.Probe probe =
-        expressions.withSemantics(index.semanticsVersion()).createRowProbe(table);
+    StringLiterals.Probe probe = expressions.createRowProbe(table);
     return index.mapTexts(text -> convertText(text, probe));
   }
 
@@ -53,11 +50,7 @@ record EnumReplacement(StoredExpressions expressions, EnumType oldType, EnumType
     builder.type = column.type().withEnumType(newType);
     if (column.defaultExpression() != null) {
       builder.defaultExpression =
-          convertText(
-              column.defaultExpression(),
-              expressions
-                  .withSemantics(column.defaultSemanticsVersion())
-                  .createDefaultProbe(column));
+          convertText(column.defaultExpression(), expressions.createDefaultProbe(column));
     }
     return builder.buildColumn();
   }

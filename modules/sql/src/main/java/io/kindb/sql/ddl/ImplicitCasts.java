@@ -19,6 +19,7 @@ import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.ExpressionBinder;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.expression.TypeCoercer;
 import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.ModifiedType;
@@ -53,7 +54,7 @@ public final class ImplicitCasts {
 
   /**
    * Returns the stored {@code text} of an expression on {@code table} with its casts from one array
-   * type to another, which PostgreSQL's operators do not insert.
+   * type to another, which the operators of release 0.2.0 inserted.
    */
   public static String addArrayCasts(Table table, String text) {
     if (table.columns().stream().noneMatch(column -> SqlType.of(column.type()).isArray())) {
@@ -62,20 +63,36 @@ public final class ImplicitCasts {
     Expression expression = SqlParser.parseExpression(text);
     var casts =
         new ImplicitCasts(
-            BoundIndex.FUNCTIONS.withSemantics(0),
-            StoredExpressions.createRowScope(table, expression));
-    try {
-      casts.collectCasts(expression);
-    } catch (SqlException _) {
-      return text; // An earlier release accepted it, and the catalog must stay readable.
-    }
-    casts
-        .targetsByOperand
-        .keySet()
-        .removeIf(operand -> !casts.bind(casts.scope, operand).type().isArray());
+            BoundIndex.FUNCTIONS, StoredExpressions.createRowScope(table, expression));
+    StoredExpressions.streamNodes(expression)
+        .filter(
+            node ->
+                isOperator(node)
+                    || (node instanceof Expression.FunctionCall call
+                        && call.name().name().equals("nullif")))
+        .forEach(node -> casts.collectArrayCasts(listOperands(node)));
     return casts.targetsByOperand.isEmpty()
         ? text
         : SqlFormatter.formatExpression(expression, casts::addCast);
+  }
+
+  /** Gives {@code operands} their common type if all are arrays. */
+  private void collectArrayCasts(List<Expression> operands) {
+    List<SqlType> types;
+    try {
+      types = operands.stream().map(operand -> bind(scope, operand).type()).toList();
+    } catch (SqlException _) {
+      return; // An earlier release accepted it, and the catalog must stay readable.
+    }
+    SqlType commonType =
+        !types.isEmpty() && types.stream().allMatch(SqlType::isArray)
+            ? TypeCoercer.findCommonType(types)
+            : null;
+    for (int index = 0; commonType != null && index < types.size(); index++) {
+      if (types.get(index).getOid() != commonType.getOid()) {
+        targetsByOperand.put(operands.get(index), commonType);
+      }
+    }
   }
 
   private void collectCasts(Expression node) {

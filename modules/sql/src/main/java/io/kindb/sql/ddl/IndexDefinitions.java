@@ -2,7 +2,9 @@ package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexExpressions;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -32,30 +34,35 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
 
   IndexExpressions defineExpressions(IndexKey key) {
     List<String> keyTexts = key.parts().stream().map(this::formatText).toList();
-    return bindTexts(
-        keyTexts,
-        key.predicate() == null ? null : formatText(key.predicate()),
-        expressions.getSemanticsVersion());
+    return bindTexts(keyTexts, key.predicate() == null ? null : formatText(key.predicate()));
   }
 
   /** Returns the table with its indexes bound to the current names and types of its columns. */
   Table rebindIndexes() {
     var builder = new TableBuilder(table);
-    builder.indexes.replaceAll(
-        index -> {
-          IndexExpressions old = index.expressions();
-          return old == null
-              ? index
-              : index.withExpressions(rebindExpressions(old, old.semanticsVersion()));
-        });
+    builder.indexes.replaceAll(this::rebindIndex);
     return builder.buildTable();
   }
 
-  IndexExpressions rebindExpressions(IndexExpressions old, int semanticsVersion) {
-    return bindTexts(
-        old.keys().stream().map(IndexExpressions.Key::text).toList(),
-        old.predicate(),
-        semanticsVersion);
+  /** Refuses to change a column of a stale index, since another type could hide that its entries are missing. */
+  private Index rebindIndex(Index index) {
+    IndexExpressions old = index.expressions();
+    if (old == null) {
+      return index;
+    }
+    if (ChangedExpressions.affectsIndex(old)) {
+      if (!old.columns().stream().allMatch(this::isUnchanged)) { throw IndexSchema.createStaleError(index); } return index;
+    }
+    IndexExpressions rebound = rebindExpressions(old);
+    return rebound.columns().equals(old.columns()) && rebound.keys().equals(old.keys())
+        ? index
+        : index.withExpressions(rebound);
+  }
+
+  private boolean isUnchanged(Column old) { Column column = table.columns().get(old.id()); return column.name().equals(old.name()) && column.type().equals(old.type()); }
+
+IndexExpressions rebindExpressions(IndexExpressions old) {
+    return bindTexts(old.keys().stream().map(IndexExpressions.Key::text).toList(), old.predicate());
   }
 
   private String formatText(Expression expression) {
@@ -70,8 +77,7 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
     return columns;
   }
 
-  private IndexExpressions bindTexts(
-      List<String> keyTexts, @Nullable String predicate, int semanticsVersion) {
+  private IndexExpressions bindTexts(List<String> keyTexts, @Nullable String predicate) {
     List<Column> columns =
         Stream.concat(keyTexts.stream(), Stream.ofNullable(predicate))
             .flatMap(text -> checkEnumTypes(SqlParser.parseExpression(text)).stream())
@@ -79,9 +85,7 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
             .distinct()
             .sorted(Comparator.comparingInt(Column::id))
             .toList();
-    BoundIndex bound =
-        BoundIndex.bind(
-            BoundIndex.FUNCTIONS.withSemantics(semanticsVersion), columns, keyTexts, predicate, 0);
+    BoundIndex bound = BoundIndex.bind(BoundIndex.FUNCTIONS, columns, keyTexts, predicate, 0);
     checkImmutable(bound.predicate(), "predicate");
     var keys = new ArrayList<IndexExpressions.Key>();
     for (BoundExpression key : bound.keys()) {
@@ -94,7 +98,8 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
               key instanceof BoundColumn column ? column.index() : IndexExpressions.NO_COLUMN,
               type));
     }
-    return new IndexExpressions(columns, List.copyOf(keys), predicate, semanticsVersion);
+    return new IndexExpressions(
+        columns, List.copyOf(keys), predicate, IndexExpressions.SEMANTICS_VERSION);
   }
 
   private static void checkImmutable(BoundExpression expression, String role) {

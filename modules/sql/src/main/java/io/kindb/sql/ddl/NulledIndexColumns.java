@@ -21,10 +21,12 @@ final class NulledIndexColumns {
 
   static boolean isSafe(Index index, List<Integer> nulledColumnIds) {
     IndexExpressions expressions = index.expressions();
-    if (expressions == null || Collections.disjoint(index.columnIds(), nulledColumnIds)) {
+    if (expressions == null
+        || Collections.disjoint(index.columnIds(), nulledColumnIds)
+        || ChangedExpressions.affectsIndex(expressions)) {
       return true;
     }
-    BoundIndex bound = BoundIndex.bindStoredIndex(expressions);
+    BoundIndex bound = BoundIndex.bind(BoundIndex.FUNCTIONS, expressions, 0);
     Predicate<BoundExpression> isNulled =
         node -> node instanceof BoundColumn column && nulledColumnIds.contains(column.index());
     boolean leavesIndex =

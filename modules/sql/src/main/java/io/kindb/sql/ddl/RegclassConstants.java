@@ -6,6 +6,7 @@ import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.Cast;
 import io.kindb.sql.ast.Expression.FunctionCall;
 import io.kindb.sql.ast.Expression.Literal;
+import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.parser.SqlFormatter;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites the constants {@code 'name'::regclass} in column defaults and checks, apart from {@link
- * SequenceReferences}. Release 0.2.0 stored them as written, so one without a schema is resolved on
- * the search path of each INSERT.
+ * SequenceReferences}. One whose relation did not exist has no schema, and is resolved on the
+ * search path of each INSERT.
  */
 public final class RegclassConstants {
   private RegclassConstants() {}
@@ -32,6 +33,20 @@ public final class RegclassConstants {
         name -> {
           CatalogRelation relation =
               draft.findRelation(Identifiers.parseQualifiedName(name, databaseName));
+          return relation == null ? null : createLiteral(relation, relation.getName());
+        });
+  }
+
+  /** As {@link #qualifyNames}, for a stored {@code text}, in which a name may be malformed. */
+  static String qualifyStoredNames(
+      String text, Function<QualifiedName, @Nullable CatalogRelation> resolver) {
+    return replaceNames(
+        text,
+        name -> {
+          CatalogRelation relation =
+              name.matches("(?U)[\\w$]+|\"[^\"]+\"")
+                  ? resolver.apply(Identifiers.parseQualifiedName(name, ""))
+                  : null;
           return relation == null ? null : createLiteral(relation, relation.getName());
         });
   }

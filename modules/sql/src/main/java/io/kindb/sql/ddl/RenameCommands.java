@@ -66,8 +66,7 @@ final class RenameCommands {
         tableId,
         builder ->
             builder.mapIndexTexts(
-                column.id(),
-                (text, _) -> renameColumns(text, Map.of(column.name(), action.newName()))));
+                column.id(), text -> renameColumns(text, Map.of(column.name(), action.newName()))));
     for (CheckConstraint check : table.checks()) {
       String text = renameColumns(check.expression(), Map.of(column.name(), action.newName()));
       draft.editTable(

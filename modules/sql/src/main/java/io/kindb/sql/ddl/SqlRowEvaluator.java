@@ -44,9 +44,7 @@ public final class SqlRowEvaluator implements RowEvaluator {
   public Predicate<@Nullable Object[]> compileCheck(Table table, CheckConstraint check) {
     BoundExpression condition =
         StoredExpressions.bindCheck(
-            functions.withSemantics(check.semanticsVersion()),
-            table,
-            SqlParser.parseExpression(check.expression()));
+            functions, table, SqlParser.parseExpression(check.expression()));
     var context = new DetachedContext(wallClockMicros, timeZone);
     return values -> !Boolean.FALSE.equals(condition.evaluate(values, context));
   }

@@ -2,7 +2,6 @@ package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.EnumType;
-import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -38,34 +37,11 @@ public final class StoredExpressions {
   private final CatalogDraft draft;
   private final FunctionRegistry functions;
   private final EvaluationContext context;
-  private final int semanticsVersion;
 
-  /** The functions of stored expressions. Conversions use the current rules. */
-  private final FunctionRegistry storedFunctions;
-
-  /** New definitions get the rules that every node of {@code clusterVersion} has. */
-  StoredExpressions(
-      CatalogDraft draft,
-      FunctionRegistry functions,
-      EvaluationContext context,
-      int clusterVersion) {
+  StoredExpressions(CatalogDraft draft, FunctionRegistry functions, EvaluationContext context) {
     this.draft = draft;
     this.functions = functions;
     this.context = context;
-    semanticsVersion =
-        clusterVersion < IndexExpressions.SEMANTICS_VERSION
-            ? 0
-            : IndexExpressions.SEMANTICS_VERSION;
-    storedFunctions = functions.withSemantics(semanticsVersion);
-  }
-
-  int getSemanticsVersion() {
-    return semanticsVersion;
-  }
-
-  /** Returns an instance for an existing definition that has {@code storedVersion}. */
-  StoredExpressions withSemantics(int storedVersion) {
-    return new StoredExpressions(draft, functions, context, storedVersion);
   }
 
   /** Returns {@code expression} and all its subexpressions. */
@@ -116,8 +92,7 @@ public final class StoredExpressions {
 
   StringLiterals.Probe createRowProbe(Table table) {
     return (variant, parameters) ->
-        new ExpressionBinder(storedFunctions, parameters, createRowScope(table, variant))
-            .bind(variant);
+        new ExpressionBinder(functions, parameters, createRowScope(table, variant)).bind(variant);
   }
 
   StringLiterals.Probe createDefaultProbe(Column column) {
@@ -126,13 +101,12 @@ public final class StoredExpressions {
 
   /** Returns the text of {@code condition} with the casts that it has under {@code table}. */
   String formatCheckWithCasts(Table table, Expression condition) {
-    return ImplicitCasts.formatWithCasts(
-        storedFunctions, createRowScope(table, condition), condition);
+    return ImplicitCasts.formatWithCasts(functions, createRowScope(table, condition), condition);
   }
 
   String formatCheck(Table table, Expression condition) {
     checkEnumTypes(draft, condition, listColumns(table, condition));
-    if (bindCheck(storedFunctions, table, condition).isVolatile()) {
+    if (bindCheck(functions, table, condition).isVolatile()) {
       throw SqlException.createUnsupported("a volatile function in a CHECK constraint");
     }
     return formatRowExpression(
@@ -217,9 +191,7 @@ public final class StoredExpressions {
   private ExpressionBinder createDefaultBinder(Column column, ParameterTypes parameters) {
     BindingScope scope = this::bindDefaultNode;
     return new ExpressionBinder(
-        storedFunctions,
-        parameters,
-        scope.withEnumTypes(() -> Column.listEnumTypes(List.of(column))));
+        functions, parameters, scope.withEnumTypes(() -> Column.listEnumTypes(List.of(column))));
   }
 
   private @Nullable BoundExpression bindDefaultNode(Expression node) {

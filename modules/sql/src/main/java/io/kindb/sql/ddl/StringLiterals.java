@@ -78,7 +78,7 @@ final class StringLiterals {
                 value -> value instanceof Literal literal && literal.kind() == Literal.Kind.STRING);
     return comparesLiteral
         ? Objects.requireNonNullElse(
-            PredicateRewriter.CURRENT.rewrite(node, UnaryOperator.identity()), node)
+            PredicateRewriter.rewrite(node, UnaryOperator.identity()), node)
         : node;
   }
 

@@ -7,7 +7,7 @@ import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.Table;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 
 /** A mutable copy of a {@link Table}. */
 final class TableBuilder {
@@ -45,18 +45,14 @@ final class TableBuilder {
             check.semanticsVersion()));
   }
 
-  /**
-   * Rewrites the texts of the indexes that read the column. They must then be bound again. {@code
-   * mapper} receives a text and its semantics version.
-   */
-  void mapIndexTexts(int columnId, BiFunction<String, Integer, String> mapper) {
+  /** Rewrites the texts of the indexes that read the column. They must then be bound again. */
+  void mapIndexTexts(int columnId, UnaryOperator<String> mapper) {
     indexes.replaceAll(
         index -> {
           IndexExpressions expressions = index.expressions();
           return expressions == null || !index.columnIds().contains(columnId)
               ? index
-              : index.withExpressions(
-                  expressions.mapTexts(text -> mapper.apply(text, expressions.semanticsVersion())));
+              : index.withExpressions(expressions.mapTexts(mapper));
         });
   }
 

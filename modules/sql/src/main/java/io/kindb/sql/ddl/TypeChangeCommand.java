@@ -84,15 +84,14 @@ final class TypeChangeCommand {
   }
 
   private void addImplicitCasts(CheckConstraint check) {
-    String text = formatWithCasts(check.expression(), check.semanticsVersion());
+    String text = formatWithCasts(check.expression());
     draft.editTable(
         tableId, builder -> builder.replaceCheck(check, check.name(), text, check.validated()));
   }
 
-  private String formatWithCasts(String text, int semanticsVersion) {
-    return expressions
-        .withSemantics(semanticsVersion)
-        .formatCheckWithCasts(conversion.getSource(), SqlParser.parseExpression(text));
+  private String formatWithCasts(String text) {
+    return expressions.formatCheckWithCasts(
+        conversion.getSource(), SqlParser.parseExpression(text));
   }
 
   private boolean isReadByIndexExpression(Column column) {
@@ -125,8 +124,7 @@ final class TypeChangeCommand {
       return null;
     }
     Expression expression = SqlParser.parseExpression(text);
-    StoredExpressions stored = expressions.withSemantics(column.defaultSemanticsVersion());
-    SqlType type = stored.resolveDefaultType(column, expression);
+    SqlType type = expressions.resolveDefaultType(column, expression);
     if (type == SqlType.UNKNOWN) {
       type = SqlType.of(column.type());
       text =
@@ -142,7 +140,7 @@ final class TypeChangeCommand {
     if (column.type().enumType() != null && !newType.usesEnum(column.type().enumType().id())) {
       // The column no longer has the enum, so its label becomes a plain string.
       Expression label = expression instanceof Cast cast ? cast.operand() : expression;
-      return stored.formatDefault(column.withType(newType), label);
+      return expressions.formatDefault(column.withType(newType), label);
     }
     return text;
   }

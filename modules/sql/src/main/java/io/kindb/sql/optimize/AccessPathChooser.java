@@ -71,7 +71,7 @@ final class AccessPathChooser {
     var matcher = new IndexMatcher(context, node, restrictions);
     boolean needsLiterals = false;
     for (IndexSchema index : node.source().table().getIndexes()) {
-      if (holdsAllMatchingRows(index.getIndex()) && !index.isOutdated()) {
+      if (holdsAllMatchingRows(index.getIndex()) && !index.isStale()) {
         Restrictions matched =
             index.getIndex().isPlain() ? restrictions : matcher.matchIndex(index);
         Choice choice =

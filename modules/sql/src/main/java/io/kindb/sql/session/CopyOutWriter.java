@@ -4,7 +4,7 @@ import io.kindb.runtime.ByteWriter;
 import io.kindb.sql.copy.BinaryCopyEncoder;
 import io.kindb.sql.copy.CopyEncoder;
 import io.kindb.sql.copy.CopyFormat;
-import io.kindb.sql.ddl.OutdatedDefinitions;
+import io.kindb.sql.ddl.DumpMarkers;
 import io.kindb.sql.type.TypeCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ final class CopyOutWriter {
   CopyOutWriter(SessionState state, CopyFormat format, List<ResultColumn> columns) {
     this.state = state;
     encoder = new CopyEncoder(format);
-    boolean isDumping = "on".equals(state.findSetting(OutdatedDefinitions.DUMPING_SETTING));
+    boolean isDumping = "on".equals(state.findSetting(DumpMarkers.DUMPING_SETTING));
     codecs =
         columns.stream()
             .map(column -> state.getOutputStyle().getCodec(column.type()))

@@ -16,7 +16,8 @@ import io.kindb.catalog.Table;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.CatalogRelation;
-import io.kindb.sql.ddl.OutdatedDefinitions;
+import io.kindb.sql.ddl.ChangedExpressions;
+import io.kindb.sql.ddl.DumpMarkers;
 import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.expression.Arguments;
 import io.kindb.sql.expression.FunctionRegistry;
@@ -158,12 +159,12 @@ public final class CatalogFunctions {
         .orElse(null);
   }
 
-  /** PostgreSQL creates an outdated CHECK under its own rules, which the rows may violate. */
+  /** The rows may violate a CHECK of release 0.2.0 until it is validated again. */
   private static String formatDumpSuffix(Arguments arguments, CatalogConstraint constraint) {
     return constraint instanceof CatalogConstraint.OfCheck check
-            && OutdatedDefinitions.isDumping(arguments.getContext())
-            && check.isOutdated()
-        ? (check.check().validated() ? " NOT VALID" : "") + OutdatedDefinitions.MARKER
+            && DumpMarkers.isDumping(arguments.getContext())
+            && ChangedExpressions.affectsCheck(check.table(), check.check())
+        ? (check.check().validated() ? " NOT VALID" : "") + DumpMarkers.CHANGED_EXPRESSION
         : "";
   }
 
@@ -176,10 +177,10 @@ public final class CatalogFunctions {
     }
     if (columnNumber == 0) {
       boolean isMarked =
-          OutdatedDefinitions.isDumping(arguments.getContext())
-              && OutdatedDefinitions.isOutdatedIndex(index.index());
+          DumpMarkers.isDumping(arguments.getContext())
+              && ChangedExpressions.affectsIndex(index.index().expressions());
       return DefinitionFormatter.formatIndex(index, pretty)
-          + (isMarked ? OutdatedDefinitions.MARKER : "");
+          + (isMarked ? DumpMarkers.CHANGED_EXPRESSION : "");
     }
     List<String> parts = DefinitionFormatter.listKeyParts(index);
     return columnNumber > 0 && columnNumber <= parts.size() ? parts.get(columnNumber - 1) : "";

@@ -2,12 +2,12 @@ package io.kindb.sql.system;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.Column;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression.Cast;
 import io.kindb.sql.ast.Expression.Literal;
-import io.kindb.sql.ddl.OutdatedDefinitions;
+import io.kindb.sql.ddl.ChangedExpressions;
+import io.kindb.sql.ddl.DumpMarkers;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
@@ -32,9 +32,9 @@ final class DefaultFormatter {
     if (text == null) {
       return null;
     }
-    Column column = requireNonNull(attribute.tableColumn());
-    if (OutdatedDefinitions.isDumping(context) && OutdatedDefinitions.hasOutdatedDefault(column)) {
-      return text + OutdatedDefinitions.MARKER;
+    boolean isDumping = DumpMarkers.isDumping(context);
+    if (isDumping && ChangedExpressions.affectsDefault(requireNonNull(attribute.tableColumn()))) {
+      return text + DumpMarkers.CHANGED_EXPRESSION;
     }
     try {
       return formatExpression(text, attribute, context.getOutputStyle());
@@ -42,7 +42,8 @@ final class DefaultFormatter {
       if (error.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
         throw error;
       }
-      return text; // A literal of cluster version 3 may exceed the limits of input.
+      // A literal of release 0.2.0 may exceed the limits of input.
+      return isDumping ? text + DumpMarkers.CHANGED_EXPRESSION : text;
     }
   }
 

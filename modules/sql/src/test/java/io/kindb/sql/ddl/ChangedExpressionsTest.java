@@ -23,7 +23,7 @@ class ChangedExpressionsTest {
 
   /** Every writer of entries, including a SET NULL step, uses this function. */
   @Test
-  void keyHasTheResultOfItsSemanticsVersion() {
+  void onlyAKeyOfTheCurrentSemanticsVersionHasValues() {
     Column label = createColumn(0, "label", DataType.TEXT);
     var key =
         new IndexExpressions.Key(
@@ -31,7 +31,7 @@ class ChangedExpressionsTest {
     for (int version : List.of(0, IndexExpressions.SEMANTICS_VERSION)) {
       var expressions = new IndexExpressions(List.of(label), List.of(key), null, version);
       assertThat(BoundIndex.compileKey(expressions).computeKeyValues(new Object[] {"item 12"}))
-          .containsExactly(version == 0 ? "12" : "1");
+          .isEqualTo(version == 0 ? null : new Object[] {"1"});
     }
   }
 

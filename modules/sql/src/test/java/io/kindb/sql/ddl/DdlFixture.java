@@ -12,7 +12,6 @@ import io.kindb.control.SchemaChange;
 import io.kindb.control.SchemaChanger;
 import io.kindb.control.StagedChanges;
 import io.kindb.partition.protocol.SequenceCounter;
-import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlStatement;
@@ -29,6 +28,7 @@ import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Applies DDL statements to a catalog in memory, without intermediate versions. */
@@ -48,7 +48,6 @@ public final class DdlFixture implements SchemaChanger {
       new DdlExecutor(
               this,
               FUNCTIONS,
-              ClusterVersion.createFixed(ClusterVersion.LATEST),
               sequence -> Promise.of(new SequenceCounter(sequence.start(), false, 0)))
           .execute(
               (DdlStatement) statement,
@@ -86,6 +85,12 @@ public final class DdlFixture implements SchemaChanger {
 
   public Catalog getCatalog() {
     return lastChange.target();
+  }
+
+  void editCatalog(Table table, Consumer<CatalogDraft> edit) {
+    CatalogDraft draft = DefinitionUpgrade.createDraft(getCatalog(), table);
+    edit.accept(draft);
+    lastChange = draft.buildChange();
   }
 
   SchemaChange getLastChange() {

@@ -21,8 +21,6 @@ public final class CascadeWait {
   /** Bounds the delay of a cancellation while a partition is unavailable. */
   private static final long REQUEST_TIMEOUT_MILLIS = 2_000;
 
-  private static final long VERSION_1_POLL_MILLIS = 100;
-
   private final Gateway gateway;
   private final StatementSettings settings;
   private final long deadlineMillis;
@@ -50,13 +48,6 @@ public final class CascadeWait {
     return delta.change().kind().createsTombstone() && delta.table().hasCascadeSteps();
   }
 
-  /** Returns whether the delete has to wait although it may have left no tombstone. */
-  static boolean mayOverlapVersion1Cascade(Gateway gateway, RowDelta delta) {
-    return delta.getNewRow() == null
-        && delta.table().hasCascadeSteps()
-        && gateway.cluster().mayHaveVersion1Cascades();
-  }
-
   /** Never fails, since the delete has committed. Sends a notice if a cascade may be running. */
   public Promise<Unit> awaitCascades(List<byte[]> rootKeys) {
     return Parallel.forEach(
@@ -80,9 +71,7 @@ public final class CascadeWait {
       finished = false;
       return Promise.of(false);
     }
-    if (gateway.cluster().mayHaveVersion1Cascades()) {
-      return gateway.loop().sleep(Math.min(remainingMillis, VERSION_1_POLL_MILLIS)).map(_ -> true);
-    }
+
     var request =
         new PartitionRequest.AwaitRows(
             batch.keys(), true, Math.min(remainingMillis, MAX_REQUEST_WAIT_MILLIS));

@@ -63,7 +63,7 @@ final class PendingDeleteKeyCursor {
   private static SqlException createRefusal() {
     return new SqlException(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-        "the pending-delete keys of NOT VALID foreign keys are known only with retain_catalog = on, in a REPEATABLE READ READ ONLY transaction, once every node has been upgraded");
+        "the pending-delete keys of NOT VALID foreign keys are known only with retain_catalog = on, in a REPEATABLE READ READ ONLY transaction");
   }
 
   private Promise<Unit> addKeys(PartitionResponse.Page page, List<PendingDeleteKey> results) {

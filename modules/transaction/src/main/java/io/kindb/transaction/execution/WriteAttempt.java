@@ -218,8 +218,7 @@ final class WriteAttempt {
     state.recordCommit(scope.schema(), deltas);
     var cascadeRoots = new ArrayList<byte[]>(0);
     for (RowDelta delta : deltas) {
-      if ((result.mayCascade() && CascadeWait.isRoot(delta))
-          || CascadeWait.mayOverlapVersion1Cascade(state.getGateway(), delta)) {
+      if (result.mayCascade() && CascadeWait.isRoot(delta)) {
         cascadeRoots.add(delta.change().key());
       }
     }

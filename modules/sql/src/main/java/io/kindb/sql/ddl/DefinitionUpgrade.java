@@ -1,0 +1,184 @@
+package io.kindb.sql.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.CheckConstraint;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexExpressions;
+import io.kindb.catalog.NameScope;
+import io.kindb.catalog.Table;
+import io.kindb.sql.parser.Identifiers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One schema change that converts a definition of release 0.2.0.
+ *
+ * @param statement the text in {@code kindb.schema_changes} and in the log
+ * @param fallback the change that runs if the rows or the expression make this one fail
+ */
+record DefinitionUpgrade(
+    String statement, Consumer<CatalogDraft> edit, @Nullable DefinitionUpgrade fallback) {
+  /** Each change applies only to a catalog that has {@code table} unchanged. */
+  static List<DefinitionUpgrade> listUpgrades(Catalog catalog, Table table) {
+    var upgrades = new ArrayList<DefinitionUpgrade>();
+    for (Index index : table.indexes()) {
+      if (index.state() == ElementState.PUBLIC
+          && ChangedExpressions.affectsIndex(index.expressions())) {
+        upgrades.add(
+            new DefinitionUpgrade(
+                "REINDEX INDEX " + formatName(table, index.name()),
+                draft -> replaceIndex(draft, table, index),
+                null));
+      }
+    }
+    for (Column column : table.columns()) {
+      String text =
+          qualifyNames(
+              catalog, table, column.defaultExpression(), column.defaultSemanticsVersion());
+      if (text != null && column.isVisible()) {
+        upgrades.add(createDefaultUpgrade(table, column, text));
+      }
+    }
+    for (CheckConstraint check : table.checks()) {
+      DefinitionUpgrade upgrade =
+          check.state() == ElementState.PUBLIC ? findCheckUpgrade(catalog, table, check) : null;
+      if (upgrade != null) {
+        upgrades.add(upgrade);
+      }
+    }
+    return upgrades;
+  }
+
+  /**
+   * A name without a schema means a relation of the table's own schema, or else of {@code public}.
+   */
+  static CatalogDraft createDraft(Catalog catalog, Table table) {
+    return new CatalogDraft(
+        catalog,
+        new NameScope(
+            table.namespace().databaseId(), List.of(table.namespace().schemaName(), "public")),
+        _ -> {});
+  }
+
+  /**
+   * Returns null unless {@code text} is of release 0.2.0, and names a relation without its schema.
+   */
+  private static @Nullable String qualifyNames(
+      Catalog catalog, Table table, @Nullable String text, int semanticsVersion) {
+    if (text == null || semanticsVersion >= IndexExpressions.SEMANTICS_VERSION) {
+      return null;
+    }
+    String qualified =
+        RegclassConstants.qualifyStoredNames(
+            text, name -> createDraft(catalog, table).findRelation(name));
+    return qualified.equals(text) ? null : qualified;
+  }
+
+  private static DefinitionUpgrade createDefaultUpgrade(Table table, Column column, String text) {
+    return new DefinitionUpgrade(
+        formatAlteration(
+            table,
+            "ALTER COLUMN %s SET DEFAULT %s"
+                .formatted(Identifiers.quoteIdentifier(column.name()), text)),
+        draft ->
+            draft.editColumn(
+                table.id(),
+                column.id(),
+                builder -> {
+                  builder.defaultExpression = text;
+                  builder.defaultSemanticsVersion = IndexExpressions.SEMANTICS_VERSION;
+                }),
+        null);
+  }
+
+  private static @Nullable DefinitionUpgrade findCheckUpgrade(
+      Catalog catalog, Table table, CheckConstraint check) {
+    String qualified = qualifyNames(catalog, table, check.expression(), check.semanticsVersion());
+    boolean isAffected = ChangedExpressions.affectsCheck(table, check);
+    if (qualified == null && !isAffected) {
+      return null;
+    }
+    String text =
+        ImplicitCasts.addArrayCasts(table, qualified == null ? check.expression() : qualified);
+    String name = Identifiers.quoteIdentifier(check.name());
+    String statement =
+        formatAlteration(
+            table, "DROP CONSTRAINT %s, ADD CONSTRAINT %s CHECK (%s)".formatted(name, name, text));
+    if (!isAffected) {
+      return new DefinitionUpgrade(
+          statement,
+          draft -> replaceCheck(draft, table, check, check.id(), text, check.validated()),
+          null);
+    }
+    var invalidation =
+        new DefinitionUpgrade(
+            statement + " NOT VALID",
+            draft -> replaceCheck(draft, table, check, check.id(), text, /* validated= */ false),
+            null);
+    // Only a constraint with a new id is validated against the rows.
+    return check.validated()
+        ? new DefinitionUpgrade(
+            statement,
+            draft ->
+                replaceCheck(draft, table, check, draft.allocateId(), text, /* validated= */ true),
+            invalidation)
+        : invalidation;
+  }
+
+  private static void replaceCheck(
+      CatalogDraft draft,
+      Table table,
+      CheckConstraint check,
+      int id,
+      String text,
+      boolean validated) {
+    var replacement =
+        new CheckConstraint(
+            id,
+            check.name(),
+            text,
+            check.columnIds(),
+            validated,
+            ElementState.PUBLIC,
+            IndexExpressions.SEMANTICS_VERSION);
+    draft.editTable(
+        table.id(), builder -> builder.checks.set(builder.checks.indexOf(check), replacement));
+  }
+
+  private static void replaceIndex(CatalogDraft draft, Table table, Index index) {
+    IndexExpressions old =
+        requireNonNull(index.expressions())
+            .mapTexts(text -> ImplicitCasts.addArrayCasts(table, text));
+    ChangedExpressions.checkPatterns(old);
+    // Index expressions are immutable, so they never read the clock.
+    var expressions =
+        new StoredExpressions(draft, BoundIndex.FUNCTIONS, new DetachedContext(() -> 0));
+    var replacement =
+        new Index(
+            draft.allocateId(),
+            index.name(),
+            index.kind(),
+            index.columnIds(),
+            index.constraint(),
+            ElementState.PUBLIC,
+            new IndexDefinitions(draft, expressions, table).rebindExpressions(old));
+    draft.editTable(
+        table.id(), builder -> builder.indexes.set(builder.indexes.indexOf(index), replacement));
+  }
+
+  private static String formatAlteration(Table table, String action) {
+    return "ALTER TABLE " + formatName(table, table.name()) + " " + action;
+  }
+
+  private static String formatName(Table table, String relationName) {
+    return Identifiers.quoteIdentifier(table.namespace().schemaName())
+        + "."
+        + Identifiers.quoteIdentifier(relationName);
+  }
+}
