@@ -99,6 +99,12 @@ public final class Edge {
             || foreignKey.previousBehavior() == DeleteBehavior.CASCADE);
   }
 
+  /** Returns whether a reference without a parent may be other than an unfinished cascade step. */
+  public boolean mayHaveOrphansOutsideCascades() {
+    return allowsDanglingReferences()
+        || getParent().getTable().name().startsWith(Table.INCOMPLETE_NAME_PREFIX);
+  }
+
   /** Returns whether a reference to an absent parent may exist. */
   public boolean allowsDanglingReferences() {
     return isEnforcedOnWrites()

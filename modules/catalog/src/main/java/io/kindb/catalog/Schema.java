@@ -154,11 +154,11 @@ public final class Schema {
     return tablesById.values();
   }
 
-  /** Returns whether {@link Edge#allowsDanglingReferences} holds for any foreign key. */
-  public boolean allowsDanglingReferences() {
+  /** Returns whether {@link Edge#mayHaveOrphansOutsideCascades} holds for any foreign key. */
+  public boolean mayHaveOrphansOutsideCascades() {
     return getTables().stream()
         .flatMap(table -> table.getParentEdges().stream())
-        .anyMatch(Edge::allowsDanglingReferences);
+        .anyMatch(Edge::mayHaveOrphansOutsideCascades);
   }
 
   public TableSchema getTable(int tableId) {

@@ -13,6 +13,7 @@ import java.io.OutputStreamWriter;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
@@ -38,7 +39,7 @@ final class DumpCommand extends SqlClientCommand {
         // System.out would hide a failed write.
         writeDump(new FileOutputStream(FileDescriptor.out));
       } else {
-        replaceFile(file.toAbsolutePath());
+        replaceFile(resolveLinks(file.toAbsolutePath()));
       }
     } catch (SQLException exception) {
       throw new CommandException(
@@ -48,10 +49,22 @@ final class DumpCommand extends SqlClientCommand {
     }
   }
 
-  private void replaceFile(Path target) throws SQLException, IOException, InterruptedException {
-    if (Files.exists(target) && !Files.isRegularFile(target)) {
-      throw new CommandException("--file needs a regular file, but %s is not one", target);
+  /** Returns the file that {@code path} denotes, also through a link whose target is absent. */
+  private static Path resolveLinks(Path path) throws IOException {
+    if (Files.exists(path) && !Files.isRegularFile(path)) {
+      throw new CommandException("--file needs a regular file, but %s is not one", path);
     }
+    try {
+      return path.toRealPath();
+    } catch (NoSuchFileException _) {
+      return Files.isSymbolicLink(path)
+          ? resolveLinks(path.resolveSibling(Files.readSymbolicLink(path)))
+          : path;
+    }
+  }
+
+  private void replaceFile(Path target) throws SQLException, IOException, InterruptedException {
+
     Path partialFile =
         Files.createTempFile(
             requireNonNull(target.getParent()), target.getFileName() + ".", ".partial");

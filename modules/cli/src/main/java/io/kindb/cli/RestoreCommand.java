@@ -15,7 +15,8 @@ import picocli.CommandLine.Option;
 /** {@code kindb restore}. */
 @Command(
     name = "restore",
-    description = "Load the plain SQL of 'kindb dump' or pg_dump, with tables of any size.")
+    description =
+        "Load the plain SQL of 'kindb dump' or pg_dump, also from gzip, with tables of any size.")
 final class RestoreCommand extends SqlClientCommand {
   private static final int MAX_JOB_COUNT = 256;
 
@@ -31,6 +32,11 @@ final class RestoreCommand extends SqlClientCommand {
   @Override
   protected void execute() throws InterruptedException {
     checkRange("--jobs", jobCount, 1, MAX_JOB_COUNT);
+    if (file != null && Files.isDirectory(file)) {
+      throw new CommandException(
+          "%s is a directory. Convert an archive of pg_dump to SQL with pg_restore --file dump.sql",
+          file);
+    }
     try {
       if (file != null && Files.isRegularFile(file)) {
         Restore.runScript(this::openConnection, file, jobCount, this::printProgress);
@@ -40,7 +46,7 @@ final class RestoreCommand extends SqlClientCommand {
     } catch (SQLException exception) {
       throw new CommandException("cannot restore through %s: %s", host, exception.getMessage());
     } catch (IOException exception) {
-      throw new CommandException("cannot read the dump as UTF-8 text: %s", exception);
+      throw new CommandException("cannot read the dump: %s", exception);
     }
   }
 

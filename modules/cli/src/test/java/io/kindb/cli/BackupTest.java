@@ -15,6 +15,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dumps and restores between real nodes and PostgreSQL. It needs psql and pg_dump. */
@@ -407,6 +410,58 @@ class BackupTest {
         TestCluster.runCommand("restore", "--host", kindb, "--file", dumpFile);
     assertThat(result.exitStatus()).isEqualTo(1);
     assertThat(result.output()).contains("its 2 lines gave 1 rows");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void restoresATreeIntoATableThatHasItsSelfReferencingKey(boolean isRootLast, boolean isInBlock)
+      throws Exception {
+    runSql(
+        kindb, "CREATE TABLE links (id integer PRIMARY KEY, parent_id integer REFERENCES links)");
+    String root = "1\t\\N\n";
+    String descendants =
+        IntStream.rangeClosed(2, 21_000)
+            .mapToObj(id -> id + "\t" + id / 2 + "\n")
+            .collect(Collectors.joining());
+    String copy =
+        "COPY public.links (id, parent_id) FROM stdin;\n%s\\.\n"
+            .formatted(isRootLast ? descendants + root : root + descendants);
+    Files.writeString(dumpFile, isInBlock ? "BEGIN;\n" + copy + "COMMIT;\n" : copy);
+
+    assertThat(runBackupCommand("restore")).contains("Restored 21,000 rows");
+
+    assertThat(runSql(kindb, "SELECT count(*) FROM links")).isEqualTo("21000\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dumpWritesTheTargetOfASymbolicLink(boolean targetExists, @TempDir Path outputDirectory)
+      throws Exception {
+    Path target = outputDirectory.resolve("target.sql");
+    Path link = Files.createSymbolicLink(outputDirectory.resolve("link.sql"), target.getFileName());
+    if (targetExists) {
+      Files.writeString(target, "-- previous dump\n");
+    }
+
+    TestCluster.Result result = TestCluster.runCommand("dump", "--host", kindb, "--file", link);
+
+    assertThat(result.exitStatus()).as(result.output()).isZero();
+    assertThat(link).isSymbolicLink();
+    assertThat(target).content().contains("KinDB dump complete");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"custom", "tar", "directory"})
+  void restoreNamesTheConversionOfAnArchive(String format, @TempDir Path outputDirectory)
+      throws Exception {
+    Path archive = outputDirectory.resolve("archive");
+    Programs.runClient(postgres, "pg_dump", "--format", format, "--file", archive.toString());
+
+    TestCluster.Result result =
+        TestCluster.runCommand("restore", "--host", kindb, "--file", archive);
+
+    assertThat(result.exitStatus()).isOne();
+    assertThat(result.output()).contains("pg_restore --file");
   }
 
   @Test

@@ -199,30 +199,6 @@ class DumpTest {
   }
 
   @Test
-  void restoresOutdatedDefaultsThatNameARelation() throws Exception {
-    runSql(
-        """
-        CREATE TABLE t (id serial, a text, b text);
-        SET kindb.outdated_expressions = on;
-        ALTER TABLE t ALTER a SET DEFAULT substring('a12 ' || nextval('t_id_seq'), '^.*?([0-9]+)');
-        ALTER TABLE t ALTER b SET DEFAULT substring('t'::regclass::text || 34, '^.*?([0-9]+)')""");
-    restoreDump(createDump());
-    assertThat(queryValue("INSERT INTO t DEFAULT VALUES RETURNING a || b")).isEqualTo("1234");
-  }
-
-  @Test
-  void restoresOutdatedDefaultsBeyondTheDigitLimit() throws Exception {
-    runSql(
-        """
-        SET kindb.outdated_expressions = on;
-        CREATE TABLE t (a numeric[] DEFAULT '{%1$s0}', b numeric[] DEFAULT '{%1$s0}'::numeric[])"""
-            .formatted("1e131071,".repeat(8)));
-    assertSameAfterRestore("SELECT string_agg(adbin, ',' ORDER BY adnum) FROM pg_attrdef");
-    assertThat(queryValue("INSERT INTO t DEFAULT VALUES RETURNING cardinality(a) + cardinality(b)"))
-        .isEqualTo("18");
-  }
-
-  @Test
   @ExpectedFailure("a restore evaluates each CHECK in UTC")
   void restoresCheckThatDependsOnTheTimeZone() throws Exception {
     runSql(
@@ -644,18 +620,20 @@ class DumpTest {
   }
 
   @Test
-  @ExpectedFailure("the rows of a running cascade look like children of lost parents")
   void cascadeFromATableWithThePrefixIncompleteNeedsOneSnapshot() throws Exception {
     runSql("CREATE TABLE incomplete_roots (id integer PRIMARY KEY)");
     runSql(
         "CREATE TABLE links (id integer PRIMARY KEY, root_id integer REFERENCES incomplete_roots ON DELETE CASCADE)");
 
-    createInterceptedDump(
-        (statement, beginSql, snapshotNumber) -> {
-          assertThat(snapshotNumber).isEqualTo(1);
-          beginDuringCascade(
-              statement, beginSql, START_CASCADE.replace("roots", "incomplete_roots"));
-        });
+    restoreDump(
+        createInterceptedDump(
+            (statement, beginSql, snapshotNumber) -> {
+              assertThat(snapshotNumber).isEqualTo(1);
+              beginDuringCascade(
+                  statement, beginSql, START_CASCADE.replace("roots", "incomplete_roots"));
+            }));
+
+    assertThat(queryValue("SELECT count(*) FROM links")).isEqualTo("0");
   }
 
   /**

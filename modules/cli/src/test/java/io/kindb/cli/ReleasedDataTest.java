@@ -179,14 +179,17 @@ class ReleasedDataTest {
     }
     assertThatThrownBy(() -> cluster.execute("UPDATE codes SET code = code"))
         .hasMessageContaining("codes_check");
-    cluster.execute("DELETE FROM quotes WHERE id = 4"); assertThatThrownBy(() -> cluster.execute("DELETE FROM owners WHERE id = 1")).hasMessageContaining("invalid regular expression");
-cluster.execute("ALTER TABLE quotes DROP CONSTRAINT quotes_check");
+    cluster.execute("DELETE FROM quotes WHERE id = 4");
+    assertThatThrownBy(() -> cluster.execute("DELETE FROM owners WHERE id = 1"))
+        .hasMessageContaining("invalid regular expression");
+    cluster.execute("ALTER TABLE quotes DROP CONSTRAINT quotes_check");
     cluster.execute("SET cascade_wait = '60s'; DELETE FROM owners WHERE id = 1");
-    cluster.execute("SET cascade_wait = '60s'; BEGIN; DELETE FROM owners WHERE id = 3; TABLE quotes; COMMIT");
-assertThat(runQuery(cluster, "SELECT count(*), count(editor_id) FROM quotes")).isEqualTo("2|0");
+    cluster.execute(
+        "SET cascade_wait = '60s'; BEGIN; DELETE FROM owners WHERE id = 3; TABLE quotes; COMMIT");
+    assertThat(runQuery(cluster, "SELECT count(*), count(editor_id) FROM quotes")).isEqualTo("2|0");
     cluster.assertClean();
     cluster.execute("DROP INDEX tickets_number, quotes_body");
-cluster.execute("ALTER TABLE codes DROP CONSTRAINT codes_check");
+    cluster.execute("ALTER TABLE codes DROP CONSTRAINT codes_check");
     cluster.execute(
         "INSERT INTO tickets VALUES (3, 'ticket 3'); INSERT INTO quotes VALUES (5, '')");
   }

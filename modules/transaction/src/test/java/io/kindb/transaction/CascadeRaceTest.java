@@ -258,7 +258,6 @@ class CascadeRaceTest extends IntegrityTestBase {
     assertThat(lastId.get()).isEqualTo(chainLength);
   }
 
-
   @Test
   void violationIsNotReportedForRowThatWasDeletedFirst() {
     startTracker();

@@ -54,7 +54,6 @@ final class TestCluster {
   /** Carries the requests of the cascade drivers. */
   final RequestGate cascadeGate = new RequestGate();
 
-
   /** Wraps each tombstone before a cascade driver gets it. */
   UnaryOperator<TombstoneHandle> handleDecorator = UnaryOperator.identity();
 
@@ -191,7 +190,6 @@ final class TestCluster {
   }
 
   private final class FixedView implements ClusterView {
-    
 
     private final SchemaRegistry localSchemas;
 

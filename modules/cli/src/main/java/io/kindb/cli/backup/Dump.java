@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,19 +45,21 @@ public final class Dump {
     snapshot = new DumpSnapshotReader(connection);
     sequenceStatements = SequenceValues.listStatements(snapshot, source);
     schema = new SchemaReader(snapshot);
-    rejectLostParents();
     pendingDeletes = PendingDeletes.findDeletes(snapshot, schema.listReferences(), progress);
+    rejectLostParents();
   }
 
   /**
-   * {@link PendingDeletes} cannot tell a parent that an incomplete table has lost from a deleted
-   * one. The error is retried, because a later snapshot may have no running cascade.
+   * A validated key with a parent that an incomplete table has lost would not restore. The error is
+   * retried, because a cascade may remove the row through another key.
    */
   private void rejectLostParents() throws SQLException, IOException {
     var finder = new OrphanFinder(snapshot, progress);
     for (DumpReference reference : schema.listValidatedKeysToIncompleteTables()) {
       var hasOrphans = new AtomicBoolean();
-      finder.findOrphans(reference, _ -> hasOrphans.set(true));
+      Set<String> removedKeys = pendingDeletes.getRemovedKeys(reference);
+      finder.findOrphans(
+          reference, key -> hasOrphans.compareAndSet(false, !removedKeys.contains(key)));
       if (hasOrphans.get()) {
         throw new SQLException(
             "%s has rows without a parent in %s. If that table has lost rows, drop the foreign keys to it. Otherwise give it a name that does not start with \"%s\""

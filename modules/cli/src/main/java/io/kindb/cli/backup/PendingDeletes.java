@@ -106,6 +106,19 @@ final class PendingDeletes {
         });
   }
 
+  /** Returns the keys of {@code reference}, or of its twin, whose parents a cascade removes. */
+  Set<String> getRemovedKeys(DumpReference reference) {
+    return foreignKeys.stream()
+        .filter(
+            key ->
+                key.reference().child().equals(reference.child())
+                    && key.reference().childColumns().equals(reference.childColumns())
+                    && key.reference().parent().equals(reference.parent()))
+        .map(RemovedKeys::keys)
+        .findFirst()
+        .orElse(Set.of());
+  }
+
   /** Returns a function from a row of {@code table} to that row after the cascades, if it stays. */
   Function<String, Optional<String>> createRowFilter(DumpTable table) {
     List<RemovedKeys> affectedKeys =

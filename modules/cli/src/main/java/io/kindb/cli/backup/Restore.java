@@ -3,7 +3,6 @@ package io.kindb.cli.backup;
 import io.kindb.cli.client.CommandException;
 import io.kindb.sql.ddl.DumpMarkers;
 import java.io.IOException;
-import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -66,13 +65,13 @@ public final class Restore {
       ConnectionSource target, Path file, int jobCount, Consumer<String> log)
       throws SQLException, IOException, InterruptedException {
     var progress = new Progress(log);
-    try (Reader input = Files.newBufferedReader(file)) {
-      SupportCheck.checkScript(target, new ScriptReader(input), progress);
+    try (var script = new ScriptReader(() -> Files.newInputStream(file))) {
+      SupportCheck.checkScript(target, script, progress);
     }
-    try (Reader input = Files.newBufferedReader(file);
+    try (var script = new ScriptReader(() -> Files.newInputStream(file));
         Connection connection = target.openConnection();
         var loader = new BatchLoader(target, jobCount)) {
-      new Restore(new ScriptReader(input), connection, loader, progress).runStatements();
+      new Restore(script, connection, loader, progress).runStatements();
     }
   }
 
@@ -122,11 +121,7 @@ public final class Restore {
     }
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      if (isInBlock()) {
-        statement.execute(sql);
-      } else {
-        Retries.runWithRetries(() -> statement.execute(sql));
-      }
+      runOnConnection(() -> statement.execute(sql));
     }
     mayHaveRolledBackRows |=
         rowCount > 0
@@ -155,6 +150,8 @@ public final class Restore {
   private void loadRows(String statement) throws IOException, InterruptedException, SQLException {
     String activity = "Loading the rows from line " + (script.getLineNumber() + 1);
     String row = script.readRow();
+    boolean isFirstBatch = true;
+    SelfReferenceLoader selfReferenceLoader = null;
     while (row != null) {
       long firstLineNumber = script.getLineNumber();
       var rows = new StringBuilder();
@@ -169,10 +166,14 @@ public final class Restore {
         row = script.readRow();
       }
       var batch = new BatchLoader.Batch(statement, rows.toString(), batchRowCount, firstLineNumber);
-      if (isInBlock()) {
-        batch.copyRows(connection);
-      } else if (hasComputedSetting) {
-        Retries.runWithRetries(() -> batch.copyRows(connection));
+      if (isFirstBatch && row != null && hasSelfReference(statement)) {
+        selfReferenceLoader = new SelfReferenceLoader(connection, isInBlock());
+      }
+      isFirstBatch = false;
+      if (selfReferenceLoader != null) {
+        selfReferenceLoader.addBatch(batch, /* isLast= */ row == null);
+      } else if (isInBlock() || hasComputedSetting) {
+        runOnConnection(() -> batch.copyRows(connection));
       } else {
         loader.submitBatch(batch);
       }
@@ -180,5 +181,15 @@ public final class Restore {
       progress.addRows(activity, batchRowCount);
     }
     loader.awaitBatches();
+  }
+
+  private boolean hasSelfReference(String copyStatement)
+      throws IOException, InterruptedException, SQLException {
+    return runOnConnection(() -> SelfReferenceLoader.isRequired(connection, copyStatement));
+  }
+
+  private <T> T runOnConnection(Retries.Attempt<T> attempt)
+      throws IOException, InterruptedException, SQLException {
+    return isInBlock() ? attempt.runAttempt() : Retries.runWithRetries(attempt);
   }
 }

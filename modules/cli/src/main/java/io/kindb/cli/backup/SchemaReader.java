@@ -87,6 +87,7 @@ final class SchemaReader {
   /** The names in pg_catalog, as string literals. They resolve under every search path. */
   private final List<String> systemRelationLiterals;
 
+  private final List<Long> incompleteTableOids;
   private final SequenceDefinitions sequences;
   private final Map<ColumnId, String> defaultsByColumn;
   private final List<TableConstraint> constraints;
@@ -97,6 +98,7 @@ final class SchemaReader {
     systemRelationLiterals =
         snapshot.queryStrings(
             "SELECT quote_literal(relname::text) FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = 'pg_catalog'");
+    incompleteTableOids = snapshot.queryRows(INCOMPLETE_TABLES_QUERY, row -> row.getLong(1));
     sequences = new SequenceDefinitions(snapshot);
     defaultsByColumn =
         snapshot.queryMap(
@@ -133,7 +135,7 @@ final class SchemaReader {
 
   /**
    * Of the keys with the same columns and parent the oldest acts, and one validated key vouches for
-   * all.
+   * all, unless their parent may have lost rows.
    */
   List<DumpReference> listReferences() throws SQLException {
     List<ForeignKey> keys =
@@ -147,7 +149,7 @@ final class SchemaReader {
     var validatedEdges = new HashSet<String>();
     for (ForeignKey key : keys) {
       oldestKeysByEdge.putIfAbsent(key.edge(), key);
-      if (key.reference().validated()) {
+      if (key.reference().validated() && !hasIncompleteParent(key.reference())) {
         validatedEdges.add(key.edge());
       }
     }
@@ -159,10 +161,14 @@ final class SchemaReader {
 
   /** Includes the keys with any ON DELETE action. */
   List<DumpReference> listValidatedKeysToIncompleteTables() throws SQLException {
-    List<Long> tableOids = snapshot.queryRows(INCOMPLETE_TABLES_QUERY, row -> row.getLong(1));
+
     return snapshot.queryRows(REFERENCES_QUERY, this::readReference).stream()
-        .filter(reference -> reference.validated() && tableOids.contains(reference.parent().oid()))
+        .filter(reference -> reference.validated() && hasIncompleteParent(reference))
         .toList();
+  }
+
+  private boolean hasIncompleteParent(DumpReference reference) {
+    return incompleteTableOids.contains(reference.parent().oid());
   }
 
   /** Includes the primary keys, because they decide where KinDB stores a row. */

@@ -1,36 +1,51 @@
 package io.kindb.cli.backup;
 
 import io.kindb.cli.client.CommandException;
+import java.io.Closeable;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.InputStream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a script of {@code kindb dump} or pg_dump into statements and COPY rows. Strings must be
- * standard-conforming. A byte order mark is skipped, and if the first line ends with CRLF, so may
- * every other.
+ * standard-conforming. A byte order mark is skipped, and a script in which every line ends with
+ * CRLF is read as if with LF. Any other keeps each CR, as in psql.
  */
-final class ScriptReader {
+final class ScriptReader implements Closeable {
+  /** Opens the script at its start. */
+  interface Source {
+    InputStream openStream() throws IOException;
+  }
+
   private static final String BYTE_ORDER_MARK = "\uFEFF";
   private static final String POSTGRES_HEADER = "-- PostgreSQL database dump";
   private static final String POSTGRES_FOOTER = POSTGRES_HEADER + " complete";
+  private static final Pattern ENCODING_STATEMENT =
+      Pattern.compile(
+          "(?i)SET\\s+(?:SESSION\\s+|LOCAL\\s+)?(?:client_encoding\\s*(?:=|TO)|NAMES)\\s*['\"]?([\\w-]+)['\"]?");
 
-  private final Reader input;
+  private final LineReader lines;
+  private final boolean hasCrlfTerminators;
   private final StatementSplitter splitter = new StatementSplitter();
-  private final char[] buffer = new char[1 << 16];
-  private int bufferOffset;
-  private int bufferLength;
-  private long lineNumber;
   private boolean footerExpected;
   private boolean hasStatement;
-  private boolean hasCrlfTerminators;
 
-  ScriptReader(Reader input) {
-    this.input = input;
+  ScriptReader(Source source) throws IOException {
+    try (var probe = new LineReader(source.openStream())) {
+      hasCrlfTerminators = !probe.findBareLineFeed();
+    }
+    lines = new LineReader(source.openStream());
+  }
+
+  @Override
+  public void close() throws IOException {
+    lines.close();
   }
 
   long getLineNumber() {
-    return lineNumber;
+    return lines.getLineNumber();
   }
 
   /** Returns the next statement without its semicolon, or null at the end of the script. */
@@ -48,14 +63,28 @@ final class ScriptReader {
       }
     }
     hasStatement = true;
-    return sql;
+    return convertEncodingStatement(sql);
+  }
+
+  /** The driver accepts only UTF8. SQL_ASCII declares no encoding, and each line is valid UTF-8. */
+  private String convertEncodingStatement(String sql) {
+    Matcher statement = ENCODING_STATEMENT.matcher(sql);
+    if (!statement.matches()) {
+      return sql;
+    }
+    if (!statement.group(1).matches("(?i)utf-?8|unicode|sql_ascii|default")) {
+      throw new CommandException(
+          "nothing was restored, because line %d declares the encoding %s. Use pg_dump --encoding UTF8, or convert the file with iconv -t UTF-8 and remove that line",
+          lines.getLineNumber(), statement.group(1));
+    }
+    return "SET client_encoding = 'UTF8'";
   }
 
   private void checkEndOfScript() {
     if (splitter.hasUnfinishedText()) {
       throw new CommandException(
           "the script is truncated after line %d, or its last statement has no semicolon",
-          lineNumber);
+          lines.getLineNumber());
     }
     if (footerExpected) {
       throw createTruncationError();
@@ -95,8 +124,8 @@ final class ScriptReader {
   }
 
   private @Nullable String readLine() throws IOException {
-    boolean isFirstLine = lineNumber == 0;
-    String line = readRawLine();
+    boolean isFirstLine = lines.getLineNumber() == 0;
+    String line = lines.readLine();
     if (line == null) {
       return null;
     }
@@ -104,35 +133,12 @@ final class ScriptReader {
       if (line.stripTrailing().contains("\r")) {
         throw new CommandException("the script's lines end with CR; convert them to LF or CRLF");
       }
-      hasCrlfTerminators = line.endsWith("\r");
       line = line.startsWith(BYTE_ORDER_MARK) ? line.substring(1) : line;
     }
     return hasCrlfTerminators && line.endsWith("\r") ? line.substring(0, line.length() - 1) : line;
   }
 
-  /** Unlike {@code BufferedReader}, keeps carriage returns, which a quoted string may contain. */
-  private @Nullable String readRawLine() throws IOException {
-    var line = new StringBuilder();
-    while (fillBuffer()) {
-      char character = buffer[bufferOffset++];
-      if (character == '\n') {
-        lineNumber++;
-        return line.toString();
-      }
-      line.append(character);
-    }
-    return line.isEmpty() ? null : line.toString();
-  }
-
-  private boolean fillBuffer() throws IOException {
-    if (bufferOffset == bufferLength) {
-      bufferOffset = 0;
-      bufferLength = Math.max(0, input.read(buffer));
-    }
-    return bufferOffset < bufferLength;
-  }
-
   private CommandException createTruncationError() {
-    return new CommandException("the script is truncated after line %d", lineNumber);
+    return new CommandException("the script is truncated after line %d", lines.getLineNumber());
   }
 }

@@ -3,11 +3,17 @@ package io.kindb.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ScriptReaderTest {
@@ -95,7 +101,58 @@ class ScriptReaderTest {
         .hasMessageContaining("cannot restore");
   }
 
+  @Test
+  void keepsTheCarriageReturnOfALiteralIfAnyLineEndsWithLf() throws IOException {
+    assertThat(createReader("-- comment\r\nSELECT 'a\r\nb';\n").readStatement())
+        .isEqualTo("SELECT 'a\r\nb'");
+  }
+
+  @Test
+  void replacesTheEncodingSqlAscii() throws IOException {
+    assertThat(createReader("SET client_encoding = 'SQL_ASCII';").readStatement())
+        .isEqualTo("SET client_encoding = 'UTF8'");
+  }
+
+  @Test
+  void refusesAnotherDeclaredEncoding() {
+    assertThatThrownBy(() -> createReader("\nSET client_encoding = 'LATIN1';").readStatement())
+        .hasMessageContaining("line 2 declares the encoding LATIN1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ISO-8859-1, 2", "UTF-16, 1", "UTF-16LE, 1"})
+  void namesTheLineThatIsNotUtf8(Charset charset, int expectedLineNumber) {
+    byte[] script = "-- comment\nSELECT 'é';\n".getBytes(charset);
+
+    assertThatThrownBy(() -> createReader(script).readStatement())
+        .hasMessageContaining("line %d is not UTF-8", expectedLineNumber);
+  }
+
+  @Test
+  void readsGzipAndRefusesItsTruncation() throws IOException {
+    var compressed = new ByteArrayOutputStream();
+    try (var output = new GZIPOutputStream(compressed)) {
+      output.write("SELECT 'é';\n".getBytes(StandardCharsets.UTF_8));
+    }
+    ScriptReader complete = createReader(compressed.toByteArray());
+    ScriptReader truncated =
+        createReader(Arrays.copyOf(compressed.toByteArray(), compressed.size() - 1));
+    truncated.readStatement();
+
+    assertThat(Arrays.asList(complete.readStatement(), complete.readStatement()))
+        .containsExactly("SELECT 'é'", null);
+    assertThatThrownBy(truncated::readStatement).hasMessageContaining("gzip file is truncated");
+  }
+
   private static ScriptReader createReader(String script) {
-    return new ScriptReader(new StringReader(script));
+    return createReader(script.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static ScriptReader createReader(byte[] script) {
+    try {
+      return new ScriptReader(() -> new ByteArrayInputStream(script));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 }

@@ -62,7 +62,7 @@ final class SnapshotReader {
       return Promise.failed(sender.restart(snapshot::restartWithGlobalTimestamp));
     }
     // Under a validated key, every reference without a parent has a tombstone.
-    boolean pinsTombstones = snapshot.retainsCatalog() && schema.allowsDanglingReferences();
+    boolean pinsTombstones = snapshot.retainsCatalog() && schema.mayHaveOrphansOutsideCascades();
 
     // Some partition accepted the catalog version at the highest timestamp, so the version can read
     // it.

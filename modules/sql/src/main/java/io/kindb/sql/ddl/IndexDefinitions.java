@@ -44,14 +44,20 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
     return builder.buildTable();
   }
 
-  /** Refuses to change a column of a stale index, since another type could hide that its entries are missing. */
+  /**
+   * Refuses to change a column of a stale index, since another type could hide that its entries are
+   * missing.
+   */
   private Index rebindIndex(Index index) {
     IndexExpressions old = index.expressions();
     if (old == null) {
       return index;
     }
     if (ChangedExpressions.affectsIndex(old)) {
-      if (!old.columns().stream().allMatch(this::isUnchanged)) { throw IndexSchema.createStaleError(index); } return index;
+      if (!old.columns().stream().allMatch(this::isUnchanged)) {
+        throw IndexSchema.createStaleError(index);
+      }
+      return index;
     }
     IndexExpressions rebound = rebindExpressions(old);
     return rebound.columns().equals(old.columns()) && rebound.keys().equals(old.keys())
@@ -59,9 +65,12 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
         : index.withExpressions(rebound);
   }
 
-  private boolean isUnchanged(Column old) { Column column = table.columns().get(old.id()); return column.name().equals(old.name()) && column.type().equals(old.type()); }
+  private boolean isUnchanged(Column old) {
+    Column column = table.columns().get(old.id());
+    return column.name().equals(old.name()) && column.type().equals(old.type());
+  }
 
-IndexExpressions rebindExpressions(IndexExpressions old) {
+  IndexExpressions rebindExpressions(IndexExpressions old) {
     return bindTexts(old.keys().stream().map(IndexExpressions.Key::text).toList(), old.predicate());
   }
 

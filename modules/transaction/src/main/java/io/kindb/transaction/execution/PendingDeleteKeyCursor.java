@@ -45,7 +45,7 @@ final class PendingDeleteKeyCursor {
   /** Yields the next keys, or an empty list at the end. */
   Promise<List<PendingDeleteKey>> fetchKeys() {
     if (!keys.hasPinnedTombstones()) {
-      return schema.allowsDanglingReferences()
+      return schema.mayHaveOrphansOutsideCascades()
           ? Promise.failed(createRefusal())
           : Promise.of(List.of());
     }
@@ -79,7 +79,7 @@ final class PendingDeleteKeyCursor {
         range -> {
           Edge edge = schema.findEdge(range.foreignKeyId());
           return edge == null
-                  || !edge.allowsDanglingReferences()
+                  || !edge.mayHaveOrphansOutsideCascades()
                   || edge.getChild().getTable().namespace().databaseId() != databaseId
               ? Promise.done()
               : rows.matchFirstPage(edge.getChild(), edge.getReverseIndex(), range.prefix())
