@@ -2,6 +2,7 @@ package io.kindb.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.Row;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
@@ -10,8 +11,10 @@ import io.kindb.partition.protocol.PartitionRequest.UpdateCascadePermit;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -176,5 +179,27 @@ class CommitProtocolTest extends PartitionTestBase {
     partition.runFor(4);
 
     assertThat(partition.call(request)).isInstanceOf(PartitionResponse.NotLeader.class);
+  }
+
+  @Test
+  void removalOfAnEntryFollowsItsPreparedInsert() {
+    commit(insertParent(ALONE, 1, 0));
+    Row child = createRow(TestPartition.CHILDREN, 1, 1);
+    byte[] entryKey = getEntryKey(child);
+    PartitionRequest.Prepare insert = insertChild(WITH_OTHERS, child);
+    long voteTimestamp = prepare(insert);
+
+    assertThat(
+            getAbortReason(
+                createPrepare(ALONE, List.of(), List.of(new Write.RemoveEntry(entryKey)))))
+        .isEqualTo(AbortReason.LOCK_CONFLICT);
+    Promise<PartitionResponse> removal =
+        partition.send(new PartitionRequest.RemoveEntries(List.of(entryKey)));
+    partition.runFor(1);
+    partition.call(new PartitionRequest.Resolve(insert.id(), voteTimestamp));
+    partition.runFor(1);
+
+    assertThat(removal.getValue()).isEqualTo(PartitionResponse.DONE);
+    assertThat(partition.getStorage().get(entryKey)).isNull();
   }
 }

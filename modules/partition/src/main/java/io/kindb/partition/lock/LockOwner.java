@@ -91,6 +91,10 @@ public final class LockOwner {
     decided = true;
   }
 
+  public boolean isDecided() {
+    return decided;
+  }
+
   /**
    * Applies wait-die for a requester that holds locks elsewhere. Effective ages never decrease
    * along a chain of waits and increase wherever it crosses partitions, so there is no cycle.

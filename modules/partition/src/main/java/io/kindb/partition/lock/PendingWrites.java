@@ -85,6 +85,17 @@ public final class PendingWrites {
     return next != null && Arrays.equals(next.key, key);
   }
 
+  /** Returns the prepared writers of {@code key}, whose outcome would follow a new proposal. */
+  public List<LockOwner> listUndecidedWriters(byte[] key) {
+    if (!hasWrite(key)) {
+      return List.of();
+    }
+    var owners = new ArrayList<LockOwner>(1);
+    collectOwners(key, Bytes.computeSuccessor(key), Long.MAX_VALUE, owners);
+    owners.removeIf(LockOwner::isDecided);
+    return owners;
+  }
+
   /**
    * Adds to {@code owners} the writers in {@code [startKey, endKey)} that voted by {@code
    * timestamp}.

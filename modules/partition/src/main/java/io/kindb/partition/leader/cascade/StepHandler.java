@@ -5,6 +5,7 @@ import io.kindb.partition.leader.CatalogFence;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.leader.ProposedRows;
 import io.kindb.partition.leader.lock.RowLockHandler;
+import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -95,6 +96,13 @@ public final class StepHandler {
   }
 
   public Promise<PartitionResponse> removeEntries(List<byte[]> entryKeys) {
+    // The entry of a prepared transaction would be stored after its removal.
+    var writers = new ArrayList<LockOwner>(0);
+    entryKeys.forEach(key -> writers.addAll(leadership.pendingWrites.listUndecidedWriters(key)));
+    return Leadership.awaitReleases(writers).then(_ -> submitRemovals(entryKeys));
+  }
+
+  private Promise<PartitionResponse> submitRemovals(List<byte[]> entryKeys) {
     EventLoop loop = leadership.context.loop();
     WorkPriority priority = WorkPriority.createFifo(WorkClass.CLEANUP, loop);
     var removals = new ArrayList<Promise<Unit>>();

@@ -192,6 +192,10 @@ final class PrepareEvaluator {
         }
         patchedRows.add(put);
         pending.getMutation().writes().add(put);
+      } else if (write instanceof Write.RemoveEntry(byte[] key)
+          && !leadership.pendingWrites.listUndecidedWriters(key).isEmpty()) {
+        // The entry would be stored after its removal.
+        return new Refused(AbortReason.LOCK_CONFLICT);
       } else {
         pending.getMutation().writes().add(write);
       }
