@@ -29,6 +29,7 @@ import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.read.HistoryBudget;
 import io.kindb.partition.read.PinRegistry;
 import io.kindb.partition.read.ReadAdmission;
+import io.kindb.partition.state.ChangeListener;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionState;
 import io.kindb.partition.state.StaleEntryStore;
@@ -95,6 +96,7 @@ public final class PartitionHost implements StateMachine.Factory {
   private final StaleEntryStore.Budget staleEntryBudget;
   private final Int2ObjectMap<PartitionReplica> replicasById = new Int2ObjectLinkedOpenHashMap<>();
   private Consumer<Effect> effectListener = _ -> {};
+  private ChangeListener changeListener = ChangeListener.NONE;
 
   /** Must be called on {@code loop}. */
   public PartitionHost(
@@ -192,6 +194,15 @@ public final class PartitionHost implements StateMachine.Factory {
   /** Reports each effect that a replica applies, also in a replay. The simulator checks them. */
   public void setEffectListener(Consumer<Effect> listener) {
     effectListener = listener;
+  }
+
+  /** Must precede the creation of the first replica. */
+  public void setChangeListener(ChangeListener listener) {
+    changeListener = listener;
+  }
+
+  ChangeListener getChangeListener() {
+    return changeListener;
   }
 
   Consumer<Effect> getEffectListener() {

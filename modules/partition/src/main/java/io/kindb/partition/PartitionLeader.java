@@ -75,8 +75,7 @@ final class PartitionLeader {
     reads = new ReadHandler(leadership, host.getReadContext(), fence);
     rowLocks = new RowLockHandler(leadership, cascades.lockWaits(), fence);
     var cleanup = new CleanupWriter(leadership, cascades);
-    var subtrees =
-        new SubtreeRemover(leadership, cascades, fence, cleanup, this::awaitEvaluatedAttempts);
+    var subtrees = new SubtreeRemover(leadership, cascades, fence, this::awaitEvaluatedAttempts);
     tombstones = new TombstoneTracker(leadership, cascades, cleanup, subtrees);
     admission = new AdmissionHandler(leadership, cascades.executor());
     staleEntries = new StaleEntryQueue(leadership);

@@ -43,6 +43,7 @@ final class PartitionReplica implements StateMachine {
             replica.getStorage(),
             clusterVersion,
             host.getStaleEntryBudget(),
+            host.getChangeListener(),
             serializedState);
     preparedBudget = host.getCommitContext().preparedBudget();
     preparedBudget.resetReplica(state);

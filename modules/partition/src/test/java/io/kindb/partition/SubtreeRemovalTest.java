@@ -9,6 +9,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.runtime.Promise;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,20 @@ class SubtreeRemovalTest extends PartitionTestBase {
     assertThat(partition.call(new PartitionRequest.GetRows(TAG, time, List.of(lastChild.key()))))
         .isInstanceOf(PartitionResponse.SnapshotUnavailable.class);
     assertThat(readValue(createRow(TestPartition.CHILDREN, 0, 3).key(), time)).isEqualTo(3L);
+  }
+
+  @Test
+  void readAfterTheTimestampOfTheRemovalWaitsForIt() {
+    partition.send(deleteRow(getParentKey(2)));
+    partition.applyNextEntry();
+
+    Promise<PartitionResponse> read =
+        partition.send(
+            new PartitionRequest.GetRows(TAG, ReadTime.LATEST, List.of(lastChild.key())));
+
+    assertThat(read.isDone()).isFalse();
+    partition.applyLog();
+    assertThat(decodeValue(lastChild.key(), read.getValue())).isNull();
   }
 
   @Test

@@ -163,9 +163,13 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
 
   void applyLog() {
     while (!unappliedCommands.isEmpty()) {
-      machine.apply(++appliedIndex, unappliedCommands.remove());
-      simulation.runFor(1);
+      applyNextEntry();
     }
+  }
+
+  void applyNextEntry() {
+    machine.apply(++appliedIndex, unappliedCommands.remove());
+    simulation.runFor(1);
   }
 
   void runFor(int seconds) {

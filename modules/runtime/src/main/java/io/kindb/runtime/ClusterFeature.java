@@ -20,6 +20,9 @@ public enum ClusterFeature {
   /** Every node has TLS unless its operator disables it, so a node may refuse peers without it. */
   REQUIRED_PEER_TLS(5),
 
+  /** Cascade steps name their cascade, and the removal of a subtree has a timestamp. */
+  TIMESTAMPED_SUBTREE_REMOVAL(5),
+
   /** Every store has had a boot that created the marker of its WAL's end. */
   WAL_END_MARKER(4),
 

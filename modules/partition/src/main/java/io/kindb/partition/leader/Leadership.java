@@ -17,6 +17,7 @@ import io.kindb.partition.state.LastExclusiveWrites;
 import io.kindb.partition.state.PartitionFormat;
 import io.kindb.partition.state.PartitionState;
 import io.kindb.replication.Replica;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
@@ -126,6 +127,10 @@ public final class Leadership {
         ? CascadePriority.computeLargePriority(
             width, context.clockHistory().computeStartMillis(cascadeId))
         : WorkPriority.FOREGROUND;
+  }
+
+  public boolean hasFeature(ClusterFeature feature) {
+    return context.runtime().getClusterVersion().isActive(feature);
   }
 
   public boolean isActive() {

@@ -3,6 +3,7 @@ package io.kindb.partition.lock;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.partition.protocol.Write;
+import io.kindb.partition.state.Effect.KeySpan;
 import io.kindb.partition.state.Mutation;
 import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
@@ -21,9 +22,27 @@ import org.jspecify.annotations.Nullable;
 public final class PendingWrites {
   private record PendingWrite(byte[] key, long voteTimestamp, @Nullable LockOwner owner) {}
 
+  /** Writes that are searched together. */
+  private sealed interface Run {
+    long voteTimestamp();
+
+    LockOwner owner();
+
+    boolean hasWriteIn(byte[] startKey, byte[] endKey);
+  }
+
+  private record RangeRemoval(List<KeySpan> ranges, long voteTimestamp, LockOwner owner)
+      implements Run {
+    @Override
+    public boolean hasWriteIn(byte[] startKey, byte[] endKey) {
+      return ranges.stream().anyMatch(range -> range.overlaps(startKey, endKey));
+    }
+  }
+
   /** A large mutation whose writes are in key order. It is searched in place. */
-  private record SortedRun(List<Write> writes, long voteTimestamp, LockOwner owner) {
-    boolean hasWriteIn(byte[] startKey, byte[] endKey) {
+  private record SortedRun(List<Write> writes, long voteTimestamp, LockOwner owner) implements Run {
+    @Override
+    public boolean hasWriteIn(byte[] startKey, byte[] endKey) {
       int found = Collections.binarySearch(writes, new Write.PutEntry(startKey), Write.KEY_ORDER);
       for (Write write : writes.subList(found < 0 ? -found - 1 : found, writes.size())) {
         if (Arrays.compareUnsigned(write.key(), endKey) >= 0) {
@@ -47,7 +66,7 @@ public final class PendingWrites {
       };
 
   private final TreeSet<PendingWrite> writes = new TreeSet<>(ORDER);
-  private final List<SortedRun> runs = new ArrayList<>(0);
+  private final List<Run> runs = new ArrayList<>(0);
 
   /** Makes readers of the mutation's keys wait for the release of {@code owner}. */
   public void addWrites(Mutation mutation, long voteTimestamp, LockOwner owner) {
@@ -64,8 +83,18 @@ public final class PendingWrites {
     }
   }
 
+  /** As {@link #addWrites}, for the removal of {@code ranges}, until {@link #removeRun}. */
+  public void addRanges(List<KeySpan> ranges, long timestamp, LockOwner owner) {
+    runs.add(new RangeRemoval(ranges, timestamp, owner));
+  }
+
+  /** Returns whether there was a run of writes with {@code voteTimestamp}. */
+  public boolean removeRun(long voteTimestamp) {
+    return runs.removeIf(run -> run.voteTimestamp() == voteTimestamp);
+  }
+
   public void removeWrites(Mutation mutation, long voteTimestamp) {
-    if (!runs.isEmpty() && runs.removeIf(run -> run.voteTimestamp == voteTimestamp)) {
+    if (!runs.isEmpty() && removeRun(voteTimestamp)) {
       return;
     }
     for (Write write : mutation.writes()) {
@@ -102,9 +131,9 @@ public final class PendingWrites {
    */
   public void collectOwners(
       byte[] startKey, byte[] endKey, long timestamp, Collection<LockOwner> owners) {
-    for (SortedRun run : runs) {
-      if (run.voteTimestamp <= timestamp && run.hasWriteIn(startKey, endKey)) {
-        owners.add(run.owner);
+    for (Run run : runs) {
+      if (run.voteTimestamp() <= timestamp && run.hasWriteIn(startKey, endKey)) {
+        owners.add(run.owner());
       }
     }
     if (writes.isEmpty()) {

@@ -244,9 +244,7 @@ public final class SnapshotView {
 
   private void checkReadable(byte[] startKey, byte[] endKey) {
     for (KeySpan range : history.findUnreadableRanges(timestamp)) {
-      incomplete |=
-          Bytes.ORDER.compare(startKey, range.endKey()) < 0
-              && Bytes.ORDER.compare(range.startKey(), endKey) < 0;
+      incomplete |= range.overlaps(startKey, endKey);
     }
   }
 

@@ -31,11 +31,11 @@ public final class VersionHistory implements ChangeSource {
   private @Nullable ChangeGroup newestGroup;
   private final InsertVotes insertVotes = new InsertVotes();
 
-  /** In the order of their timestamps. */
   private final ArrayDeque<BulkRemoval> bulkRemovals = new ArrayDeque<>(0);
 
   private long oldestReadableTimestamp;
   private long newestTimestamp;
+  private long newestBulkRemovalTimestamp;
   private long insertPeriod;
 
   /** {@code startTimestamp} must follow every change that is already in storage. */
@@ -91,6 +91,7 @@ public final class VersionHistory implements ChangeSource {
   public void recordBulkRemoval(KeySpan range, long timestamp) {
     bulkRemovals.removeIf(removal -> removal.timestamp <= oldestReadableTimestamp);
     bulkRemovals.add(new BulkRemoval(range, timestamp));
+    newestBulkRemovalTimestamp = Math.max(newestBulkRemovalTimestamp, timestamp);
   }
 
   @Override
@@ -98,7 +99,7 @@ public final class VersionHistory implements ChangeSource {
     if (timestamp < oldestReadableTimestamp) {
       return List.of(ALL_KEYS);
     }
-    return bulkRemovals.isEmpty() || bulkRemovals.getLast().timestamp <= timestamp
+    return newestBulkRemovalTimestamp <= timestamp
         ? List.of()
         : bulkRemovals.stream()
             .filter(removal -> removal.timestamp > timestamp)

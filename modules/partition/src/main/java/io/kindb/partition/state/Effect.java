@@ -5,10 +5,12 @@ import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.HeldLocks;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A change in the log of a partition: the result of a request that the leader has evaluated. */
 public sealed interface Effect {
@@ -31,11 +33,28 @@ public sealed interface Effect {
   @Tag(3)
   record Resolve(TransactionId id, long commitTimestamp) implements Effect {}
 
-  /** Applies idempotent cascade work, which needs no outcome record. */
+  /**
+   * Applies cascade steps or a sequence's counter, which are idempotent and need no outcome record.
+   *
+   * @param cascadeId the delete that has caused the steps, or null for a counter
+   * @param removedRanges rows and entries that are removed after {@code mutation}
+   */
   @Tag(4)
-  record Mutate(long timestamp, Mutation mutation) implements Effect {}
+  record Mutate(
+      long timestamp,
+      Mutation mutation,
+      @Since(5) @Nullable TransactionId cascadeId,
+      @Since(5) List<KeySpan> removedRanges)
+      implements Effect {
+    public Mutate(long timestamp, Mutation mutation) {
+      this(timestamp, mutation, null, List.of());
+    }
+  }
 
-  /** Removes tombstones, keys and ranges. A key of another partition is queued as a stale entry. */
+  /**
+   * Collects garbage: tombstones, stale entries and dropped relations. A key of another partition
+   * is queued as a stale entry. Before cluster version 5, {@code ranges} also removed subtrees.
+   */
   @Tag(5)
   record Cleanup(List<byte[]> tombstoneKeys, List<byte[]> keys, List<KeySpan> ranges)
       implements Effect {
@@ -49,7 +68,12 @@ public sealed interface Effect {
   }
 
   /** The keys in {@code [startKey, endKey)}. */
-  record KeySpan(byte[] startKey, byte[] endKey) {}
+  record KeySpan(byte[] startKey, byte[] endKey) {
+    public boolean overlaps(byte[] otherStartKey, byte[] otherEndKey) {
+      return Bytes.ORDER.compare(otherStartKey, endKey) < 0
+          && Bytes.ORDER.compare(startKey, otherEndKey) < 0;
+    }
+  }
 
   /** Drops the first {@code count} stale entries, which their partitions have removed. */
   @Tag(6)

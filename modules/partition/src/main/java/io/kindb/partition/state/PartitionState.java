@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: {@link #apply} never reads storage, so replaying the log over newer storage
  * converges.
+ *
+ * <p>Invariant: the rows of a live table change only in {@link #applyChange}, at a timestamp.
  */
 public final class PartitionState {
   /** The in-memory part, as stored in a checkpoint or sent in a snapshot. */
@@ -58,6 +60,7 @@ public final class PartitionState {
 
   private final int partitionId;
   private final StorageSession storage;
+  private final ChangeListener changeListener;
   private final Map<TransactionId, Effect.Prepare> preparedById = new LinkedHashMap<>();
   private final Map<byte[], Tombstone> tombstonesByRowKey = KeyMap.createMap();
   private final SpillStore spillStore;
@@ -75,7 +78,9 @@ public final class PartitionState {
       StorageSession storage,
       ClusterVersion version,
       StaleEntryStore.Budget staleEntryBudget,
+      ChangeListener changeListener,
       byte @Nullable [] serializedState) {
+    this.changeListener = changeListener;
     this.partitionId = partitionId;
     this.storage = storage;
     Image image =
@@ -181,16 +186,18 @@ public final class PartitionState {
   public void apply(Effect effect) {
     switch (effect) {
       case Effect.Commit commit -> {
-        applyMutation(commit.mutation(), commit.timestamp());
+        applyChange(commit.timestamp(), commit.id(), commit.mutation(), List.of());
         outcomes.addOutcome(commit.id(), commit.timestamp(), OutcomeTable.NO_PARTICIPANTS);
       }
       case Effect.Prepare prepare -> preparedById.put(prepare.id(), prepare);
       case Effect.Resolve resolve -> applyOutcome(resolve);
-      case Effect.Mutate mutate -> applyMutation(mutate.mutation(), mutate.timestamp());
+      case Effect.Mutate mutate ->
+          applyChange(
+              mutate.timestamp(), mutate.cascadeId(), mutate.mutation(), mutate.removedRanges());
       case Effect.Cleanup cleanup -> {
         cleanup.tombstoneKeys().forEach(tombstonesByRowKey::remove);
         cleanup.keys().forEach(this::removeKey);
-        cleanup.ranges().forEach(range -> storage.deleteRange(range.startKey(), range.endKey()));
+        removeRanges(cleanup.ranges());
       }
       case Effect.ForgetStaleEntries(int count) -> staleEntries.removeFirstElements(count);
       case Effect.AdvanceFence advance -> fence = fence.advanceTo(advance.fence());
@@ -211,18 +218,25 @@ public final class PartitionState {
     int[] participantIds = OutcomeTable.NO_PARTICIPANTS;
     if (resolve.commitTimestamp() != PartitionRequest.Resolve.ABORT) {
       requireNonNull(prepare, "a transaction commits that is not prepared");
-      applyMutation(prepare.content().readMutation(), resolve.commitTimestamp());
+      applyChange(
+          resolve.commitTimestamp(), resolve.id(), prepare.content().readMutation(), List.of());
       participantIds = prepare.participantIds();
     }
     outcomes.addOutcome(resolve.id(), resolve.commitTimestamp(), participantIds);
   }
 
-  private void applyMutation(Mutation mutation, long timestamp) {
+  private void applyChange(
+      long timestamp,
+      @Nullable TransactionId transactionId,
+      Mutation mutation,
+      List<Effect.KeySpan> removedRanges) {
     if (mutation.writes().size() < MIN_BATCH_WRITE_COUNT) {
       applyWrites(mutation.writes(), timestamp);
     } else {
       storage.writeBatch(partitionId, () -> applyWrites(mutation.writes(), timestamp));
     }
+    removeRanges(removedRanges);
+    changeListener.onChange(timestamp, transactionId, mutation.writes(), removedRanges);
     mutation.tombstones().forEach(this::putTombstone);
     for (Mutation.ExclusiveWrite write : mutation.exclusiveWrites()) {
       addExclusiveWrites(
@@ -248,6 +262,12 @@ public final class PartitionState {
             throw new AssertionError(
                 "write=%s was replicated without being evaluated".formatted(write));
       }
+    }
+  }
+
+  private void removeRanges(List<Effect.KeySpan> ranges) {
+    for (int index = 0; index < ranges.size(); index++) {
+      storage.deleteRange(ranges.get(index).startKey(), ranges.get(index).endKey());
     }
   }
 

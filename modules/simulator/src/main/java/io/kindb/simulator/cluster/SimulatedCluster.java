@@ -14,6 +14,7 @@ import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
+import io.kindb.partition.state.ChangeListener;
 import io.kindb.partition.state.Effect;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.ClusterVersion;
@@ -62,6 +63,7 @@ public final class SimulatedCluster {
   private final Map<Integer, RunningNode> runningNodes = new TreeMap<>();
   private final Set<Integer> removedNodeIndexes = new TreeSet<>();
   private final List<Consumer<Effect>> effectListeners = new ArrayList<>();
+  private ChangeListener changeListener = ChangeListener.NONE;
   private final CascadeThresholds thresholds;
   private final EventLoop adminLoop;
   private final int maxLoopCount;
@@ -238,6 +240,11 @@ public final class SimulatedCluster {
     effectListeners.add(listener);
   }
 
+  /** {@code listener} sees each change of rows whenever a replica applies it. */
+  public void setChangeListener(ChangeListener listener) {
+    changeListener = listener;
+  }
+
   /** Runs the simulation until every running node serves SQL. */
   public void waitUntilReady() {
     simulation.runUntil(() -> runningNodes.values().stream().allMatch(running -> running.ready));
@@ -307,6 +314,12 @@ public final class SimulatedCluster {
           .getPartitionHost(loop)
           .setEffectListener(
               effect -> effectListeners.forEach(listener -> listener.accept(effect)));
+      running
+          .node
+          .getPartitionHost(loop)
+          .setChangeListener(
+              (timestamp, id, writes, ranges) ->
+                  changeListener.onChange(timestamp, id, writes, ranges));
     }
     running
         .node

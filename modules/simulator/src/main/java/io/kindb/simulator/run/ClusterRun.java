@@ -7,11 +7,13 @@ import io.kindb.control.AdminResponse;
 import io.kindb.control.NodeStatus;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.replay.AppliedChangeChecker;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +48,10 @@ public final class ClusterRun {
   private final RunStatistics statistics = new RunStatistics();
   private final FaultInjector faults;
   private final List<Workload> workloads;
+
+  /** Null in a run with an upgrade, before which subtrees are removed without a timestamp. */
+  private final @Nullable AppliedChangeChecker changeChecker;
+
   private boolean clientsStopped;
 
   private ClusterRun(long seed, Scenario scenario) {
@@ -54,6 +60,10 @@ public final class ClusterRun {
     int partitionCount = sizes.nextInt(4, 17);
     replicaCount =
         scenario == Scenario.FAULTS && seed % 7 == 0 ? 5 : SimulatedCluster.REPLICA_COUNT;
+    int clusterVersion =
+        scenario == Scenario.FAULTS && seed % 4 == 0
+            ? ClusterVersion.OLDEST
+            : ClusterVersion.LATEST;
     cluster =
         SimulatedCluster.startWithReplicas(
             seed,
@@ -61,10 +71,12 @@ public final class ClusterRun {
             partitionCount,
             replicaCount,
             drawThresholds(new Choices(sizes)),
-            scenario == Scenario.FAULTS && seed % 4 == 0
-                ? ClusterVersion.OLDEST
-                : ClusterVersion.LATEST);
+            clusterVersion);
     new RarePathCounter(cluster, partitionCount, replicaCount, statistics).start();
+    changeChecker =
+        ClusterFeature.TIMESTAMPED_SUBTREE_REMOVAL.isActiveIn(clusterVersion)
+            ? new AppliedChangeChecker(cluster)
+            : null;
     simulation = cluster.getSimulation();
     simulation.setPacingForced(sizes.nextInt(4) == 0);
     faults = new FaultInjector(cluster, replicaCount, statistics);
@@ -161,6 +173,9 @@ public final class ClusterRun {
     workloads.forEach(workload -> workload.checkFinalState(connection));
     waitUntil(
         "the audit compares every replica", () -> runAudit(connection), CASCADE_DEADLINE_MILLIS);
+    if (changeChecker != null) {
+      changeChecker.checkTables();
+    }
   }
 
   /**

@@ -62,7 +62,9 @@ final class RarePathCounter implements CallObserver {
     cluster.addEffectListener(
         effect ->
             countIf(
-                effect instanceof Effect.Cleanup cleanup && !cleanup.ranges().isEmpty(),
+                (effect instanceof Effect.Cleanup cleanup && !cleanup.ranges().isEmpty())
+                    || (effect instanceof Effect.Mutate mutate
+                        && !mutate.removedRanges().isEmpty()),
                 "path: range deletion on a replica"));
     countMoves();
   }

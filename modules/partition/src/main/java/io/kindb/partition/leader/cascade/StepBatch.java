@@ -313,6 +313,7 @@ final class StepBatch {
       }
     }
     tombstones.proposeSteps(
+        firstRequest.cascade().id(),
         timestamp,
         pending.getMutation(),
         firstRequest.tombstoneWidth(),

@@ -6,8 +6,13 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.leader.CatalogFence;
 import io.kindb.partition.leader.Leadership;
+import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.Tombstone;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.Effect;
+import io.kindb.partition.state.Mutation;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkPriority;
@@ -32,7 +37,6 @@ public final class SubtreeRemover {
 
   private final Leadership leadership;
   private final CatalogFence fence;
-  private final CleanupWriter cleanup;
   private final Supplier<Promise<Unit>> transactionBarrier;
   private final int minRowCount;
 
@@ -43,11 +47,9 @@ public final class SubtreeRemover {
       Leadership leadership,
       CascadeContext context,
       CatalogFence fence,
-      CleanupWriter cleanup,
       Supplier<Promise<Unit>> transactionBarrier) {
     this.leadership = leadership;
     this.fence = fence;
-    this.cleanup = cleanup;
     this.transactionBarrier = transactionBarrier;
     minRowCount = context.thresholds().minSubtreeRowCount();
   }
@@ -72,7 +74,7 @@ public final class SubtreeRemover {
                 return Promise.done();
               }
               prefixes.addAll(subtree.listEntryPrefixes(keyValues, leadership.getPartitionId()));
-              return removePrefixes(prefixes, tombstone.catalogVersion());
+              return removePrefixes(prefixes, tombstone);
             });
   }
 
@@ -101,7 +103,7 @@ public final class SubtreeRemover {
     return rowCount;
   }
 
-  private Promise<Unit> removePrefixes(List<byte[]> prefixes, long catalogVersion) {
+  private Promise<Unit> removePrefixes(List<byte[]> prefixes, Tombstone root) {
     leadership.closedPrefixes.addAll(prefixes);
     var drained = new Promise<Boolean>();
     transactionBarrier.get().onValue(_ -> drained.complete(true));
@@ -112,14 +114,36 @@ public final class SubtreeRemover {
               // A later version may have allowed rows without a parent, as DROP NOT NULL does.
               // Only steps wait for row locks.
               if (!isDrained
-                  || fence.hasAcceptedVersionAbove(catalogVersion)
+                  || fence.hasAcceptedVersionAbove(root.catalogVersion())
                   || leadership.fence.hasPendingRepair()
                   || leadership.rowLocks.hasLockedKey(leadership::isClosed)) {
                 return Promise.done();
               }
-              prefixes.forEach(prefix -> cleanup.addRange(prefix, Bytes.computePrefixEnd(prefix)));
-              return cleanup.flushNow();
+              return proposeRemoval(prefixes, root.cascadeId());
             })
         .andFinally(() -> leadership.closedPrefixes.removeAll(prefixes));
+  }
+
+  /** Reads from the removal's timestamp on wait until it is applied, as for any other write. */
+  private Promise<Unit> proposeRemoval(List<byte[]> prefixes, TransactionId cascadeId) {
+    List<Effect.KeySpan> ranges =
+        prefixes.stream()
+            .map(prefix -> new Effect.KeySpan(prefix, Bytes.computePrefixEnd(prefix)))
+            .toList();
+    long timestamp = leadership.nextTimestamp();
+    var owner = new LockOwner(cascadeId, List.of());
+    leadership.pendingWrites.addRanges(ranges, timestamp, owner);
+    Effect effect =
+        leadership.hasFeature(ClusterFeature.TIMESTAMPED_SUBTREE_REMOVAL)
+            ? new Effect.Mutate(timestamp, Mutation.createEmpty(), cascadeId, ranges)
+            : new Effect.Cleanup(List.of(), List.of(), ranges);
+    leadership.propose(
+        effect,
+        () -> {
+          ranges.forEach(range -> leadership.history.recordBulkRemoval(range, timestamp));
+          leadership.pendingWrites.removeRun(timestamp);
+          leadership.locks.release(owner);
+        });
+    return owner.awaitRelease();
   }
 }

@@ -14,6 +14,7 @@ import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.RowLock;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -93,8 +94,16 @@ public final class TombstoneTracker {
    * Replicates the {@code mutation} of a batch of steps. If the budget does not admit its
    * tombstones, the same log entry spills them.
    */
-  void proposeSteps(long timestamp, Mutation mutation, int tombstoneWidth, Runnable onApplied) {
-    var effect = new Effect.Mutate(timestamp, mutation);
+  void proposeSteps(
+      TransactionId cascadeId,
+      long timestamp,
+      Mutation mutation,
+      int tombstoneWidth,
+      Runnable onApplied) {
+    Effect effect =
+        leadership.hasFeature(ClusterFeature.TIMESTAMPED_SUBTREE_REMOVAL)
+            ? new Effect.Mutate(timestamp, mutation, cascadeId, List.of())
+            : new Effect.Mutate(timestamp, mutation);
     List<Tombstone> created = List.copyOf(mutation.tombstones());
     if (created.isEmpty()) {
       leadership.propose(effect, onApplied);
