@@ -91,11 +91,15 @@ final class RestartRuleTest {
 
   @Test
   void recoveryOutlastsSlowSyncs() {
+    TestCluster.createGroups(cluster, 64);
     cutPower();
-    cluster.nodes.forEach(node -> node.machine.setMaxBlockingLatencyMicros(8_000_000));
+    cluster.nodes.forEach(node -> node.machine.setMaxBlockingLatencyMicros(2_000_000));
     startNodes(1, 2, 3);
 
-    assertThat(cluster.simulation.tryRunUntil(() -> cluster.findLeader(0) != null, 180_000))
+    assertThat(
+            cluster.simulation.tryRunUntil(
+                () -> cluster.getGroupIds().stream().allMatch(id -> cluster.findLeader(id) != null),
+                60_000))
         .isTrue();
   }
 

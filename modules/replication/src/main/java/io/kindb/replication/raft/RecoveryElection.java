@@ -171,7 +171,10 @@ final class RecoveryElection {
         && listAwaitedNodeIds().isEmpty()
         && highestEpoch < Terms.MAX_EPOCH) {
       reservingBootIds.clear();
-      candidateEpoch = highestEpoch + 1;
+      // One slow voter completes all polls at once, so repeated candidates choose different epochs.
+      int rank = listRequiredNodeIds().headSet(state.localNodeId).size();
+      candidateEpoch =
+          Math.min(Terms.MAX_EPOCH, highestEpoch + 1 + (reservationCount == 0 ? 0 : rank));
       startRound(RecoveryRound.RESERVE, candidateEpoch);
     }
   }

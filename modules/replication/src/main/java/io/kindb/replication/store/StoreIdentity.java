@@ -151,18 +151,21 @@ public final class StoreIdentity {
         previous == null
             ? StoreTrust.PROVEN
             : examineFiles(disk, previous, endMarker, isMarkerIntact);
+    long bootId = boots.getLast().bootId;
     boolean isCurrent =
         previous != null
             && fileTrust == StoreTrust.PROVEN
-            && restartRecord.matchesStore(previous.boots.getLast().bootId, walPosition);
+            && restartRecord.verifyStore(previous.boots.getLast().bootId, bootId, walPosition);
     long suspectBootId = previous == null ? 0 : previous.suspectBootId;
     if (isAssumedComplete(disk)) {
       suspectBootId = 0;
     } else if (!isCurrent
         && (suspectBootId != 0 || ClusterFeature.RESTART_RULE.isActiveIn(clusterVersion))) {
-      suspectBootId = boots.getLast().bootId;
-      LOGGER.info(
-          "the store is not proven to be current, as after a reboot, so each replica rejoins its group before it votes");
+      suspectBootId = bootId;
+      if (previous != null) {
+        LOGGER.info(
+            "the store is not proven to be current, as after a reboot, so each replica rejoins its group before it votes");
+      }
     }
     var history =
         new History(

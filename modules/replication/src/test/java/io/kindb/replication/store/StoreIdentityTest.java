@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The detection of restores, on the real file system. */
@@ -67,7 +68,11 @@ class StoreIdentityTest {
       } catch (CrashException _) {
         // The next boot examines what the interrupted one left.
       }
-      assertThat(recordBoot().getFileTrust()).as("after callCount=%d", callCount).isEqualTo(PROVEN);
+      StoreIdentity identity = StoreIdentity.recordBoot(disk, random, 0, ClusterVersion.LATEST);
+      assertThat(identity.getFileTrust()).as("after callCount=%d", callCount).isEqualTo(PROVEN);
+      if (OS.LINUX.isCurrentOs()) {
+        assertThat(identity.getSuspectBootId()).as("after callCount=%d", callCount).isZero();
+      }
       assertThat(disk.listStamps("replication/stamps")).hasSize(1);
     }
   }
