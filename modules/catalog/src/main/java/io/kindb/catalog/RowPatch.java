@@ -26,6 +26,15 @@ public record RowPatch(List<RowProjection.Condition> conditions, List<Assignment
   @Tag(2)
   public record AddInteger(int columnId, long amount) implements Assignment {}
 
+  public boolean assignsOnlyNulls() {
+    for (Assignment assignment : assignments) {
+      if (!(assignment instanceof SetValue setValue) || setValue.value() != null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /**
    * Returns the payload of the updated row. Returns null if a condition does not hold or the update
    * is an error, which the sender finds out by reading the row.

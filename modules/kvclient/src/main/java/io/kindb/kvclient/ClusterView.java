@@ -1,5 +1,6 @@
 package io.kindb.kvclient;
 
+import java.util.Set;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
@@ -42,6 +43,11 @@ public interface ClusterView {
   default Promise<SchemaChangeOwner> fetchSchemaChangeOwner(
       EventLoop loop, boolean revokesStartToken) {
     return Promise.of(SchemaChangeOwner.NONE);
+  }
+
+  /** Returns the ids of the members whose partitions must accept no new data. */
+  default Set<Integer> getFullDiskNodeIds() {
+    return Set.of();
   }
 
   /** Returns whether {@code nodeId} is being decommissioned, and has no replica left. */

@@ -6,7 +6,7 @@ package io.kindb.replication;
  * @param segmentSizeBytes the size of a WAL segment file
  * @param checkpointWalBytes the WAL growth that starts a checkpoint, which bounds replay at restart
  * @param checkpointIntervalMillis the longest time between checkpoints while the WAL grows
- * @param retainedWalBytes how much checkpointed WAL is kept for followers that are behind
+ * @param retainedWalBytes the most checkpointed WAL that is kept for followers that are behind, if the disk has space
  * @param heartbeatIntervalMillis the interval between heartbeats to each peer
  * @param failureTimeoutMillis the silence after which a peer is considered dead
  * @param snapshotChunkBytes the size of one snapshot chunk
@@ -24,12 +24,10 @@ public record ReplicationOptions(
   public static final ReplicationOptions DEFAULT =
       new ReplicationOptions(8 << 20, 64L << 20, 60_000, 256L << 20, 100, 700, 128 << 10, 4);
 
-  public ReplicationOptions withCheckpointWalBytes(long sizeBytes) {
+  public ReplicationOptions withWalLimits(long checkpointBytes, long retainedBytes) {
     return new ReplicationOptions(
         segmentSizeBytes,
-        sizeBytes,
-        checkpointIntervalMillis,
-        retainedWalBytes,
+        checkpointBytes, checkpointIntervalMillis, retainedBytes,
         heartbeatIntervalMillis,
         failureTimeoutMillis,
         snapshotChunkBytes,

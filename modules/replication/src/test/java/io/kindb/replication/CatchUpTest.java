@@ -26,7 +26,7 @@ final class CatchUpTest {
   void fallsBackToSnapshotsBeyondTheRetainedWal() {
     follower.machine.crash();
     writeRounds(300);
-    assertThat(measureWalBytes(leader)).isLessThan(3 * cluster.options.retainedWalBytes());
+    assertThat(leader.measureWalBytes()).isLessThan(3 * cluster.options.retainedWalBytes());
     follower.start();
     cluster.awaitConvergence();
     assertThat(follower.installedSnapshotCount).isEqualTo(4);
@@ -41,7 +41,7 @@ final class CatchUpTest {
       cluster.write(1, 50);
       cluster.simulation.runFor(10);
     }
-    assertThat(measureWalBytes(leader)).isLessThan(3 * cluster.options.retainedWalBytes());
+    assertThat(leader.measureWalBytes()).isLessThan(3 * cluster.options.retainedWalBytes());
 
     leader.machine.crash();
     leader.start();
@@ -80,8 +80,5 @@ final class CatchUpTest {
     }
   }
 
-  private static long measureWalBytes(TestNode node) {
-    Disk disk = node.machine.getDisk();
-    return disk.listFiles("wal").stream().mapToLong(name -> disk.readFile(name).length).sum();
-  }
+  
 }

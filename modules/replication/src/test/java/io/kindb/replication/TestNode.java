@@ -1,5 +1,6 @@
 package io.kindb.replication;
 
+import io.kindb.runtime.Disk;
 import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
@@ -91,7 +92,11 @@ final class TestNode {
     return isActive() && stateMachines.containsKey(groupId) && getStateMachine(groupId).isLeading();
   }
 
-  StorageReader getStorage(int groupId) {
+  DiskReport getDiskReport() { return replication.getDiskReport(); }
+
+long measureWalBytes() { Disk disk = machine.getDisk(); return disk.listFiles("wal").stream().mapToLong(name -> disk.readFile(name).length).sum(); }
+
+StorageReader getStorage(int groupId) {
     SimulatedProcess process = machine.getProcess();
     return process.getStorage().getSession(process.getEventLoop(groupId));
   }

@@ -6,6 +6,9 @@ package io.kindb.runtime;
  * order.
  */
 public enum ClusterFeature {
+  /** Heartbeats report free space, and the image has the disk state of each member. */
+  DISK_REPORTS(5),
+
   /** Heartbeats carry their sender's loop delay, round trips and progress of its start. */
   HEALTH_MEASUREMENTS(5),
 

@@ -52,6 +52,18 @@ public interface Storage extends AutoCloseable {
    */
   default void awaitBacklogReduction() {}
 
+  /** Blocks to measure the store. */
+  StorageSize measureSize();
+
+  /** Postpones each compaction that could need more than {@code freeBytes}. */
+  default void limitCompactionSpace(long freeBytes) {}
+
+  /**
+   * Starts to free the space of deleted keys in the background, unless that is running, or has
+   * ended within {@code pauseRatio} times its duration.
+   */
+  default void startFullCompaction(int pauseRatio) {}
+
   @Override
   void close();
 }

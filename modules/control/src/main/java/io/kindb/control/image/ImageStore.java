@@ -1,5 +1,8 @@
 package io.kindb.control.image;
 
+import io.kindb.replication.DiskState;
+import java.util.stream.Collectors;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SchemaRegistry;
@@ -27,7 +30,7 @@ public final class ImageStore {
   private static final int HISTORY_LENGTH = 256;
 
   /** An image with its assignments in the form that routing needs. */
-  private record Current(ClusterImage image, int[][] nodeIdsByGroup) {}
+  private record Current(ClusterImage image, int[][] nodeIdsByGroup, Set<Integer> fullDiskNodeIds) {}
 
   private final Network network;
   private final ClusterVersion clusterVersion;
@@ -76,7 +79,9 @@ public final class ImageStore {
     return getImage().topology();
   }
 
-  /** Returns {@link Assignment#listNodeIds} as a shared array; empty before the node has joined. */
+  public Set<Integer> getFullDiskNodeIds() { Current snapshot = current; return snapshot == null ? Set.of() : snapshot.fullDiskNodeIds(); }
+
+/** Returns {@link Assignment#listNodeIds} as a shared array; empty before the node has joined. */
   public int[] getNodeIds(int groupId) {
     Current snapshot = current;
     return snapshot == null ? new int[0] : snapshot.nodeIdsByGroup()[groupId];
@@ -169,7 +174,7 @@ public final class ImageStore {
     }
     schemas.install(image.catalog(), image.previousCatalog(), topology.getPartitionCount());
     if (previous != null && previous.image().topology().equals(topology)) {
-      current = new Current(image, previous.nodeIdsByGroup());
+      current = new Current(image, previous.nodeIdsByGroup(), previous.fullDiskNodeIds());
       return;
     }
     for (Member member : topology.members().values()) {
@@ -189,7 +194,8 @@ public final class ImageStore {
               : toNodeIdArray(assignment);
         });
     network.setReplicaSets(Arrays.asList(nodeIdsByGroup).subList(1, nodeIdsByGroup.length));
-    current = new Current(image, nodeIdsByGroup);
+    Set<Integer> fullDiskNodeIds = topology.members().values().stream().filter(member -> member.diskState() == DiskState.FULL).map(Member::nodeId).collect(Collectors.toSet());
+current = new Current(image, nodeIdsByGroup, fullDiskNodeIds);
   }
 
   private static int[] toNodeIdArray(Assignment assignment) {

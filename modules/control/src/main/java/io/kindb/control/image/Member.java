@@ -1,5 +1,6 @@
 package io.kindb.control.image;
 
+import io.kindb.replication.DiskState;
 import io.kindb.control.placement.Location;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
@@ -11,7 +12,7 @@ import io.kindb.runtime.Tag;
  *     it has not done so since cluster version 4
  */
 public record Member(
-    int nodeId, NodeDescriptor descriptor, State state, @Since(4) int nextNodeIdAtMove) {
+    int nodeId, NodeDescriptor descriptor, State state, @Since(4) int nextNodeIdAtMove, @Since(5) DiskState diskState) {
   /** Only active nodes are given replicas. */
   public enum State {
     @Tag(0)
@@ -25,17 +26,18 @@ public record Member(
   }
 
   public Member(int nodeId, NodeDescriptor descriptor, State state) {
-    this(nodeId, descriptor, state, 0);
+    this(nodeId, descriptor, state, 0, DiskState.SUFFICIENT);
   }
 
   public Member withState(State newState) {
-    return new Member(nodeId, descriptor, newState, nextNodeIdAtMove);
-  }
+    return new Member(nodeId, descriptor, newState, nextNodeIdAtMove, diskState); }
+
+public Member withDiskState(DiskState newDiskState) { return new Member(nodeId, descriptor, state, nextNodeIdAtMove, newDiskState); }
 
   public Member withDescriptor(NodeDescriptor newDescriptor, Topology topology) {
     boolean recordsMove = !newDescriptor.address().equals(descriptor.address());
     return new Member(
-        nodeId, newDescriptor, state, recordsMove ? topology.nextNodeId() : nextNodeIdAtMove);
+        nodeId, newDescriptor, state, recordsMove ? topology.nextNodeId() : nextNodeIdAtMove, diskState);
   }
 
   /**

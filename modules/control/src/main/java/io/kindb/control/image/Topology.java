@@ -1,5 +1,6 @@
 package io.kindb.control.image;
 
+import io.kindb.replication.DiskState;
 import io.kindb.control.ClusterSettings;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.ClusterVersion;
@@ -83,6 +84,12 @@ public record Topology(
     }
     holders.values().removeIf(zoneMembers -> zoneMembers.size() < 2);
     return holders;
+  }
+
+  /** Returns whether {@code nodeId} is a member whose disk must receive no replica. */
+  public boolean isLowOnSpace(int nodeId) {
+    Member member = members.get(nodeId);
+    return member != null && member.diskState() != DiskState.SUFFICIENT;
   }
 
   /** Returns whether {@code nodeId} is a leaving member without assignments. */

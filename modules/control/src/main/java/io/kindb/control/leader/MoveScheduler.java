@@ -1,5 +1,6 @@
 package io.kindb.control.leader;
 
+import io.kindb.replication.Replica;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.image.Assignment;
 import io.kindb.control.image.Topology;
@@ -62,7 +63,8 @@ final class MoveScheduler {
       int groupId = candidates.removeFirst();
       Assignment assignment = topology.assignments().get(groupId);
       Assignment move = assignment.startMove(plan.get(groupId));
-      if (canStart(assignment, move, incomingCounts)) {
+      boolean hasSpace = groupId == Replica.METADATA_GROUP_ID || listAddedNodeIds(move).stream().noneMatch(topology::isLowOnSpace);
+if (hasSpace && canStart(assignment, move, incomingCounts)) {
         listAddedNodeIds(move).forEach(nodeId -> incomingCounts.merge(nodeId, 1, Integer::sum));
         changes.put(groupId, move);
         tokenCount--;

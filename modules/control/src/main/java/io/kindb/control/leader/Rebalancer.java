@@ -1,5 +1,7 @@
 package io.kindb.control.leader;
 
+import java.util.SortedMap;
+import java.util.HashMap;
 import io.kindb.control.image.Assignment;
 import io.kindb.control.image.ImageDelta;
 import io.kindb.control.image.Member;
@@ -24,13 +26,15 @@ final class Rebalancer {
   /** Nodes are often added in a batch, and planning after each would move replicas twice. */
   private static final long PLANNING_DELAY_MILLIS = 1_000;
 
-  private record PlanInput(List<Location> locations, int replicaCount) {}
+  private static final long LIMIT_CHECK_INTERVAL_MILLIS = 10_000;
+
+private record PlanInput(List<Location> locations, int replicaCount, List<Integer> lowSpaceNodeIds) {}
 
   private final EventLoop loop;
   private final MoveScheduler scheduler;
   private final ZoneMonitor zoneMonitor;
   private final Map<Integer, Long> reportedMoveCounts = new TreeMap<>();
-  private @Nullable PlanInput input;
+  private final CapacityEstimator capacityEstimator; private SortedMap<Integer, Integer> plannedLimits = new TreeMap<>(); private long limitCheckMillis; private @Nullable PlanInput input;
   private long inputChangeMillis;
   private long lastUpdateMillis;
 
@@ -40,7 +44,7 @@ final class Rebalancer {
   Rebalancer(EventLoop loop, NodeMonitor monitor) {
     this.loop = loop;
     scheduler = new MoveScheduler(monitor::isLive);
-    zoneMonitor = new ZoneMonitor(monitor);
+    zoneMonitor = new ZoneMonitor(monitor); capacityEstimator = new CapacityEstimator(monitor);
     lastUpdateMillis = loop.getMonotonicMillis();
   }
 
@@ -94,13 +98,32 @@ final class Rebalancer {
       inputChangeMillis = nowMillis;
       plan = null;
     } else if (plan == null && nowMillis - inputChangeMillis >= PLANNING_DELAY_MILLIS) {
-      List<List<Integer>> voters = topology.assignments().stream().map(Assignment::voters).toList();
-      plan =
-          loop.executeBlocking(
-              () ->
-                  PlacementPlanner.planPlacement(
-                      newInput.locations(), newInput.replicaCount(), voters));
+      startPlanning(topology, newInput, capacityEstimator.computeLimits(topology));
+    } else if (plan != null && plan.isDone() && nowMillis - limitCheckMillis >= LIMIT_CHECK_INTERVAL_MILLIS) {
+      limitCheckMillis = nowMillis;
+      SortedMap<Integer, Integer> limits = capacityEstimator.computeLimits(topology);
+      // Planning again halfway costs additional moves.
+      if (!limits.equals(plannedLimits)
+          && (countPendingMoves(topology).orElseThrow() == 0 || exceedsLimits(plan.getValue(), limits))) {
+        startPlanning(topology, newInput, limits);
+      }
     }
+  }
+
+  private void startPlanning(Topology topology, PlanInput planInput, SortedMap<Integer, Integer> limits) {
+    plannedLimits = limits;
+    List<Location> locations =
+        planInput.locations().stream()
+            .map(location -> location.withMaxReplicaCount(limits.getOrDefault(location.nodeId(), Location.UNLIMITED)))
+            .toList();
+    List<List<Integer>> voters = topology.assignments().stream().map(Assignment::voters).toList();
+    plan = loop.executeBlocking(() -> PlacementPlanner.planPlacement(locations, planInput.replicaCount(), voters));
+  }
+
+  private static boolean exceedsLimits(List<List<Integer>> voters, Map<Integer, Integer> limits) {
+    var remainingCounts = new HashMap<>(limits);
+    voters.stream().skip(1).flatMap(List::stream).forEach(nodeId -> remainingCounts.computeIfPresent(nodeId, (_, count) -> count - 1));
+    return remainingCounts.values().stream().anyMatch(count -> count < 0);
   }
 
   /**
@@ -141,8 +164,7 @@ final class Rebalancer {
             .limit(Math.max(plannedCount, minLocationCount))
             .map(Member::toLocation)
             .sorted(Comparator.comparingInt(Location::nodeId))
-            .toList(),
-        replicaCount);
+            .toList(), replicaCount, topology.members().keySet().stream().filter(topology::isLowOnSpace).toList());
   }
 
   private static boolean isReplaced(Topology topology, Member member) {

@@ -1,5 +1,8 @@
 package io.kindb.control.leader;
 
+import io.kindb.replication.DiskReport;
+import io.kindb.replication.DiskState;
+import org.jspecify.annotations.Nullable;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.image.ImageDelta.TopologyChange;
@@ -55,6 +58,12 @@ final class TopologyManager {
       int nodeId, NodeDescriptor descriptor, boolean servesReads, boolean hasPins) {
     if (getTopology().members().containsKey(nodeId)) {
       monitor.recordHeartbeat(nodeId, descriptor, servesReads, hasPins);
+    }
+  }
+
+  void recordDiskReport(int nodeId, @Nullable DiskReport report) {
+    if (report != null && getTopology().members().containsKey(nodeId)) {
+      monitor.recordDiskReport(nodeId, report);
     }
   }
 
@@ -189,10 +198,10 @@ final class TopologyManager {
                   .forEach(
                       member ->
                           LOGGER.info(
-                              "Node {} at {} is {}",
+                              "Node {} at {} is {}{}",
                               member.nodeId(),
                               member.descriptor().address(),
-                              member.state()));
+                              member.state(), member.diskState() == DiskState.SUFFICIENT ? "" : ", with disk state " + member.diskState()));
               change
                   .removedNodeIds()
                   .forEach(nodeId -> LOGGER.info("Node {} is removed from the cluster", nodeId));

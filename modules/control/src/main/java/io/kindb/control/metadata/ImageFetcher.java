@@ -81,6 +81,9 @@ public final class ImageFetcher implements ClusterView {
   }
 
   @Override
+public Set<Integer> getFullDiskNodeIds() { return store.getFullDiskNodeIds(); }
+
+@Override
   public boolean isNodeDrained(int nodeId) {
     return store.getTopology().isDrained(nodeId);
   }

@@ -1,5 +1,7 @@
 package io.kindb.control.metadata;
 
+import io.kindb.replication.DiskReport;
+import org.jspecify.annotations.Nullable;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.image.NodeDescriptor;
 import io.kindb.control.plan.RolloutStep;
@@ -40,7 +42,7 @@ public sealed interface MetadataRequest {
       @Since(4) boolean servesReads,
       @Since(4) boolean hasPins,
       @Since(4) long catalogVersion,
-      @Since(4) boolean reportsRestore)
+      @Since(4) boolean reportsRestore, @Since(5) @Nullable DiskReport disk)
       implements MetadataRequest {}
 
   /** Adds a member for a store that has none. Yields {@code Update} with the whole image. */

@@ -1,5 +1,6 @@
 package io.kindb.control.node;
 
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.ImageUpdate;
 import io.kindb.control.image.Member;
@@ -46,7 +47,9 @@ final class ImageWatcher {
 
   /** Starts watching. The result completes when the leader has first answered. */
   Promise<Unit> start(NodeDescriptor descriptor, ReplicationNode replication) {
-    Promise.repeatWhile(() -> watchOnce(descriptor, replication)).onValue(_ -> {});
+    // A bulk load can use up the reserve before the open request ends.
+replication.setDiskStateListener(() -> client.sendOnce(createWatch(descriptor, replication, /* awaitChange= */ false)));
+Promise.repeatWhile(() -> watchOnce(descriptor, replication)).onValue(_ -> {});
     return firstUpdate;
   }
 
@@ -56,19 +59,10 @@ final class ImageWatcher {
   }
 
   private Promise<Boolean> watchOnce(NodeDescriptor identity, ReplicationNode replication) {
-    NodeDescriptor descriptor =
-        identity.withMemoryBudget(loop.getMemoryBudget().getCapacityBytes());
     long startMillis = loop.getMonotonicMillis();
     return client
         .sendOnce(
-            new MetadataRequest.Watch(
-                descriptor,
-                store.getImage().revision(),
-                connected,
-                servesReads(identity),
-                pinCheck.getAsBoolean(),
-                store.getImage().catalog().version(),
-                replication.hasUnreportedRestore()))
+            createWatch(identity, replication, connected))
         .then(
             response -> {
               if (response.orElse(null) instanceof MetadataResponse.Done) {
@@ -84,7 +78,19 @@ final class ImageWatcher {
             });
   }
 
-  private boolean servesReads(NodeDescriptor identity) {
+  private MetadataRequest.Watch createWatch(NodeDescriptor identity, ReplicationNode replication, boolean awaitChange) {
+    NodeDescriptor descriptor =
+        identity.withMemoryBudget(
+            loop.getMemoryBudget().getCapacityBytes());
+return new MetadataRequest.Watch(
+                descriptor,
+                store.getImage().revision(),
+                awaitChange,
+                servesReads(identity),
+                pinCheck.getAsBoolean(), store.getImage().catalog().version(), replication.hasUnreportedRestore(), ClusterFeature.DISK_REPORTS.isActiveIn(store.getTopology().clusterVersion()) ? replication.getDiskReport() : null);
+}
+
+private boolean servesReads(NodeDescriptor identity) {
     Topology topology = store.getTopology();
     Member self = topology.findMemberByStoreId(identity.storeId());
     return self != null && !decommission.updateProgress(topology, self, pinCheck);

@@ -1,5 +1,6 @@
 package io.kindb.control.node;
 
+import java.util.stream.Stream;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.NodeStatus;
@@ -117,8 +118,15 @@ final class PollingInspector implements ClusterInspector {
         counts.leaderCount(),
         topology.listMetadataNodeIds().contains(member.nodeId()),
         member.descriptor().maxClusterVersion(),
-        counts.problems(),
-        counts.awaitedNodeIds());
+        Stream.concat(counts.problems().stream(), listDiskProblems(member)).toList(), counts.awaitedNodeIds());
+  }
+
+  private static Stream<String> listDiskProblems(Member member) {
+    return switch (member.diskState()) {
+      case SUFFICIENT -> Stream.empty();
+      case LOW -> Stream.of("low disk space");
+      case FULL -> Stream.of("full disk");
+    };
   }
 
   /** If two nodes claim a partition, the one with the higher term is its leader. */

@@ -1,5 +1,6 @@
 package io.kindb.control.scan;
 
+import io.kindb.kvclient.DiskSpaceCheck;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.SqlException;
@@ -244,7 +245,7 @@ final class PartitionAccess {
   Promise<Boolean> commitWrites(List<Condition> conditions, List<Write> writes) {
     var request = new CommitRequest(tag, WorkClass.BACKFILL);
     conditions.forEach(request::addCondition);
-    writes.forEach(request::addWrite);
+    writes.forEach(request::addWrite); if (!tag.cascadeStep()) { DiskSpaceCheck.checkRequest(gateway.cluster(), request); }
     TransactionId age = gateway.committer().createTransactionId();
     int partitionId =
         Keys.getPartitionId(

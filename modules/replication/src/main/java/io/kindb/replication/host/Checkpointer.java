@@ -21,7 +21,7 @@ public final class Checkpointer {
 
   private final NodeServices node;
   private final EventLoop loop;
-  private final List<LoopHost> hosts;
+  private final List<LoopHost> hosts; private final DiskMonitor diskMonitor;
   private long checkpointPosition;
   private long checkpointMillis;
 
@@ -31,7 +31,7 @@ public final class Checkpointer {
    */
   private double limitFraction;
 
-  public Checkpointer(NodeServices node, List<LoopHost> hosts, long checkpointPosition) {
+  public Checkpointer(NodeServices node, List<LoopHost> hosts, DiskMonitor diskMonitor, long checkpointPosition) { this.diskMonitor = diskMonitor;
     this.node = node;
     this.loop = node.runtime().getEventLoop(0);
     this.hosts = hosts;
@@ -57,8 +57,9 @@ public final class Checkpointer {
     boolean isIntervalOver =
         loop.getMonotonicMillis() - checkpointMillis
             >= limitFraction * node.options().checkpointIntervalMillis();
-    if (replayBytes >= limitFraction * node.options().checkpointWalBytes()
-        || (replayBytes > 0 && isIntervalOver)) {
+    long retainedBytes = diskMonitor.getRetainedWalBytes();
+if (replayBytes >= limitFraction * node.options().checkpointWalBytes()
+        || (replayBytes + retainedBytes > 0 && isIntervalOver) || retainedBytes > 2 * diskMonitor.computeMaxRetainedWalBytes()) {
       runCheckpoint(position).onValue(_ -> start());
     } else {
       scheduleCheck();
@@ -81,7 +82,7 @@ public final class Checkpointer {
     for (LoopCheckpoint.Result result : results) {
       neededPosition = Math.min(neededPosition, result.oldestNeededPosition());
     }
-    long reclaimPosition = Math.max(neededPosition, position - node.options().retainedWalBytes());
+    long reclaimPosition = Math.max(neededPosition, position - diskMonitor.computeMaxRetainedWalBytes());
     StorageSession session = node.storage().getSession(loop);
     CheckpointStore.putReplayPosition(session, position);
     session.submit();
@@ -92,6 +93,6 @@ public final class Checkpointer {
           node.wal().reclaimSegments(reclaimPosition);
           results.forEach(result -> result.obsoleteFiles().forEach(SnapshotFile::delete));
           return Unit.VALUE;
-        });
+        }).andFinally(() -> diskMonitor.setRetainedWalBytes(position - reclaimPosition));
   }
 }

@@ -1,5 +1,7 @@
 package io.kindb.replication.node;
 
+import io.kindb.replication.DiskReport;
+import io.kindb.replication.host.DiskMonitor;
 import io.kindb.replication.CommittedState;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.RecoveryStatus;
@@ -41,7 +43,7 @@ public final class ReplicationNode implements AutoCloseable {
   private final NodeServices services;
   private final StoreIdentity identity;
   private final PeerMonitor monitor;
-  private final List<LoopHost> hosts;
+  private final DiskMonitor diskMonitor; private final List<LoopHost> hosts;
   private final Consumer<InvalidStoreException> invalidStoreListener;
   private final AtomicBoolean isInvalid = new AtomicBoolean();
 
@@ -63,7 +65,7 @@ public final class ReplicationNode implements AutoCloseable {
             new DivergenceMarkers(runtime.getDisk()),
             factory,
             this::invalidate);
-    identity = store.identity();
+    identity = store.identity(); diskMonitor = new DiskMonitor(services);
     monitor = new PeerMonitor(runtime, options, store, this::invalidate);
     hosts =
         runtime.getEventLoops().stream()
@@ -188,7 +190,13 @@ public final class ReplicationNode implements AutoCloseable {
         });
   }
 
-  public ReplicaHost getHost(EventLoop loop) {
+  /** Returns null until the disk has been measured. Called on loop 0. */
+public @Nullable DiskReport getDiskReport() { return diskMonitor.getReport(); }
+
+/** Runs {@code listener} after each change of the disk's state. Called on loop 0. */
+public void setDiskStateListener(Runnable listener) { diskMonitor.setStateListener(listener); }
+
+public ReplicaHost getHost(EventLoop loop) {
     return hosts.get(loop.getIndex());
   }
 
@@ -221,7 +229,7 @@ public final class ReplicationNode implements AutoCloseable {
       return;
     }
     monitor.start();
-    new Checkpointer(services, hosts, store.replayPosition()).start();
+    diskMonitor.start(); new Checkpointer(services, hosts, diskMonitor, store.replayPosition()).start();
     NodeRuntime runtime = services.runtime();
     new StampRenewer(runtime.getEventLoop(0), store.identity())
         .start(() -> LoopCalls.callAll(runtime, index -> hosts.get(index).awaitRestoreComplete()));

@@ -86,6 +86,11 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public long getFreeBytes() {
+    return root.toFile().getUsableSpace();
+  }
+
+  @Override
   public List<String> listFiles(String directory) {
     return listEntries(directory, Files::isRegularFile);
   }

@@ -44,6 +44,11 @@ public record ResourceBudget(long memoryBytes, int loopCount) {
     return Math.clamp(memoryBytes / 32, 64L << 20, 256L << 20);
   }
 
+  /** The heap holds eight bytes for each retained entry, about a twentieth of its size. */
+  long getRetainedWalBytes() {
+    return Math.min(memoryBytes / 2, 8L << 30);
+  }
+
   /** One link must hold the responses that a gateway has reserved. The budget bounds all links. */
   int getSendBufferLimitBytes() {
     return Math.clamp(getBufferHeapBytes() / 4, 8 << 20, 64 << 20);

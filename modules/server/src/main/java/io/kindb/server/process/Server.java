@@ -99,7 +99,7 @@ final class Server implements AutoCloseable {
               storage,
               new NodeOptions(
                   options.control(),
-                  ReplicationOptions.DEFAULT.withCheckpointWalBytes(budget.getCheckpointWalBytes()),
+                  ReplicationOptions.DEFAULT.withWalLimits(budget.getCheckpointWalBytes(), budget.getRetainedWalBytes()),
                   CascadeThresholds.DEFAULT));
     } catch (RuntimeException exception) {
       runtime.close();

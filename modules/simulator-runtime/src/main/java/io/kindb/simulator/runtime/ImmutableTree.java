@@ -12,7 +12,11 @@ final class ImmutableTree implements StorageSnapshot {
   static final ImmutableTree EMPTY = new ImmutableTree(null);
 
   private record Node(
-      byte[] key, byte[] value, int priority, @Nullable Node left, @Nullable Node right) {
+      byte[] key, byte[] value, int priority, @Nullable Node left, @Nullable Node right, long subtreeBytes) {
+    Node(byte[] key, byte[] value, int priority, @Nullable Node left, @Nullable Node right) {
+      this(key, value, priority, left, right, getSubtreeBytes(left) + getSubtreeBytes(right) + key.length + value.length);
+    }
+
     Node withChildren(@Nullable Node newLeft, @Nullable Node newRight) {
       return new Node(key, value, priority, newLeft, newRight);
     }
@@ -54,6 +58,10 @@ final class ImmutableTree implements StorageSnapshot {
   ImmutableTree deleteRange(byte[] startKey, byte[] endKey) {
     return new ImmutableTree(removeRange(root, startKey, endKey));
   }
+
+  long getSizeBytes() { return getSubtreeBytes(root); }
+
+  private static long getSubtreeBytes(@Nullable Node node) { return node == null ? 0 : node.subtreeBytes(); }
 
   private static Node insert(@Nullable Node node, Node leaf) {
     if (node == null) {

@@ -1,5 +1,6 @@
 package io.kindb.simulator.runtime;
 
+import java.util.function.LongSupplier;
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -33,7 +34,7 @@ final class SimulatedDisk implements Disk {
   private final Map<String, byte[]> volatileFiles;
 
   private long remainingOperationCount = Long.MAX_VALUE;
-  private boolean accessForbidden;
+  private boolean accessForbidden; private LongSupplier availableBytes = () -> 0;
 
   SimulatedDisk(RandomGenerator random, Map<String, byte[]> volatileFiles) {
     this.random = random;
@@ -51,6 +52,12 @@ final class SimulatedDisk implements Disk {
     countOperation();
     filesByName.remove(name);
     syncedNamesByName.remove(name);
+  }
+
+  @Override
+  public long getFreeBytes() {
+    checkAccess();
+    return availableBytes.getAsLong() - filesByName.values().stream().mapToLong(SimulatedFile::getSizeBytes).sum();
   }
 
   @Override
@@ -136,6 +143,9 @@ final class SimulatedDisk implements Disk {
     countOperation();
     volatileFiles.put(name, content.clone());
   }
+
+  /** {@code supplier} returns the capacity that the store leaves to the files. */
+  void setAvailableBytes(LongSupplier supplier) { availableBytes = supplier; }
 
   void loseUnsyncedWrites() {
     syncedNamesByName.forEach(

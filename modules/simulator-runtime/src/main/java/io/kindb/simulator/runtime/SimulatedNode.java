@@ -32,7 +32,9 @@ public final class SimulatedNode {
     }
   }
 
-  private static final long START_EPOCH_MICROS = 1_800_000_000_000_000L;
+  public static final long DEFAULT_DISK_CAPACITY_BYTES = 1L << 40;
+
+private static final long START_EPOCH_MICROS = 1_800_000_000_000_000L;
 
   /** Such a cache evicts after a few dozen rows. The largest has 256 kB. */
   private static final long MIN_SESSION_TIER_BYTES = 2 << 10;
@@ -48,7 +50,7 @@ public final class SimulatedNode {
   private ImmutableTree storageContent = ImmutableTree.EMPTY;
   private int maxClusterVersion = ClusterVersion.LATEST;
   private long memoryBudgetBytes = 64 << 20;
-  private long clockOffsetMicros;
+  private long diskCapacityBytes = DEFAULT_DISK_CAPACITY_BYTES; private long clockOffsetMicros;
   private long maxBlockingLatencyMicros = 1_000;
   private int storageMissPercent;
   private long maxCpuWaitMicros;
@@ -210,6 +212,11 @@ public final class SimulatedNode {
   public void setMemoryBudgetBytes(long capacityBytes) {
     memoryBudgetBytes = capacityBytes;
   }
+
+  /** Changes the free space that the disk reports. No write fails for lack of space. */
+  public void setDiskCapacityBytes(long capacityBytes) { diskCapacityBytes = capacityBytes; }
+
+  long getDiskCapacityBytes() { return diskCapacityBytes; }
 
   long getMemoryBudgetBytes() {
     return memoryBudgetBytes;

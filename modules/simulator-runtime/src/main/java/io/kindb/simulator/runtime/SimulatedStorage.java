@@ -1,5 +1,6 @@
 package io.kindb.simulator.runtime;
 
+import io.kindb.storage.StorageSize;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
 import io.kindb.storage.DiskSession;
@@ -69,6 +70,9 @@ public final class SimulatedStorage implements Storage {
   }
 
   @Override
+public StorageSize measureSize() { return new StorageSize(content.getSizeBytes(), content.getSizeBytes()); }
+
+@Override
   public void close() {}
 
   ImmutableTree getDurableContent() {

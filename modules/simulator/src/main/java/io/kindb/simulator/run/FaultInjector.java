@@ -145,7 +145,7 @@ final class FaultInjector {
     int nodeIndex = drawNode();
     SimulatedNode machine = cluster.getMachine(nodeIndex);
     SimulatedNetwork network = simulation.getNetwork();
-    switch (random.nextInt(20)) {
+    switch (random.nextInt(21)) {
       case 0, 1, 2 -> crashNode(nodeIndex);
       case 3, 4 ->
           injectTemporaryFault(
@@ -182,6 +182,11 @@ final class FaultInjector {
               network::heal);
       case 17 -> suspendNodes(nodeIndex, random.nextBoolean() ? nodeIndex : drawNode());
       case 18 -> crashTwoNodes(nodeIndex);
+case 20 ->
+          injectTemporaryFault(
+              "fault: full disk",
+              () -> machine.setDiskCapacityBytes(0),
+              () -> machine.setDiskCapacityBytes(SimulatedNode.DEFAULT_DISK_CAPACITY_BYTES));
       default -> IntStream.range(0, cluster.getNodeCount()).forEach(this::crashNode);
     }
   }

@@ -1,5 +1,6 @@
 package io.kindb.storage.rocksdb;
 
+import org.rocksdb.RocksDBException;
 import io.kindb.storage.Storage;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
@@ -12,7 +13,7 @@ import org.rocksdb.Filter;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.Options;
+import org.rocksdb.Options;import org.rocksdb.Env;import org.rocksdb.SstFileManager;
 
 /** RocksDB's options for a memory budget, with the native objects that they refer to. */
 final class RocksConfiguration implements AutoCloseable {
@@ -38,7 +39,7 @@ final class RocksConfiguration implements AutoCloseable {
 
   private final Filter filter = new BloomFilter(10);
   private final Cache cache;
-  private final Options options;
+  private final Options options; private final SstFileManager fileManager = createFileManager();
 
   RocksConfiguration(long memoryBudgetBytes, int backgroundThreadCount) {
     long memtableBytes = Math.clamp(memoryBudgetBytes / 12, 4 * MIB, 256 * MIB);
@@ -52,7 +53,7 @@ final class RocksConfiguration implements AutoCloseable {
     options = new Options();
     options
         .setCreateIfMissing(true)
-        .setTableFormatConfig(createTableConfiguration())
+        .setSstFileManager(fileManager).setTableFormatConfig(createTableConfiguration())
         .useFixedLengthPrefixExtractor(Storage.FILTER_PREFIX_LENGTH)
         .setWriteBufferSize(memtableBytes)
         // Each insert pays a cache miss for this filter, and only misses of the memory tier gain.
@@ -87,9 +88,11 @@ final class RocksConfiguration implements AutoCloseable {
     return options;
   }
 
-  @Override
+  SstFileManager getFileManager() { return fileManager; }
+
+@Override
   public void close() {
-    options.close();
+    options.close(); fileManager.close();
     cache.close();
     filter.close();
   }
@@ -112,4 +115,7 @@ final class RocksConfiguration implements AutoCloseable {
         .setCacheIndexAndFilterBlocks(true)
         .setPinL0FilterAndIndexBlocksInCache(true);
   }
+
+private static SstFileManager createFileManager() {
+ try { return new SstFileManager(Env.getDefault()); } catch (RocksDBException exception) { throw RocksStorage.createError(exception); } }
 }

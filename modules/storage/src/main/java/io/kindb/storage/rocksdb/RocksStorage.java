@@ -1,5 +1,6 @@
 package io.kindb.storage.rocksdb;
 
+import io.kindb.storage.StorageSize;
 import io.kindb.runtime.CorruptDataException;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.UnknownFormatException;
@@ -54,7 +55,7 @@ public final class RocksStorage implements Storage {
 
   private final RocksConfiguration configuration;
   private final RocksDB database;
-  private final PrefixLimit prefixLimit;
+  private final PrefixLimit prefixLimit; private final SpaceManager spaceManager;
   private final long sessionTierBytes;
   private final int loopCount;
   private final Arena tierArena = Arena.ofShared();
@@ -68,7 +69,7 @@ public final class RocksStorage implements Storage {
     this.loopCount = loopCount;
     this.configuration = configuration;
     this.database = database;
-    this.prefixLimit = new PrefixLimit(database);
+    this.prefixLimit = new PrefixLimit(database); this.spaceManager = new SpaceManager(database, configuration.getFileManager());
   }
 
   /**
@@ -137,11 +138,20 @@ public final class RocksStorage implements Storage {
     }
   }
 
+  @Override
+  public StorageSize measureSize() { return spaceManager.measureSize(); }
+
+  @Override
+  public void limitCompactionSpace(long freeBytes) { spaceManager.limitCompactionSpace(freeBytes); }
+
+  @Override
+  public void startFullCompaction(int pauseRatio) { spaceManager.startFullCompaction(pauseRatio); }
+
   /** Closes the store. No other thread may be using it. */
   @Override
   public void close() {
     sessionsByLoopIndex.values().forEach(session -> session.store.close());
-    tierArena.close();
+    tierArena.close(); spaceManager.close();
     database.close();
     configuration.close();
   }

@@ -65,7 +65,7 @@ final class RowConditions {
 
   static void addInsert(CommitRequest request, TableSchema table, Row row, byte[] payload) {
     request.addCondition(new Condition.RowAbsent(row.key(), LockMode.EXCLUSIVE));
-    request.addWrite(new Write.PutRow(row.key(), payload));
+    request.addWrite(new Write.PutRow(row.key(), payload)); request.recordNewData();
     addEntryWrites(request, table, row.key(), null, row);
   }
 
@@ -100,9 +100,20 @@ final class RowConditions {
           case PUT -> new Write.PutRow(key, requireNonNull(change.payload()));
           case REMOVE -> new Write.RemoveRow(key);
         });
-    if (!change.kind().createsTombstone()) {
+    if (change.kind() == Kind.PUT && assignsValue(change)) { request.recordNewData(); }
+if (!change.kind().createsTombstone()) {
       addEntryWrites(request, delta.table(), key, base, change.row());
     }
+  }
+
+  private static boolean assignsValue(RowChange update) {
+    @Nullable Object[] values = requireNonNull(update.row()).values();
+    for (int columnId = 0; columnId < values.length; columnId++) {
+      if (values[columnId] != null && update.writesColumn(columnId)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the last primary key that the transaction has given {@code base}, or null if none. */

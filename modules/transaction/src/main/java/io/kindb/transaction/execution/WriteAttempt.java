@@ -1,5 +1,6 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.kvclient.DiskSpaceCheck;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Schema;
@@ -115,7 +116,7 @@ final class WriteAttempt {
   private Promise<Unit> commitPatch(Write.PatchRow patch) {
     var request = new CommitRequest(FenceTag.forTransaction(scope.schema().getVersion()));
     request.addCondition(patch.createCondition());
-    request.addWrite(patch);
+    request.addWrite(patch); if (!patch.patch().assignsOnlyNulls()) { request.recordNewData(); }
     return commit(request, List.of());
   }
 
@@ -169,7 +170,8 @@ final class WriteAttempt {
   }
 
   private Promise<Unit> commit(CommitRequest request, List<RowDelta> deltas) {
-    state.addLockTokens(request);
+    if (request.addsData()) { DiskSpaceCheck.checkRequest(state.getGateway().cluster(), request); }
+state.addLockTokens(request);
     settings.commitGuard().listConditions().forEach(request::addCondition);
     request.setCascadeAwaited(CascadeWait.canBeginWithCommit(settings, deltas));
     return state

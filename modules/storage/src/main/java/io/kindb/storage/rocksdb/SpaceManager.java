@@ -1,0 +1,95 @@
+package io.kindb.storage.rocksdb;
+
+import org.rocksdb.RocksDBException;
+import java.nio.file.DirectoryStream;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import io.kindb.storage.StorageSize;
+import java.io.IOException;
+import org.rocksdb.RocksDB;import org.rocksdb.CompactRangeOptions;import org.rocksdb.SstFileManager;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Executors;
+/** Measures, limits and reclaims the disk space of a RocksDB database. Thread-safe. */
+final class SpaceManager implements AutoCloseable {
+  /** The space that compactions leave to the log. */
+  private static final long COMPACTION_MARGIN_BYTES = 16 << 20;
+
+  private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final RocksDB database;
+  private final SstFileManager fileManager;
+  private final CompactRangeOptions options =
+      new CompactRangeOptions().setExclusiveManualCompaction(false).setAllowWriteStall(true).setCanceled(false);
+  private final ExecutorService executor =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("full-compaction").daemon().factory());
+  private boolean isCompacting;
+  private long compactedSequenceNumber = -1;
+  private long endNanos = System.nanoTime() - MIN_PAUSE_NANOS;
+  private long durationNanos;
+
+  SpaceManager(RocksDB database, SstFileManager fileManager) {
+    this.database = database;
+    this.fileManager = fileManager;
+    fileManager.setCompactionBufferSize(COMPACTION_MARGIN_BYTES);
+  }
+
+  StorageSize measureSize() {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of(database.getName()), "*.sst")) {
+      long fileBytes = 0;
+      for (Path file : files) {
+        // Unlike Files.size, this gives 0 for a file that a compaction has just deleted.
+        fileBytes += file.toFile().length();
+      }
+      return new StorageSize(
+          database.getLongProperty("rocksdb.live-sst-files-size")
+              + database.getLongProperty("rocksdb.cur-size-all-mem-tables"),
+          fileBytes);
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot list " + database.getName(), exception);
+    } catch (RocksDBException exception) {
+      throw RocksStorage.createError(exception);
+    }
+  }
+
+  void limitCompactionSpace(long freeBytes) {
+    fileManager.setMaxAllowedSpaceUsage(fileManager.getTotalSize() + freeBytes);
+  }
+
+  synchronized void startFullCompaction(int pauseRatio) {
+    long pauseNanos = Math.max(MIN_PAUSE_NANOS, pauseRatio * durationNanos);
+    if (!isCompacting
+        && System.nanoTime() - endNanos >= pauseNanos
+        && database.getLatestSequenceNumber() != compactedSequenceNumber) {
+      isCompacting = true;
+      executor.execute(this::compactAllKeys);
+    }
+  }
+
+  @Override
+  public void close() {
+    options.setCanceled(true);
+    executor.close();
+    options.close();
+  }
+
+  private void compactAllKeys() {
+    long startNanos = System.nanoTime();
+    long sequenceNumber = database.getLatestSequenceNumber();
+    try {
+      database.compactRange(database.getDefaultColumnFamily(), null, null, options);
+    } catch (RocksDBException _) {
+      // It was cancelled or lacks space. After any other failure, RocksDB fails the next write.
+      sequenceNumber = -1;
+    }
+    recordCompaction(startNanos, sequenceNumber);
+  }
+
+  private synchronized void recordCompaction(long startNanos, long sequenceNumber) {
+    isCompacting = false;
+    compactedSequenceNumber = sequenceNumber;
+    endNanos = System.nanoTime();
+    durationNanos = endNanos - startNanos;
+  }
+}
