@@ -1,6 +1,5 @@
 package io.kindb.kvclient;
 
-import java.util.Set;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;

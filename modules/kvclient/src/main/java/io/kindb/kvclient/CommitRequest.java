@@ -41,7 +41,8 @@ public final class CommitRequest {
   private int writeCount;
   private long entryBytes;
   private int sortedCount;
-  private boolean addsData; private boolean outcomeAwaited;
+  private boolean addsData;
+  private boolean outcomeAwaited;
   private boolean cascadeAwaited;
   private boolean hasCascadePermit;
 
@@ -74,9 +75,13 @@ public final class CommitRequest {
   }
 
   /** States that the transaction inserts a row, or sets a column to a value other than NULL. */
-  public void recordNewData() { addsData = true; }
+  public void recordNewData() {
+    addsData = true;
+  }
 
-  public boolean addsData() { return addsData; }
+  public boolean addsData() {
+    return addsData;
+  }
 
   /** Returns the size of the index entries that the transaction adds or removes. */
   public long getEntryBytes() {

@@ -1,6 +1,7 @@
 package io.kindb.replication;
 
 import io.kindb.runtime.Tag;
+
 /** How much free space a node's disk has. The constants are in order of severity. */
 public enum DiskState {
   @Tag(0)

@@ -17,18 +17,22 @@ public record DiskUsage(long dataBytes, long freeBytes, long baseReserveBytes) {
   /** A node leaves a state only half a margin above the threshold at which it has entered it. */
   public DiskState computeState(DiskState previous) {
     double marginBytes = baseReserveBytes / 2.0 + MARGIN_PER_DATA_BYTE * dataBytes;
-    double marginCount = (freeBytes - baseReserveBytes - Math.min(dataBytes, MAX_COMPACTION_BYTES)) / marginBytes;
+    double marginCount =
+        (freeBytes - baseReserveBytes - Math.min(dataBytes, MAX_COMPACTION_BYTES)) / marginBytes;
     if (marginCount < (previous == DiskState.FULL ? 0.5 : 0)) {
       return DiskState.FULL;
     }
-    return marginCount < (previous == DiskState.SUFFICIENT ? 1 : 1.5) ? DiskState.LOW : DiskState.SUFFICIENT;
+    return marginCount < (previous == DiskState.SUFFICIENT ? 1 : 1.5)
+        ? DiskState.LOW
+        : DiskState.SUFFICIENT;
   }
 
   /** Returns the size of the store that would leave the reserve and two margins free. */
   public long computeCapacityBytes() {
     long availableBytes = dataBytes + freeBytes - 2 * baseReserveBytes;
     double smallStoreBytes = availableBytes / (2 + 2 * MARGIN_PER_DATA_BYTE);
-    double largeStoreBytes = (availableBytes - MAX_COMPACTION_BYTES) / (1 + 2 * MARGIN_PER_DATA_BYTE);
+    double largeStoreBytes =
+        (availableBytes - MAX_COMPACTION_BYTES) / (1 + 2 * MARGIN_PER_DATA_BYTE);
     return (long) Math.max(0, Math.max(smallStoreBytes, largeStoreBytes));
   }
 }

@@ -6,7 +6,8 @@ package io.kindb.replication;
  * @param segmentSizeBytes the size of a WAL segment file
  * @param checkpointWalBytes the WAL growth that starts a checkpoint, which bounds replay at restart
  * @param checkpointIntervalMillis the longest time between checkpoints while the WAL grows
- * @param retainedWalBytes the most checkpointed WAL that is kept for followers that are behind, if the disk has space
+ * @param retainedWalBytes the most checkpointed WAL that is kept for followers that are behind, if
+ *     the disk has space
  * @param heartbeatIntervalMillis the interval between heartbeats to each peer
  * @param failureTimeoutMillis the silence after which a peer is considered dead
  * @param snapshotChunkBytes the size of one snapshot chunk
@@ -27,7 +28,9 @@ public record ReplicationOptions(
   public ReplicationOptions withWalLimits(long checkpointBytes, long retainedBytes) {
     return new ReplicationOptions(
         segmentSizeBytes,
-        checkpointBytes, checkpointIntervalMillis, retainedBytes,
+        checkpointBytes,
+        checkpointIntervalMillis,
+        retainedBytes,
         heartbeatIntervalMillis,
         failureTimeoutMillis,
         snapshotChunkBytes,

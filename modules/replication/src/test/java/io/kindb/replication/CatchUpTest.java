@@ -2,7 +2,6 @@ package io.kindb.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.runtime.Disk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +78,4 @@ final class CatchUpTest {
       cluster.simulation.runFor(20);
     }
   }
-
-  
 }

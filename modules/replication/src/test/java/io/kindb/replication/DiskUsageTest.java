@@ -1,9 +1,11 @@
 package io.kindb.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
+
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 final class DiskUsageTest {
   private static final long MIB = 1 << 20;
   private static final long BASE_RESERVE_BYTES = 128 * MIB;
@@ -22,8 +24,11 @@ final class DiskUsageTest {
     "32000, 4300, SUFFICIENT, LOW",
     "32000, 4200, LOW, FULL"
   })
-  void stateFollowsTheDataSizeWithHysteresis(long dataMib, long freeMib, DiskState previous, DiskState expected) {
-    assertThat(new DiskUsage(dataMib * MIB, freeMib * MIB, BASE_RESERVE_BYTES).computeState(previous)).isEqualTo(expected);
+  void stateFollowsTheDataSizeWithHysteresis(
+      long dataMib, long freeMib, DiskState previous, DiskState expected) {
+    assertThat(
+            new DiskUsage(dataMib * MIB, freeMib * MIB, BASE_RESERVE_BYTES).computeState(previous))
+        .isEqualTo(expected);
   }
 
   @ParameterizedTest

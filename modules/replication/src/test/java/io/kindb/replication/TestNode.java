@@ -1,8 +1,8 @@
 package io.kindb.replication;
 
-import io.kindb.runtime.Disk;
 import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.ClusterVersion;
+import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.SimulatedProcess;
@@ -92,11 +92,16 @@ final class TestNode {
     return isActive() && stateMachines.containsKey(groupId) && getStateMachine(groupId).isLeading();
   }
 
-  DiskReport getDiskReport() { return replication.getDiskReport(); }
+  DiskReport getDiskReport() {
+    return replication.getDiskReport();
+  }
 
-long measureWalBytes() { Disk disk = machine.getDisk(); return disk.listFiles("wal").stream().mapToLong(name -> disk.readFile(name).length).sum(); }
+  long measureWalBytes() {
+    Disk disk = machine.getDisk();
+    return disk.listFiles("wal").stream().mapToLong(name -> disk.readFile(name).length).sum();
+  }
 
-StorageReader getStorage(int groupId) {
+  StorageReader getStorage(int groupId) {
     SimulatedProcess process = machine.getProcess();
     return process.getStorage().getSession(process.getEventLoop(groupId));
   }

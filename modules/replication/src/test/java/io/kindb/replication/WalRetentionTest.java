@@ -1,9 +1,11 @@
 package io.kindb.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.BeforeEach;
+
 import io.kindb.simulator.runtime.SimulatedNode;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+
 /** The WAL is retained as long as a member needs it, and as far as the disk has space. */
 final class WalRetentionTest {
   private static final ReplicationOptions OPTIONS = TestCluster.SMALL.withWalLimits(6_000, 1 << 20);
@@ -36,9 +38,11 @@ final class WalRetentionTest {
 
   @Test
   void retainedWalIsReleasedBeforeTheDiskCountsAsLow() {
-    long usedBytes = SimulatedNode.DEFAULT_DISK_CAPACITY_BYTES - leader.machine.getDisk().getFreeBytes();
+    long usedBytes =
+        SimulatedNode.DEFAULT_DISK_CAPACITY_BYTES - leader.machine.getDisk().getFreeBytes();
 
-    leader.machine.setDiskCapacityBytes(usedBytes + leader.getDiskReport().usage().dataBytes() - 4 * SMALL_WAL_BYTES);
+    leader.machine.setDiskCapacityBytes(
+        usedBytes + leader.getDiskReport().usage().dataBytes() - 4 * SMALL_WAL_BYTES);
 
     for (int step = 0; step < 50; step++) {
       cluster.simulation.runFor(100);

@@ -29,8 +29,8 @@ public interface Disk {
 
   void deleteFile(String name);
 
-/** Returns the space that this process can still allocate on the file system. */
-long getFreeBytes();
+  /** Returns the space that this process can still allocate on the file system. */
+  long getFreeBytes();
 
   /** Returns the sorted relative paths of the files in {@code directory}. */
   List<String> listFiles(String directory);

@@ -17,7 +17,7 @@ public enum WorkClass {
   /** The scans of an integrity check. */
   @Tag(4)
   AUDIT,
-  /** The transfer of a partition's snapshot to another node. */
+  /** The transfer of a partition's snapshot or old entries to another node. */
   @Tag(5)
   MOVE
 }

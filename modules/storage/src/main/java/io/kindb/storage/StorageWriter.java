@@ -36,6 +36,9 @@ public interface StorageWriter {
     return Promise.done();
   }
 
+  /** Returns a loader whose pairs follow this session's writes to {@code groupId} so far. */
+  GroupLoader openGroupLoader(int groupId);
+
   /** Returns an immutable view that includes this session's writes to {@code groupId} so far. */
   StorageSnapshot createSnapshot(int groupId);
 }

@@ -1,13 +1,11 @@
 package io.kindb.control.image;
 
-import io.kindb.replication.DiskState;
-import java.util.stream.Collectors;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.plan.CatalogSizes;
 import io.kindb.control.plan.RewriteDefinition;
+import io.kindb.replication.DiskState;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
@@ -18,6 +16,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,8 @@ public final class ImageStore {
   private static final int HISTORY_LENGTH = 256;
 
   /** An image with its assignments in the form that routing needs. */
-  private record Current(ClusterImage image, int[][] nodeIdsByGroup, Set<Integer> fullDiskNodeIds) {}
+  private record Current(
+      ClusterImage image, int[][] nodeIdsByGroup, Set<Integer> fullDiskNodeIds) {}
 
   private final Network network;
   private final ClusterVersion clusterVersion;
@@ -79,9 +80,12 @@ public final class ImageStore {
     return getImage().topology();
   }
 
-  public Set<Integer> getFullDiskNodeIds() { Current snapshot = current; return snapshot == null ? Set.of() : snapshot.fullDiskNodeIds(); }
+  public Set<Integer> getFullDiskNodeIds() {
+    Current snapshot = current;
+    return snapshot == null ? Set.of() : snapshot.fullDiskNodeIds();
+  }
 
-/** Returns {@link Assignment#listNodeIds} as a shared array; empty before the node has joined. */
+  /** Returns {@link Assignment#listNodeIds} as a shared array; empty before the node has joined. */
   public int[] getNodeIds(int groupId) {
     Current snapshot = current;
     return snapshot == null ? new int[0] : snapshot.nodeIdsByGroup()[groupId];
@@ -194,8 +198,12 @@ public final class ImageStore {
               : toNodeIdArray(assignment);
         });
     network.setReplicaSets(Arrays.asList(nodeIdsByGroup).subList(1, nodeIdsByGroup.length));
-    Set<Integer> fullDiskNodeIds = topology.members().values().stream().filter(member -> member.diskState() == DiskState.FULL).map(Member::nodeId).collect(Collectors.toSet());
-current = new Current(image, nodeIdsByGroup, fullDiskNodeIds);
+    Set<Integer> fullDiskNodeIds =
+        topology.members().values().stream()
+            .filter(member -> member.diskState() == DiskState.FULL)
+            .map(Member::nodeId)
+            .collect(Collectors.toSet());
+    current = new Current(image, nodeIdsByGroup, fullDiskNodeIds);
   }
 
   private static int[] toNodeIdArray(Assignment assignment) {

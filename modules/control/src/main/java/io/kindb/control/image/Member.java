@@ -1,7 +1,7 @@
 package io.kindb.control.image;
 
-import io.kindb.replication.DiskState;
 import io.kindb.control.placement.Location;
+import io.kindb.replication.DiskState;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 
@@ -12,7 +12,11 @@ import io.kindb.runtime.Tag;
  *     it has not done so since cluster version 4
  */
 public record Member(
-    int nodeId, NodeDescriptor descriptor, State state, @Since(4) int nextNodeIdAtMove, @Since(5) DiskState diskState) {
+    int nodeId,
+    NodeDescriptor descriptor,
+    State state,
+    @Since(4) int nextNodeIdAtMove,
+    @Since(5) DiskState diskState) {
   /** Only active nodes are given replicas. */
   public enum State {
     @Tag(0)
@@ -30,14 +34,21 @@ public record Member(
   }
 
   public Member withState(State newState) {
-    return new Member(nodeId, descriptor, newState, nextNodeIdAtMove, diskState); }
+    return new Member(nodeId, descriptor, newState, nextNodeIdAtMove, diskState);
+  }
 
-public Member withDiskState(DiskState newDiskState) { return new Member(nodeId, descriptor, state, nextNodeIdAtMove, newDiskState); }
+  public Member withDiskState(DiskState newDiskState) {
+    return new Member(nodeId, descriptor, state, nextNodeIdAtMove, newDiskState);
+  }
 
   public Member withDescriptor(NodeDescriptor newDescriptor, Topology topology) {
     boolean recordsMove = !newDescriptor.address().equals(descriptor.address());
     return new Member(
-        nodeId, newDescriptor, state, recordsMove ? topology.nextNodeId() : nextNodeIdAtMove, diskState);
+        nodeId,
+        newDescriptor,
+        state,
+        recordsMove ? topology.nextNodeId() : nextNodeIdAtMove,
+        diskState);
   }
 
   /**

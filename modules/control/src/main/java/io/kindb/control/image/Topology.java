@@ -1,7 +1,7 @@
 package io.kindb.control.image;
 
-import io.kindb.replication.DiskState;
 import io.kindb.control.ClusterSettings;
+import io.kindb.replication.DiskState;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Since;

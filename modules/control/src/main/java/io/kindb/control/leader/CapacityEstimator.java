@@ -1,12 +1,13 @@
 package io.kindb.control.leader;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.HashMap;
+import io.kindb.control.image.Topology;
 import io.kindb.replication.DiskReport;
 import io.kindb.replication.DiskState;
-import io.kindb.control.image.Topology;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
 /** Converts the free space that the members report to limits on their replica counts. */
 final class CapacityEstimator {
   private final NodeMonitor monitor;
@@ -26,14 +27,20 @@ final class CapacityEstimator {
     int[] heldCounts = new int[topology.nextNodeId()];
     topology.assignments().stream()
         .skip(1)
-        .forEach(assignment -> assignment.getVotersBeforeMove().forEach(nodeId -> heldCounts[nodeId]++));
+        .forEach(
+            assignment -> assignment.getVotersBeforeMove().forEach(nodeId -> heldCounts[nodeId]++));
     var reports = new TreeMap<Integer, DiskReport>();
-    topology.members().keySet().forEach(nodeId -> reports.computeIfAbsent(nodeId, monitor::findDiskReport));
+    topology
+        .members()
+        .keySet()
+        .forEach(nodeId -> reports.computeIfAbsent(nodeId, monitor::findDiskReport));
     double meanReplicaBytes =
         (1.0 + reports.values().stream().mapToLong(report -> report.usage().dataBytes()).sum())
             / Math.max(1, reports.keySet().stream().mapToInt(nodeId -> heldCounts[nodeId]).sum());
     var limits = new TreeMap<Integer, Integer>();
-    reports.forEach((nodeId, report) -> limits.put(nodeId, computeLimit(nodeId, report, heldCounts[nodeId], meanReplicaBytes)));
+    reports.forEach(
+        (nodeId, report) ->
+            limits.put(nodeId, computeLimit(nodeId, report, heldCounts[nodeId], meanReplicaBytes)));
     limits.values().removeIf(limit -> limit >= topology.getPartitionCount());
     return limits;
   }
@@ -45,7 +52,9 @@ final class CapacityEstimator {
       replicaBytesByLowNodeId.remove(nodeId);
       return (int) (heldCount + Math.max(0, capacityBytes - dataBytes) / meanReplicaBytes);
     }
-    double replicaBytes = replicaBytesByLowNodeId.computeIfAbsent(nodeId, _ -> (double) dataBytes / Math.max(1, heldCount));
+    double replicaBytes =
+        replicaBytesByLowNodeId.computeIfAbsent(
+            nodeId, _ -> (double) dataBytes / Math.max(1, heldCount));
     return (int) Math.min(heldCount, capacityBytes / Math.max(replicaBytes, meanReplicaBytes));
   }
 }

@@ -173,7 +173,8 @@ public final class MetadataLeader {
   }
 
   private Promise<MetadataResponse> handleWatch(int nodeId, MetadataRequest.Watch watch) {
-    topologyManager.recordHeartbeat(nodeId, watch.sender(), watch.servesReads(), watch.hasPins()); topologyManager.recordDiskReport(nodeId, watch.disk());
+    topologyManager.recordHeartbeat(nodeId, watch.sender(), watch.servesReads(), watch.hasPins());
+    topologyManager.recordDiskReport(nodeId, watch.disk());
     versionCloser.recordWatch(nodeId, watch.catalogVersion());
     return watch.reportsRestore()
         ? leadership

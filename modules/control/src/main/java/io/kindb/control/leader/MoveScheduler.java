@@ -1,9 +1,9 @@
 package io.kindb.control.leader;
 
-import io.kindb.replication.Replica;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.image.Assignment;
 import io.kindb.control.image.Topology;
+import io.kindb.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,8 +63,10 @@ final class MoveScheduler {
       int groupId = candidates.removeFirst();
       Assignment assignment = topology.assignments().get(groupId);
       Assignment move = assignment.startMove(plan.get(groupId));
-      boolean hasSpace = groupId == Replica.METADATA_GROUP_ID || listAddedNodeIds(move).stream().noneMatch(topology::isLowOnSpace);
-if (hasSpace && canStart(assignment, move, incomingCounts)) {
+      boolean hasSpace =
+          groupId == Replica.METADATA_GROUP_ID
+              || listAddedNodeIds(move).stream().noneMatch(topology::isLowOnSpace);
+      if (hasSpace && canStart(assignment, move, incomingCounts)) {
         listAddedNodeIds(move).forEach(nodeId -> incomingCounts.merge(nodeId, 1, Integer::sum));
         changes.put(groupId, move);
         tokenCount--;

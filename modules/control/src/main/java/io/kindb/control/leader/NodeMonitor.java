@@ -1,13 +1,12 @@
 package io.kindb.control.leader;
 
-import io.kindb.replication.DiskReport;
-import io.kindb.replication.DiskState;
-import org.jspecify.annotations.Nullable;
 import io.kindb.control.image.ImageDelta;
 import io.kindb.control.image.Member;
 import io.kindb.control.image.NodeDescriptor;
 import io.kindb.control.image.Topology;
 import io.kindb.control.metadata.MetadataRequest;
+import io.kindb.replication.DiskReport;
+import io.kindb.replication.DiskState;
 import io.kindb.runtime.NodeAddress;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Tracks heartbeats, and derives the members' states from them. */
 final class NodeMonitor {
@@ -29,7 +29,8 @@ final class NodeMonitor {
 
   private final LongSupplier clock;
   private final long startMillis;
-  private final Map<Integer, Heartbeat> heartbeats = new HashMap<>(); private final Map<Integer, DiskReport> diskReports = new HashMap<>();
+  private final Map<Integer, Heartbeat> heartbeats = new HashMap<>();
+  private final Map<Integer, DiskReport> diskReports = new HashMap<>();
 
   /** {@code clock} returns monotonic milliseconds. */
   NodeMonitor(LongSupplier clock) {
@@ -42,13 +43,18 @@ final class NodeMonitor {
     heartbeats.put(nodeId, new Heartbeat(descriptor, servesReads, hasPins, clock.getAsLong()));
   }
 
-  void recordDiskReport(int nodeId, DiskReport report) { diskReports.put(nodeId, report); }
+  void recordDiskReport(int nodeId, DiskReport report) {
+    diskReports.put(nodeId, report);
+  }
 
-@Nullable DiskReport findDiskReport(int nodeId) { return diskReports.get(nodeId); }
+  @Nullable DiskReport findDiskReport(int nodeId) {
+    return diskReports.get(nodeId);
+  }
 
-/** Disregards a node's past heartbeats, because another node has taken its address. */
+  /** Disregards a node's past heartbeats, because another node has taken its address. */
   void forgetNode(int nodeId) {
-    heartbeats.remove(nodeId); diskReports.remove(nodeId);
+    heartbeats.remove(nodeId);
+    diskReports.remove(nodeId);
   }
 
   boolean isLive(int nodeId) {
@@ -114,13 +120,17 @@ final class NodeMonitor {
           case LEAVING -> Member.State.LEAVING;
         };
     return (heartbeat == null ? member : member.withDescriptor(heartbeat.descriptor(), topology))
-        .withState(state).withDiskState(computeDiskState(member)); }
+        .withState(state)
+        .withDiskState(computeDiskState(member));
+  }
 
   /** A silent node stores nothing, so its full disk is no reason to refuse writes. */
   private DiskState computeDiskState(Member member) {
     DiskReport report = diskReports.get(member.nodeId());
     DiskState state = report == null ? member.diskState() : report.state();
-    return state == DiskState.FULL && getSilenceMillis(member.nodeId()) >= LIVENESS_TIMEOUT_MILLIS ? DiskState.LOW : state;
+    return state == DiskState.FULL && getSilenceMillis(member.nodeId()) >= LIVENESS_TIMEOUT_MILLIS
+        ? DiskState.LOW
+        : state;
   }
 
   /** A dead node stays a member, so that it can return, unless a newer one has its address. */

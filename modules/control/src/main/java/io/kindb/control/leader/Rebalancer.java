@@ -1,7 +1,5 @@
 package io.kindb.control.leader;
 
-import java.util.SortedMap;
-import java.util.HashMap;
 import io.kindb.control.image.Assignment;
 import io.kindb.control.image.ImageDelta;
 import io.kindb.control.image.Member;
@@ -11,10 +9,12 @@ import io.kindb.control.placement.PlacementPlanner;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -28,13 +28,17 @@ final class Rebalancer {
 
   private static final long LIMIT_CHECK_INTERVAL_MILLIS = 10_000;
 
-private record PlanInput(List<Location> locations, int replicaCount, List<Integer> lowSpaceNodeIds) {}
+  private record PlanInput(
+      List<Location> locations, int replicaCount, List<Integer> lowSpaceNodeIds) {}
 
   private final EventLoop loop;
   private final MoveScheduler scheduler;
   private final ZoneMonitor zoneMonitor;
   private final Map<Integer, Long> reportedMoveCounts = new TreeMap<>();
-  private final CapacityEstimator capacityEstimator; private SortedMap<Integer, Integer> plannedLimits = new TreeMap<>(); private long limitCheckMillis; private @Nullable PlanInput input;
+  private final CapacityEstimator capacityEstimator;
+  private SortedMap<Integer, Integer> plannedLimits = new TreeMap<>();
+  private long limitCheckMillis;
+  private @Nullable PlanInput input;
   private long inputChangeMillis;
   private long lastUpdateMillis;
 
@@ -44,7 +48,8 @@ private record PlanInput(List<Location> locations, int replicaCount, List<Intege
   Rebalancer(EventLoop loop, NodeMonitor monitor) {
     this.loop = loop;
     scheduler = new MoveScheduler(monitor::isLive);
-    zoneMonitor = new ZoneMonitor(monitor); capacityEstimator = new CapacityEstimator(monitor);
+    zoneMonitor = new ZoneMonitor(monitor);
+    capacityEstimator = new CapacityEstimator(monitor);
     lastUpdateMillis = loop.getMonotonicMillis();
   }
 
@@ -99,30 +104,42 @@ private record PlanInput(List<Location> locations, int replicaCount, List<Intege
       plan = null;
     } else if (plan == null && nowMillis - inputChangeMillis >= PLANNING_DELAY_MILLIS) {
       startPlanning(topology, newInput, capacityEstimator.computeLimits(topology));
-    } else if (plan != null && plan.isDone() && nowMillis - limitCheckMillis >= LIMIT_CHECK_INTERVAL_MILLIS) {
+    } else if (plan != null
+        && plan.isDone()
+        && nowMillis - limitCheckMillis >= LIMIT_CHECK_INTERVAL_MILLIS) {
       limitCheckMillis = nowMillis;
       SortedMap<Integer, Integer> limits = capacityEstimator.computeLimits(topology);
       // Planning again halfway costs additional moves.
       if (!limits.equals(plannedLimits)
-          && (countPendingMoves(topology).orElseThrow() == 0 || exceedsLimits(plan.getValue(), limits))) {
+          && (countPendingMoves(topology).orElseThrow() == 0
+              || exceedsLimits(plan.getValue(), limits))) {
         startPlanning(topology, newInput, limits);
       }
     }
   }
 
-  private void startPlanning(Topology topology, PlanInput planInput, SortedMap<Integer, Integer> limits) {
+  private void startPlanning(
+      Topology topology, PlanInput planInput, SortedMap<Integer, Integer> limits) {
     plannedLimits = limits;
     List<Location> locations =
         planInput.locations().stream()
-            .map(location -> location.withMaxReplicaCount(limits.getOrDefault(location.nodeId(), Location.UNLIMITED)))
+            .map(
+                location ->
+                    location.withMaxReplicaCount(
+                        limits.getOrDefault(location.nodeId(), Location.UNLIMITED)))
             .toList();
     List<List<Integer>> voters = topology.assignments().stream().map(Assignment::voters).toList();
-    plan = loop.executeBlocking(() -> PlacementPlanner.planPlacement(locations, planInput.replicaCount(), voters));
+    plan =
+        loop.executeBlocking(
+            () -> PlacementPlanner.planPlacement(locations, planInput.replicaCount(), voters));
   }
 
   private static boolean exceedsLimits(List<List<Integer>> voters, Map<Integer, Integer> limits) {
     var remainingCounts = new HashMap<>(limits);
-    voters.stream().skip(1).flatMap(List::stream).forEach(nodeId -> remainingCounts.computeIfPresent(nodeId, (_, count) -> count - 1));
+    voters.stream()
+        .skip(1)
+        .flatMap(List::stream)
+        .forEach(nodeId -> remainingCounts.computeIfPresent(nodeId, (_, count) -> count - 1));
     return remainingCounts.values().stream().anyMatch(count -> count < 0);
   }
 
@@ -164,7 +181,9 @@ private record PlanInput(List<Location> locations, int replicaCount, List<Intege
             .limit(Math.max(plannedCount, minLocationCount))
             .map(Member::toLocation)
             .sorted(Comparator.comparingInt(Location::nodeId))
-            .toList(), replicaCount, topology.members().keySet().stream().filter(topology::isLowOnSpace).toList());
+            .toList(),
+        replicaCount,
+        topology.members().keySet().stream().filter(topology::isLowOnSpace).toList());
   }
 
   private static boolean isReplaced(Topology topology, Member member) {

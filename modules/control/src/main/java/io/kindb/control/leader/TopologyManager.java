@@ -1,8 +1,5 @@
 package io.kindb.control.leader;
 
-import io.kindb.replication.DiskReport;
-import io.kindb.replication.DiskState;
-import org.jspecify.annotations.Nullable;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.image.ImageDelta.TopologyChange;
@@ -11,6 +8,8 @@ import io.kindb.control.image.NodeDescriptor;
 import io.kindb.control.image.Topology;
 import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.control.metadata.MetadataLeadership;
+import io.kindb.replication.DiskReport;
+import io.kindb.replication.DiskState;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -19,6 +18,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -201,7 +201,10 @@ final class TopologyManager {
                               "Node {} at {} is {}{}",
                               member.nodeId(),
                               member.descriptor().address(),
-                              member.state(), member.diskState() == DiskState.SUFFICIENT ? "" : ", with disk state " + member.diskState()));
+                              member.state(),
+                              member.diskState() == DiskState.SUFFICIENT
+                                  ? ""
+                                  : ", with disk state " + member.diskState()));
               change
                   .removedNodeIds()
                   .forEach(nodeId -> LOGGER.info("Node {} is removed from the cluster", nodeId));

@@ -81,9 +81,11 @@ public final class ImageFetcher implements ClusterView {
   }
 
   @Override
-public Set<Integer> getFullDiskNodeIds() { return store.getFullDiskNodeIds(); }
+  public Set<Integer> getFullDiskNodeIds() {
+    return store.getFullDiskNodeIds();
+  }
 
-@Override
+  @Override
   public boolean isNodeDrained(int nodeId) {
     return store.getTopology().isDrained(nodeId);
   }

@@ -1,16 +1,16 @@
 package io.kindb.control.metadata;
 
-import io.kindb.replication.DiskReport;
-import org.jspecify.annotations.Nullable;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.image.NodeDescriptor;
 import io.kindb.control.plan.RolloutStep;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.replication.DiskReport;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A request to the metadata leader. Each is idempotent, and may also yield {@code NotLeader}. */
 public sealed interface MetadataRequest {
@@ -42,7 +42,8 @@ public sealed interface MetadataRequest {
       @Since(4) boolean servesReads,
       @Since(4) boolean hasPins,
       @Since(4) long catalogVersion,
-      @Since(4) boolean reportsRestore, @Since(5) @Nullable DiskReport disk)
+      @Since(4) boolean reportsRestore,
+      @Since(5) @Nullable DiskReport disk)
       implements MetadataRequest {}
 
   /** Adds a member for a store that has none. Yields {@code Update} with the whole image. */

@@ -1,6 +1,5 @@
 package io.kindb.control.node;
 
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.ImageUpdate;
 import io.kindb.control.image.Member;
@@ -10,6 +9,7 @@ import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.replication.node.ReplicationNode;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -48,8 +48,9 @@ final class ImageWatcher {
   /** Starts watching. The result completes when the leader has first answered. */
   Promise<Unit> start(NodeDescriptor descriptor, ReplicationNode replication) {
     // A bulk load can use up the reserve before the open request ends.
-replication.setDiskStateListener(() -> client.sendOnce(createWatch(descriptor, replication, /* awaitChange= */ false)));
-Promise.repeatWhile(() -> watchOnce(descriptor, replication)).onValue(_ -> {});
+    replication.setDiskStateListener(
+        () -> client.sendOnce(createWatch(descriptor, replication, /* awaitChange= */ false)));
+    Promise.repeatWhile(() -> watchOnce(descriptor, replication)).onValue(_ -> {});
     return firstUpdate;
   }
 
@@ -61,8 +62,7 @@ Promise.repeatWhile(() -> watchOnce(descriptor, replication)).onValue(_ -> {});
   private Promise<Boolean> watchOnce(NodeDescriptor identity, ReplicationNode replication) {
     long startMillis = loop.getMonotonicMillis();
     return client
-        .sendOnce(
-            createWatch(identity, replication, connected))
+        .sendOnce(createWatch(identity, replication, connected))
         .then(
             response -> {
               if (response.orElse(null) instanceof MetadataResponse.Done) {
@@ -78,19 +78,24 @@ Promise.repeatWhile(() -> watchOnce(descriptor, replication)).onValue(_ -> {});
             });
   }
 
-  private MetadataRequest.Watch createWatch(NodeDescriptor identity, ReplicationNode replication, boolean awaitChange) {
+  private MetadataRequest.Watch createWatch(
+      NodeDescriptor identity, ReplicationNode replication, boolean awaitChange) {
     NodeDescriptor descriptor =
-        identity.withMemoryBudget(
-            loop.getMemoryBudget().getCapacityBytes());
-return new MetadataRequest.Watch(
-                descriptor,
-                store.getImage().revision(),
-                awaitChange,
-                servesReads(identity),
-                pinCheck.getAsBoolean(), store.getImage().catalog().version(), replication.hasUnreportedRestore(), ClusterFeature.DISK_REPORTS.isActiveIn(store.getTopology().clusterVersion()) ? replication.getDiskReport() : null);
-}
+        identity.withMemoryBudget(loop.getMemoryBudget().getCapacityBytes());
+    return new MetadataRequest.Watch(
+        descriptor,
+        store.getImage().revision(),
+        awaitChange,
+        servesReads(identity),
+        pinCheck.getAsBoolean(),
+        store.getImage().catalog().version(),
+        replication.hasUnreportedRestore(),
+        ClusterFeature.DISK_REPORTS.isActiveIn(store.getTopology().clusterVersion())
+            ? replication.getDiskReport()
+            : null);
+  }
 
-private boolean servesReads(NodeDescriptor identity) {
+  private boolean servesReads(NodeDescriptor identity) {
     Topology topology = store.getTopology();
     Member self = topology.findMemberByStoreId(identity.storeId());
     return self != null && !decommission.updateProgress(topology, self, pinCheck);

@@ -1,6 +1,5 @@
 package io.kindb.control.node;
 
-import java.util.stream.Stream;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.NodeStatus;
@@ -22,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +118,8 @@ final class PollingInspector implements ClusterInspector {
         counts.leaderCount(),
         topology.listMetadataNodeIds().contains(member.nodeId()),
         member.descriptor().maxClusterVersion(),
-        Stream.concat(counts.problems().stream(), listDiskProblems(member)).toList(), counts.awaitedNodeIds());
+        Stream.concat(counts.problems().stream(), listDiskProblems(member)).toList(),
+        counts.awaitedNodeIds());
   }
 
   private static Stream<String> listDiskProblems(Member member) {

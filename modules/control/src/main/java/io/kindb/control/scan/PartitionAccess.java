@@ -1,6 +1,5 @@
 package io.kindb.control.scan;
 
-import io.kindb.kvclient.DiskSpaceCheck;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.SqlException;
@@ -9,6 +8,7 @@ import io.kindb.control.async.Tasks;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.kvclient.CommitOutcome;
 import io.kindb.kvclient.CommitRequest;
+import io.kindb.kvclient.DiskSpaceCheck;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.AbortReason;
@@ -245,7 +245,10 @@ final class PartitionAccess {
   Promise<Boolean> commitWrites(List<Condition> conditions, List<Write> writes) {
     var request = new CommitRequest(tag, WorkClass.BACKFILL);
     conditions.forEach(request::addCondition);
-    writes.forEach(request::addWrite); if (!tag.cascadeStep()) { DiskSpaceCheck.checkRequest(gateway.cluster(), request); }
+    writes.forEach(request::addWrite);
+    if (!tag.cascadeStep()) {
+      DiskSpaceCheck.checkRequest(gateway.cluster(), request);
+    }
     TransactionId age = gateway.committer().createTransactionId();
     int partitionId =
         Keys.getPartitionId(

@@ -21,7 +21,8 @@ public final class Checkpointer {
 
   private final NodeServices node;
   private final EventLoop loop;
-  private final List<LoopHost> hosts; private final DiskMonitor diskMonitor;
+  private final List<LoopHost> hosts;
+  private final DiskMonitor diskMonitor;
   private long checkpointPosition;
   private long checkpointMillis;
 
@@ -31,7 +32,9 @@ public final class Checkpointer {
    */
   private double limitFraction;
 
-  public Checkpointer(NodeServices node, List<LoopHost> hosts, DiskMonitor diskMonitor, long checkpointPosition) { this.diskMonitor = diskMonitor;
+  public Checkpointer(
+      NodeServices node, List<LoopHost> hosts, DiskMonitor diskMonitor, long checkpointPosition) {
+    this.diskMonitor = diskMonitor;
     this.node = node;
     this.loop = node.runtime().getEventLoop(0);
     this.hosts = hosts;
@@ -58,8 +61,9 @@ public final class Checkpointer {
         loop.getMonotonicMillis() - checkpointMillis
             >= limitFraction * node.options().checkpointIntervalMillis();
     long retainedBytes = diskMonitor.getRetainedWalBytes();
-if (replayBytes >= limitFraction * node.options().checkpointWalBytes()
-        || (replayBytes + retainedBytes > 0 && isIntervalOver) || retainedBytes > 2 * diskMonitor.computeMaxRetainedWalBytes()) {
+    if (replayBytes >= limitFraction * node.options().checkpointWalBytes()
+        || (replayBytes + retainedBytes > 0 && isIntervalOver)
+        || retainedBytes > 2 * diskMonitor.computeMaxRetainedWalBytes()) {
       runCheckpoint(position).onValue(_ -> start());
     } else {
       scheduleCheck();
@@ -82,17 +86,19 @@ if (replayBytes >= limitFraction * node.options().checkpointWalBytes()
     for (LoopCheckpoint.Result result : results) {
       neededPosition = Math.min(neededPosition, result.oldestNeededPosition());
     }
-    long reclaimPosition = Math.max(neededPosition, position - diskMonitor.computeMaxRetainedWalBytes());
+    long reclaimPosition =
+        Math.max(neededPosition, position - diskMonitor.computeMaxRetainedWalBytes());
     StorageSession session = node.storage().getSession(loop);
     CheckpointStore.putReplayPosition(session, position);
     session.submit();
     return loop.executeBlocking(
-        () -> {
-          node.storage().flush();
-          CheckpointStore.publishReplayPosition(node.runtime().getDisk(), position);
-          node.wal().reclaimSegments(reclaimPosition);
-          results.forEach(result -> result.obsoleteFiles().forEach(SnapshotFile::delete));
-          return Unit.VALUE;
-        }).andFinally(() -> diskMonitor.setRetainedWalBytes(position - reclaimPosition));
+            () -> {
+              node.storage().flush();
+              CheckpointStore.publishReplayPosition(node.runtime().getDisk(), position);
+              node.wal().reclaimSegments(reclaimPosition);
+              results.forEach(result -> result.obsoleteFiles().forEach(SnapshotFile::delete));
+              return Unit.VALUE;
+            })
+        .andFinally(() -> diskMonitor.setRetainedWalBytes(position - reclaimPosition));
   }
 }

@@ -1,13 +1,14 @@
 package io.kindb.replication.host;
 
-import io.kindb.storage.StorageSize;
 import io.kindb.replication.DiskReport;
 import io.kindb.replication.DiskState;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import io.kindb.replication.DiskUsage;
-import org.slf4j.Logger;
 import io.kindb.runtime.EventLoop;
+import io.kindb.storage.StorageSize;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Measures the node's disk, sizes the retained WAL, and has storage free the space of deleted keys
  * while the disk is nearly full. Runs on event loop 0.
@@ -63,7 +64,9 @@ public final class DiskMonitor {
   /** The retained WAL may take half of the space that the store could grow by. */
   long computeMaxRetainedWalBytes() {
     long spareBytes =
-        report == null ? Long.MAX_VALUE : report.usage().computeCapacityBytes() - report.usage().dataBytes();
+        report == null
+            ? Long.MAX_VALUE
+            : report.usage().computeCapacityBytes() - report.usage().dataBytes();
     return Math.clamp(spareBytes / 2, getMinRetainedWalBytes(), node.options().retainedWalBytes());
   }
 
@@ -87,10 +90,16 @@ public final class DiskMonitor {
     DiskState state = usage.computeState(previous);
     report = new DiskReport(state, usage);
     if (state != DiskState.SUFFICIENT) {
-      node.storage().startFullCompaction(state == DiskState.FULL ? FULL_PAUSE_RATIO : LOW_PAUSE_RATIO);
+      node.storage()
+          .startFullCompaction(state == DiskState.FULL ? FULL_PAUSE_RATIO : LOW_PAUSE_RATIO);
     }
     if (state != previous) {
-      LOGGER.warn("disk state changed from {} to {}: freeBytes={} dataBytes={}", previous, state, usage.freeBytes(), usage.dataBytes());
+      LOGGER.warn(
+          "disk state changed from {} to {}: freeBytes={} dataBytes={}",
+          previous,
+          state,
+          usage.freeBytes(),
+          usage.dataBytes());
       stateListener.run();
     }
   }

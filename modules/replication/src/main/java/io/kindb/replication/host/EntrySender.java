@@ -8,18 +8,20 @@ import io.kindb.replication.raft.CatchUp;
 import io.kindb.replication.raft.LogEntry;
 import io.kindb.replication.raft.RaftLog;
 import io.kindb.replication.raft.RaftMessage;
+import io.kindb.replication.snapshot.CatchUpThrottle;
 import io.kindb.replication.store.GroupJournal;
 import io.kindb.replication.wal.WriteAheadLog;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.OperationalFailure;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 
 /**
  * Sends the entries that do not fit the normal message flow: those that must be read back from the
@@ -27,23 +29,34 @@ import java.util.Map;
  *
  * <p>Each event loop of each peer gets one bounded batch at a time, for as many groups as fit. A
  * restarted node therefore catches up as fast as it can take entries in, and no faster.
+ *
+ * <p>The group that lacks the fewest entries goes first. So a large entry never waits for a long
+ * catch-up, and a catch-up ends even if it is slower than the writes of all groups together.
  */
 final class EntrySender {
   private static final int MAX_BATCH_BYTES = 1 << 20;
-  private static final int MAX_BATCH_ENTRIES = 4_096;
+  private static final int MAX_BATCH_ENTRIES = 1_024;
 
   private record Destination(int nodeId, int shard) {}
 
-  private record Request(GroupReplica replica, CatchUp catchUp) {}
+  private record Request(
+      GroupReplica replica, CatchUp catchUp, long missingEntryCount, long sequenceNumber) {}
+
+  private static final Comparator<Request> REQUEST_ORDER =
+      Comparator.comparingLong(Request::missingEntryCount)
+          .thenComparingLong(Request::sequenceNumber);
 
   private final NodeServices node;
   private final EventLoop loop;
   private final PeerLinks links;
+  private final CatchUpThrottle throttle;
+  private long requestCount;
 
   /** A destination has a queue exactly while a batch for it is in progress. */
-  private final Map<Destination, ArrayDeque<Request>> queues = new HashMap<>();
+  private final Map<Destination, PriorityQueue<Request>> queues = new HashMap<>();
 
-  EntrySender(NodeServices node, EventLoop loop, PeerLinks links) {
+  EntrySender(NodeServices node, EventLoop loop, PeerLinks links, CatchUpThrottle throttle) {
+    this.throttle = throttle;
     this.node = node;
     this.loop = loop;
     this.links = links;
@@ -55,7 +68,10 @@ final class EntrySender {
     if (!queues.containsKey(destination)) {
       loop.execute(() -> sendNextBatch(destination));
     }
-    queues.computeIfAbsent(destination, _ -> new ArrayDeque<>()).add(new Request(replica, catchUp));
+    long missingEntryCount = replica.getLog().getLastIndex() + 1 - catchUp.getFirstIndex();
+    queues
+        .computeIfAbsent(destination, _ -> new PriorityQueue<>(REQUEST_ORDER))
+        .add(new Request(replica, catchUp, missingEntryCount, requestCount++));
   }
 
   private void sendNextBatch(Destination destination) {
@@ -64,7 +80,8 @@ final class EntrySender {
       queues.remove(destination);
       return;
     }
-    loop.executeBlocking(() -> readLoads(loads))
+    throttle
+        .executeBlocking(() -> readLoads(loads), Long::longValue)
         .then(_ -> sendLoads(destination, loads))
         .onComplete(
             (_, failure) -> {
@@ -76,7 +93,7 @@ final class EntrySender {
             });
   }
 
-  private static List<Load> planLoads(ArrayDeque<Request> queue) {
+  private static List<Load> planLoads(PriorityQueue<Request> queue) {
     var loads = new ArrayList<Load>();
     int remainingEntries = MAX_BATCH_ENTRIES;
     while (remainingEntries > 0 && !queue.isEmpty()) {
@@ -90,12 +107,13 @@ final class EntrySender {
     return loads;
   }
 
-  private Unit readLoads(List<Load> loads) {
+  /** Returns the number of bytes that came from the WAL. */
+  private long readLoads(List<Load> loads) {
     long remainingBytes = MAX_BATCH_BYTES;
     for (Load load : loads) {
       remainingBytes = load.readEntries(node.wal(), remainingBytes);
     }
-    return Unit.VALUE;
+    return loads.stream().mapToLong(load -> load.walBytes).sum();
   }
 
   private Promise<Unit> sendLoads(Destination destination, List<Load> loads) {
@@ -114,6 +132,7 @@ final class EntrySender {
     private final List<LogEntry> entries = new ArrayList<>();
     private boolean isReclaimed;
     private int sentCount;
+    private long walBytes;
 
     /** Cached entries are included, or a busy group would evict them before their turn came. */
     Load(Request request, int maxEntries) {
@@ -128,6 +147,10 @@ final class EntrySender {
           isCompacted || uncachedCount > maxEntries
               ? List.of()
               : log.getCachedEntries(firstIndex + walPositions.length, MAX_BATCH_BYTES);
+      if (firstIndex + walPositions.length + cachedEntries.size() > log.getLastIndex()) {
+        // Otherwise the entries that arrive during this batch would need another, without end.
+        log.suspendEviction();
+      }
     }
 
     /**
@@ -147,6 +170,7 @@ final class EntrySender {
         }
         entries.add(entry);
         remainingBytes -= entry.payload().length;
+        walBytes += i < walPositions.length ? entry.payload().length : 0;
       }
       return remainingBytes;
     }
@@ -163,6 +187,7 @@ final class EntrySender {
       CatchUp catchUp = request.catchUp;
       request.replica.updateRaft(
           _ -> {
+            request.replica.getLog().resumeEviction();
             if (isReclaimed) {
               request.replica.getLog().compactThrough(catchUp.getFirstIndex() + entries.size());
             }

@@ -4,6 +4,7 @@ import io.kindb.replication.peer.PeerLinks;
 import io.kindb.replication.raft.EntryId;
 import io.kindb.replication.raft.RaftMessage;
 import io.kindb.replication.raft.StoreTrust;
+import io.kindb.replication.snapshot.CatchUpThrottle;
 import io.kindb.replication.snapshot.SnapshotSender;
 import io.kindb.replication.wal.WalWriter;
 import io.kindb.runtime.EventLoop;
@@ -40,9 +41,10 @@ final class LoopServices {
     session = node.storage().getSession(loop);
     walWriter = new WalWriter(node.wal(), node.storage(), loop);
     scheduler = new ReplicaScheduler(loop, node.options());
-    entrySender = new EntrySender(node, loop, links);
-    snapshotSender = new SnapshotSender(loop, session, node.options());
-    snapshotLoader = new SnapshotLoader(loop, node.runtime().getDisk(), session);
+    var throttle = new CatchUpThrottle(loop);
+    entrySender = new EntrySender(node, loop, links, throttle);
+    snapshotSender = new SnapshotSender(loop, session, throttle, node.options());
+    snapshotLoader = new SnapshotLoader(throttle, node.runtime().getDisk(), session);
   }
 
   /** Answers {@code request} for a group without a replica. */

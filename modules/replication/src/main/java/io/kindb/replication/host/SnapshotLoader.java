@@ -1,11 +1,12 @@
 package io.kindb.replication.host;
 
+import io.kindb.replication.snapshot.CatchUpThrottle;
 import io.kindb.replication.snapshot.GroupRange;
 import io.kindb.replication.snapshot.SnapshotFile;
 import io.kindb.runtime.Disk;
-import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.storage.GroupLoader;
 import io.kindb.storage.StorageSession;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +14,10 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Replaces a group's keys with those of a staged snapshot. One event loop loads one snapshot at a
- * time, so that its other work never waits for more than one chunk.
+ * time, on worker threads.
  */
 final class SnapshotLoader {
-  private final EventLoop loop;
+  private final CatchUpThrottle throttle;
   private final Disk disk;
   private final StorageSession session;
   private final AtomicLong loadedBytes = new AtomicLong();
@@ -24,8 +25,8 @@ final class SnapshotLoader {
   private Promise<Unit> lastLoad = Promise.done();
   private int pendingCount;
 
-  SnapshotLoader(EventLoop loop, Disk disk, StorageSession session) {
-    this.loop = loop;
+  SnapshotLoader(CatchUpThrottle throttle, Disk disk, StorageSession session) {
+    this.throttle = throttle;
     this.disk = disk;
     this.session = session;
   }
@@ -36,11 +37,7 @@ final class SnapshotLoader {
     lastLoad =
         lastLoad
             .then(_ -> GroupRange.of(groupId).preloadKeys(session))
-            .then(
-                _ -> {
-                  GroupRange.of(groupId).deleteAll(session);
-                  return file.loadInBackground(loop, session);
-                })
+            .then(_ -> loadChunks(file, clearGroup(groupId)))
             .andFinally(
                 () -> {
                   pendingCount--;
@@ -52,8 +49,9 @@ final class SnapshotLoader {
   /** Blocks the loop, which is acceptable during start-up only. */
   void loadNow(int groupId, long fileId) {
     var file = new SnapshotFile(disk, fileId);
-    GroupRange.of(groupId).deleteAll(session);
-    file.load(session);
+    try (GroupLoader loader = clearGroup(groupId)) {
+      while (file.loadNextChunk(loader) > 0) {}
+    }
     recordLoaded(file);
   }
 
@@ -72,6 +70,24 @@ final class SnapshotLoader {
     loadedFiles.clear();
     loadedBytes.set(0);
     return files;
+  }
+
+  private GroupLoader clearGroup(int groupId) {
+    GroupRange.of(groupId).deleteAll(session);
+    return session.openGroupLoader(groupId);
+  }
+
+  private Promise<Unit> loadChunks(SnapshotFile file, GroupLoader loader) {
+    return Promise.repeatWhile(
+            () ->
+                session
+                    .awaitWriteCapacity()
+                    .then(
+                        _ ->
+                            throttle.executeBlocking(
+                                () -> file.loadNextChunk(loader), Integer::longValue))
+                    .map(chunkBytes -> chunkBytes > 0))
+        .andFinally(loader::close);
   }
 
   private void recordLoaded(SnapshotFile file) {

@@ -1,8 +1,7 @@
 package io.kindb.replication.node;
 
-import io.kindb.replication.DiskReport;
-import io.kindb.replication.host.DiskMonitor;
 import io.kindb.replication.CommittedState;
+import io.kindb.replication.DiskReport;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.RecoveryStatus;
 import io.kindb.replication.Replica;
@@ -10,6 +9,7 @@ import io.kindb.replication.ReplicaHost;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.StateMachine;
 import io.kindb.replication.host.Checkpointer;
+import io.kindb.replication.host.DiskMonitor;
 import io.kindb.replication.host.LoopHost;
 import io.kindb.replication.host.NodeServices;
 import io.kindb.replication.peer.PeerMonitor;
@@ -43,7 +43,8 @@ public final class ReplicationNode implements AutoCloseable {
   private final NodeServices services;
   private final StoreIdentity identity;
   private final PeerMonitor monitor;
-  private final DiskMonitor diskMonitor; private final List<LoopHost> hosts;
+  private final DiskMonitor diskMonitor;
+  private final List<LoopHost> hosts;
   private final Consumer<InvalidStoreException> invalidStoreListener;
   private final AtomicBoolean isInvalid = new AtomicBoolean();
 
@@ -65,7 +66,8 @@ public final class ReplicationNode implements AutoCloseable {
             new DivergenceMarkers(runtime.getDisk()),
             factory,
             this::invalidate);
-    identity = store.identity(); diskMonitor = new DiskMonitor(services);
+    identity = store.identity();
+    diskMonitor = new DiskMonitor(services);
     monitor = new PeerMonitor(runtime, options, store, this::invalidate);
     hosts =
         runtime.getEventLoops().stream()
@@ -191,12 +193,16 @@ public final class ReplicationNode implements AutoCloseable {
   }
 
   /** Returns null until the disk has been measured. Called on loop 0. */
-public @Nullable DiskReport getDiskReport() { return diskMonitor.getReport(); }
+  public @Nullable DiskReport getDiskReport() {
+    return diskMonitor.getReport();
+  }
 
-/** Runs {@code listener} after each change of the disk's state. Called on loop 0. */
-public void setDiskStateListener(Runnable listener) { diskMonitor.setStateListener(listener); }
+  /** Runs {@code listener} after each change of the disk's state. Called on loop 0. */
+  public void setDiskStateListener(Runnable listener) {
+    diskMonitor.setStateListener(listener);
+  }
 
-public ReplicaHost getHost(EventLoop loop) {
+  public ReplicaHost getHost(EventLoop loop) {
     return hosts.get(loop.getIndex());
   }
 
@@ -229,7 +235,8 @@ public ReplicaHost getHost(EventLoop loop) {
       return;
     }
     monitor.start();
-    diskMonitor.start(); new Checkpointer(services, hosts, diskMonitor, store.replayPosition()).start();
+    diskMonitor.start();
+    new Checkpointer(services, hosts, diskMonitor, store.replayPosition()).start();
     NodeRuntime runtime = services.runtime();
     new StampRenewer(runtime.getEventLoop(0), store.identity())
         .start(() -> LoopCalls.callAll(runtime, index -> hosts.get(index).awaitRestoreComplete()));

@@ -16,9 +16,9 @@ import java.util.Map;
  * behind it.
  */
 final class BulkTransfer {
-  /** Receives each complete message. */
+  /** Receives each complete message. The sender gets its response when the result completes. */
   interface Receiver {
-    void receive(int sourceNodeId, byte[] head, byte[] body);
+    Promise<Unit> receive(int sourceNodeId, byte[] head, byte[] body);
   }
 
   /** {@code head} is empty in all fragments but the last. */
@@ -80,35 +80,33 @@ final class BulkTransfer {
 
   private Promise<Boolean> handleFragment(int nodeId, Fragment fragment) {
     if (fragment.bytes.length == fragment.bodyLength) {
-      receiver.receive(nodeId, fragment.head, fragment.bytes);
-      return Promise.of(true);
+      return receiver.receive(nodeId, fragment.head, fragment.bytes).map(_ -> true);
     }
     if (fragment.offset > 0 || assemblies.containsKey(fragment.transferId)) {
-      return Promise.of(addFragment(nodeId, fragment));
+      return addFragment(nodeId, fragment);
     }
     // Zeroing a very large array would stall the loop.
     return loop.executeBlocking(() -> new Assembly(fragment.bodyLength))
-        .map(
+        .then(
             assembly -> {
               assemblies.putIfAbsent(fragment.transferId, assembly);
               return addFragment(nodeId, fragment);
             });
   }
 
-  private boolean addFragment(int nodeId, Fragment fragment) {
+  private Promise<Boolean> addFragment(int nodeId, Fragment fragment) {
     Assembly assembly = assemblies.get(fragment.transferId);
     if (assembly == null || fragment.offset != assembly.length) {
-      return assembly != null && fragment.offset < assembly.length;
+      return Promise.of(assembly != null && fragment.offset < assembly.length);
     }
     System.arraycopy(fragment.bytes, 0, assembly.body, fragment.offset, fragment.bytes.length);
     assembly.length += fragment.bytes.length;
     if (assembly.length == assembly.body.length) {
       assemblies.remove(fragment.transferId);
-      receiver.receive(nodeId, fragment.head, assembly.body);
-    } else {
-      expireIfStalled(fragment.transferId, assembly.length);
+      return receiver.receive(nodeId, fragment.head, assembly.body).map(_ -> true);
     }
-    return true;
+    expireIfStalled(fragment.transferId, assembly.length);
+    return Promise.of(true);
   }
 
   private void expireIfStalled(long transferId, int length) {

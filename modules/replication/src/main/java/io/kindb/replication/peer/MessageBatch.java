@@ -20,6 +20,10 @@ public final class MessageBatch implements Deferrable {
   /** A larger message would need a new buffer at the sender, and exceed the processor's cache. */
   private static final int FULL_PAYLOAD_BYTES = 128 << 10;
 
+  // A follower takes about a millisecond for this much.
+  private static final int MAX_PART_ENTRY_COUNT = 128;
+  private static final int MAX_PART_BYTES = 32 << 10;
+
   final IntArrayList groupIds = new IntArrayList();
   final List<RaftMessage> messages = new ArrayList<>();
 
@@ -63,17 +67,41 @@ public final class MessageBatch implements Deferrable {
     var entries = new ArrayList<>(append.entries());
     LogEntry last = entries.removeLast();
     entries.add(new LogEntry(last.term(), last.kind(), payload));
-    messages.add(
-        new RaftMessage.Append(
-            append.term(),
-            append.previousIndex(),
-            append.previousTerm(),
-            entries,
-            append.commitIndex(),
-            append.replicatedIndex(),
-            append.isDeferrable(),
-            append.reservedEpoch()));
+    messages.add(append.withEntries(0, entries));
     return last.payload();
+  }
+
+  /** Divides a batch of appends that have entries into small batches with the same effect. */
+  List<MessageBatch> splitAppends() {
+    var parts = new ArrayList<MessageBatch>();
+    int remainingCount = 0;
+    long remainingBytes = 0;
+    for (int i = 0; i < messages.size(); i++) {
+      var append = (RaftMessage.Append) messages.get(i);
+      List<LogEntry> entries = append.entries();
+      for (int start = 0, end = 0; start < entries.size(); start = end) {
+        if (remainingCount <= 0 || remainingBytes <= 0) {
+          parts.add(createEmptyPart());
+          remainingCount = MAX_PART_ENTRY_COUNT;
+          remainingBytes = MAX_PART_BYTES;
+        }
+        for (; end < entries.size() && remainingCount > 0 && remainingBytes > 0; end++) {
+          remainingCount--;
+          remainingBytes -= entries.get(end).payload().length;
+        }
+        parts
+            .getLast()
+            .addMessage(groupIds.getInt(i), append.withEntries(start, entries.subList(start, end)));
+      }
+    }
+    return parts;
+  }
+
+  private MessageBatch createEmptyPart() {
+    var part = new MessageBatch();
+    part.senderMark = senderMark;
+    part.recipientBootId = recipientBootId;
+    return part;
   }
 
   private static final class BatchCodec implements Codec<MessageBatch> {

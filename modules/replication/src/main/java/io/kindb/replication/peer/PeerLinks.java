@@ -6,11 +6,14 @@ import io.kindb.replication.raft.RaftMessage;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkClass;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,10 +198,21 @@ public final class PeerLinks {
     }
   }
 
-  private void handleBulkBatch(int nodeId, byte[] encodedBatch, byte[] lastPayload) {
+  /** Handles the first part at once, and the others as background tasks between client requests. */
+  private Promise<Unit> handleBulkBatch(int nodeId, byte[] encodedBatch, byte[] lastPayload) {
     MessageBatch batch = MessageBatch.CODEC.decode(encodedBatch);
     batch.swapLastPayload(lastPayload);
-    handleBatch(nodeId, batch);
+    Iterator<MessageBatch> parts = batch.splitAppends().iterator();
+    handleBatch(nodeId, parts.next());
+    Supplier<Promise<Boolean>> handleNextPart =
+        () -> {
+          handleBatch(nodeId, parts.next());
+          return Promise.of(parts.hasNext());
+        };
+    return parts.hasNext()
+        ? Promise.repeatWhile(
+            () -> loop.getScheduler().runOperation(WorkClass.MOVE, handleNextPart))
+        : Promise.done();
   }
 
   private void handleBatch(int nodeId, MessageBatch batch) {

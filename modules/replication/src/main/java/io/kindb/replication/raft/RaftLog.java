@@ -24,6 +24,7 @@ public final class RaftLog {
   public static final long NO_POSITION = -1;
 
   private static final int MIN_CAPACITY = 4;
+  private static final int MAX_UNEVICTED_BYTES = 64 << 10;
 
   // Entries of one term form a run. The first run includes compactedIndex.
   private final LongArrayList runStartIndexes = new LongArrayList(1);
@@ -35,6 +36,9 @@ public final class RaftLog {
   private long[] walPositions = new long[MIN_CAPACITY];
   private LogEntry[] cachedEntries = new LogEntry[MIN_CAPACITY];
   private int cachedCount;
+
+  /** While positive, no payload is evicted. Each new entry lowers it by its size. */
+  private int evictionDelayBytes;
 
   private Configuration committedConfiguration;
   private Configuration latestConfiguration;
@@ -181,6 +185,7 @@ public final class RaftLog {
     walPositions[offset] = walPosition;
     cachedEntries = ObjectArrays.grow(cachedEntries, cachedCount + 1);
     cachedEntries[cachedCount++] = entry;
+    evictionDelayBytes = Math.max(0, evictionDelayBytes - entry.payload().length);
     if (entry.kind() == LogEntry.Kind.CONFIGURATION) {
       latestConfiguration = Configuration.CODEC.decode(entry.payload());
       uncommittedConfigurations.add(latestConfiguration);
@@ -228,8 +233,20 @@ public final class RaftLog {
     replicatedIndex = Math.max(replicatedIndex, Math.min(index, commitIndex));
   }
 
+  /** Keeps the payloads of a bounded number of new entries, until {@link #resumeEviction}. */
+  public void suspendEviction() {
+    evictionDelayBytes = MAX_UNEVICTED_BYTES;
+  }
+
+  public void resumeEviction() {
+    evictionDelayBytes = 0;
+  }
+
   /** Drops the payloads of the committed entries whose WAL position is below {@code position}. */
   public void evictPayloads(long position) {
+    if (evictionDelayBytes > 0) {
+      return;
+    }
     long firstCachedIndex = getFirstCachedIndex();
     long endIndex = commitIndex + 1;
     while (endIndex > firstCachedIndex && getWalPosition(endIndex - 1) >= position) {

@@ -55,7 +55,20 @@ public sealed interface RaftMessage extends Deferrable {
       long replicatedIndex,
       boolean isDeferrable,
       long reservedEpoch)
-      implements RaftMessage {}
+      implements RaftMessage {
+    /** Returns an append of {@code newEntries} that follows the first {@code offset} entries. */
+    public Append withEntries(int offset, List<LogEntry> newEntries) {
+      return new Append(
+          term,
+          previousIndex + offset,
+          offset == 0 ? previousTerm : entries.get(offset - 1).term(),
+          newEntries,
+          commitIndex,
+          replicatedIndex,
+          isDeferrable,
+          reservedEpoch);
+    }
+  }
 
   /**
    * The sender's durable log agrees with the leader's up to {@code matchIndex}. It is deferrable if

@@ -5,8 +5,8 @@ import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.UnknownFormatException;
+import io.kindb.storage.GroupLoader;
 import io.kindb.storage.StorageReader;
-import io.kindb.storage.StorageSession;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -55,11 +55,11 @@ final class SnapshotChunks {
         && Bytes.getInt(chunk, Integer.BYTES) == computeChecksum(chunk);
   }
 
-  static void putPairs(byte[] chunk, StorageSession session) {
+  static void putPairs(byte[] chunk, GroupLoader loader) {
     var reader = new ByteReader(chunk, CONTENT_OFFSET, chunk.length - CONTENT_OFFSET);
     UnknownFormatException.checkVersion("a snapshot chunk", reader.readByte(), VERSION);
     while (reader.getRemaining() > 0) {
-      session.put(reader.readBytes(), reader.readBytes());
+      loader.put(reader.readBytes(), reader.readBytes());
     }
   }
 

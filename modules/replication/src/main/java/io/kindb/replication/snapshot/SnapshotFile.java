@@ -3,10 +3,7 @@ package io.kindb.replication.snapshot;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Disk;
-import io.kindb.runtime.EventLoop;
-import io.kindb.runtime.Promise;
-import io.kindb.runtime.Unit;
-import io.kindb.storage.StorageSession;
+import io.kindb.storage.GroupLoader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -47,21 +44,18 @@ public final class SnapshotFile {
     return offset;
   }
 
-  /** Writes the file's keys to {@code session}, one chunk a turn, as fast as it flushes. */
-  public Promise<Unit> loadInBackground(EventLoop loop, StorageSession session) {
-    return Promise.repeatWhile(
-        () ->
-            session
-                .awaitWriteCapacity()
-                .then(_ -> loop.executeBlocking(this::readChunk))
-                .map(chunk -> loadChunk(chunk, session)));
-  }
-
-  /** Writes the file's keys to {@code session} on the calling thread. */
-  public void load(StorageSession session) {
-    while (loadChunk(readChunk(), session)) {
-      session.submit();
+  /**
+   * Passes the next chunk to {@code loader} and returns its size, or finishes {@code loader} at the
+   * end of the file and returns 0.
+   */
+  public int loadNextChunk(GroupLoader loader) {
+    byte[] chunk = readChunk();
+    if (chunk.length > 0) {
+      SnapshotChunks.putPairs(chunk, loader);
+    } else {
+      loader.finish();
     }
+    return chunk.length;
   }
 
   public void delete() {
@@ -81,13 +75,6 @@ public final class SnapshotFile {
     appendChunk(END_MARKER);
     getFile().sync();
     close();
-  }
-
-  private static boolean loadChunk(byte[] chunk, StorageSession session) {
-    if (chunk.length > 0) {
-      SnapshotChunks.putPairs(chunk, session);
-    }
-    return chunk.length > 0;
   }
 
   /** Returns an empty array at the end of the file. */

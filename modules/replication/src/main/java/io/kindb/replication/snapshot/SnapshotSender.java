@@ -44,13 +44,19 @@ public final class SnapshotSender {
 
   private final EventLoop loop;
   private final StorageSession session;
+  private final CatchUpThrottle throttle;
   private final ReplicationOptions options;
   private final ArrayDeque<Transfer> waitingTransfers = new ArrayDeque<>();
   private int runningCount;
 
-  public SnapshotSender(EventLoop loop, StorageSession session, ReplicationOptions options) {
+  public SnapshotSender(
+      EventLoop loop,
+      StorageSession session,
+      CatchUpThrottle throttle,
+      ReplicationOptions options) {
     this.loop = loop;
     this.session = session;
+    this.throttle = throttle;
     this.options = options;
   }
 
@@ -113,10 +119,12 @@ public final class SnapshotSender {
     }
 
     private Promise<Boolean> sendChunk(StorageSnapshot snapshot, byte[] startKey) {
-      return loop.executeBlocking(
+      return throttle
+          .executeBlocking(
               () ->
                   SnapshotChunks.encodeChunk(
-                      snapshot, startKey, range.endKey(), options.snapshotChunkBytes()))
+                      snapshot, startKey, range.endKey(), options.snapshotChunkBytes()),
+              chunk -> chunk.bytes().length)
           .then(
               chunk -> {
                 nextKey = chunk.nextKey();

@@ -5,6 +5,7 @@ import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Disk;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -112,14 +113,33 @@ final class SegmentFiles implements AutoCloseable {
     file.sync();
   }
 
-  /** Returns the content of the durable record at {@code position}, or null if it was reclaimed. */
-  synchronized @Nullable ByteReader readRecord(long position) {
-    Map.Entry<Long, Segment> entry = liveSegments.floorEntry(position);
+  /**
+   * Returns the content of the durable record at {@code position}, or null if it was reclaimed. The
+   * read holds no lock, because each sync would wait for it. So its segment may be closed or reused
+   * meanwhile.
+   */
+  @Nullable ByteReader readRecord(long position) {
+    Map.Entry<Long, Segment> entry = findSegment(position);
     if (entry == null) {
       return null;
     }
-    Disk.DiskFile file = entry.getValue().file;
-    long offset = position - entry.getKey();
+    try {
+      ByteReader content =
+          readVerifiedRecord(entry.getValue().file, position - entry.getKey(), position);
+      return findSegment(position) == null ? null : content;
+    } catch (InvalidStoreException | UncheckedIOException exception) {
+      if (findSegment(position) != null) {
+        throw exception;
+      }
+      return null;
+    }
+  }
+
+  private synchronized Map.@Nullable Entry<Long, Segment> findSegment(long position) {
+    return liveSegments.floorEntry(position);
+  }
+
+  private static ByteReader readVerifiedRecord(Disk.DiskFile file, long offset, long position) {
     int headerBytes = FrameFormat.RECORD_HEADER_BYTES;
     byte[] bytes = file.read(offset, READ_AHEAD_BYTES);
     int length = bytes.length < headerBytes ? -1 : Bytes.getInt(bytes, 0);

@@ -99,7 +99,8 @@ final class Server implements AutoCloseable {
               storage,
               new NodeOptions(
                   options.control(),
-                  ReplicationOptions.DEFAULT.withWalLimits(budget.getCheckpointWalBytes(), budget.getRetainedWalBytes()),
+                  ReplicationOptions.DEFAULT.withWalLimits(
+                      budget.getCheckpointWalBytes(), budget.getRetainedWalBytes()),
                   CascadeThresholds.DEFAULT));
     } catch (RuntimeException exception) {
       runtime.close();

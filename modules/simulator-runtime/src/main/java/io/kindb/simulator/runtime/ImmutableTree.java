@@ -12,9 +12,20 @@ final class ImmutableTree implements StorageSnapshot {
   static final ImmutableTree EMPTY = new ImmutableTree(null);
 
   private record Node(
-      byte[] key, byte[] value, int priority, @Nullable Node left, @Nullable Node right, long subtreeBytes) {
+      byte[] key,
+      byte[] value,
+      int priority,
+      @Nullable Node left,
+      @Nullable Node right,
+      long subtreeBytes) {
     Node(byte[] key, byte[] value, int priority, @Nullable Node left, @Nullable Node right) {
-      this(key, value, priority, left, right, getSubtreeBytes(left) + getSubtreeBytes(right) + key.length + value.length);
+      this(
+          key,
+          value,
+          priority,
+          left,
+          right,
+          getSubtreeBytes(left) + getSubtreeBytes(right) + key.length + value.length);
     }
 
     Node withChildren(@Nullable Node newLeft, @Nullable Node newRight) {
@@ -59,9 +70,13 @@ final class ImmutableTree implements StorageSnapshot {
     return new ImmutableTree(removeRange(root, startKey, endKey));
   }
 
-  long getSizeBytes() { return getSubtreeBytes(root); }
+  long getSizeBytes() {
+    return getSubtreeBytes(root);
+  }
 
-  private static long getSubtreeBytes(@Nullable Node node) { return node == null ? 0 : node.subtreeBytes(); }
+  private static long getSubtreeBytes(@Nullable Node node) {
+    return node == null ? 0 : node.subtreeBytes();
+  }
 
   private static Node insert(@Nullable Node node, Node leaf) {
     if (node == null) {

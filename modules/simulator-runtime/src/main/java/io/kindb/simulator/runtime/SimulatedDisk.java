@@ -1,6 +1,5 @@
 package io.kindb.simulator.runtime;
 
-import java.util.function.LongSupplier;
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,8 @@ final class SimulatedDisk implements Disk {
   private final Map<String, byte[]> volatileFiles;
 
   private long remainingOperationCount = Long.MAX_VALUE;
-  private boolean accessForbidden; private LongSupplier availableBytes = () -> 0;
+  private boolean accessForbidden;
+  private LongSupplier availableBytes = () -> 0;
 
   SimulatedDisk(RandomGenerator random, Map<String, byte[]> volatileFiles) {
     this.random = random;
@@ -57,7 +58,8 @@ final class SimulatedDisk implements Disk {
   @Override
   public long getFreeBytes() {
     checkAccess();
-    return availableBytes.getAsLong() - filesByName.values().stream().mapToLong(SimulatedFile::getSizeBytes).sum();
+    return availableBytes.getAsLong()
+        - filesByName.values().stream().mapToLong(SimulatedFile::getSizeBytes).sum();
   }
 
   @Override
@@ -145,7 +147,9 @@ final class SimulatedDisk implements Disk {
   }
 
   /** {@code supplier} returns the capacity that the store leaves to the files. */
-  void setAvailableBytes(LongSupplier supplier) { availableBytes = supplier; }
+  void setAvailableBytes(LongSupplier supplier) {
+    availableBytes = supplier;
+  }
 
   void loseUnsyncedWrites() {
     syncedNamesByName.forEach(

@@ -34,7 +34,7 @@ public final class SimulatedNode {
 
   public static final long DEFAULT_DISK_CAPACITY_BYTES = 1L << 40;
 
-private static final long START_EPOCH_MICROS = 1_800_000_000_000_000L;
+  private static final long START_EPOCH_MICROS = 1_800_000_000_000_000L;
 
   /** Such a cache evicts after a few dozen rows. The largest has 256 kB. */
   private static final long MIN_SESSION_TIER_BYTES = 2 << 10;
@@ -50,7 +50,8 @@ private static final long START_EPOCH_MICROS = 1_800_000_000_000_000L;
   private ImmutableTree storageContent = ImmutableTree.EMPTY;
   private int maxClusterVersion = ClusterVersion.LATEST;
   private long memoryBudgetBytes = 64 << 20;
-  private long diskCapacityBytes = DEFAULT_DISK_CAPACITY_BYTES; private long clockOffsetMicros;
+  private long diskCapacityBytes = DEFAULT_DISK_CAPACITY_BYTES;
+  private long clockOffsetMicros;
   private long maxBlockingLatencyMicros = 1_000;
   private int storageMissPercent;
   private long maxCpuWaitMicros;
@@ -214,9 +215,13 @@ private static final long START_EPOCH_MICROS = 1_800_000_000_000_000L;
   }
 
   /** Changes the free space that the disk reports. No write fails for lack of space. */
-  public void setDiskCapacityBytes(long capacityBytes) { diskCapacityBytes = capacityBytes; }
+  public void setDiskCapacityBytes(long capacityBytes) {
+    diskCapacityBytes = capacityBytes;
+  }
 
-  long getDiskCapacityBytes() { return diskCapacityBytes; }
+  long getDiskCapacityBytes() {
+    return diskCapacityBytes;
+  }
 
   long getMemoryBudgetBytes() {
     return memoryBudgetBytes;

@@ -42,7 +42,8 @@ public final class SimulatedProcess implements NodeContext {
     this.node = node;
     this.disk = disk;
     this.memoryBudget = new MemoryBudget(node.getMemoryBudgetBytes());
-    this.storage = storage; disk.setAvailableBytes(() -> node.getDiskCapacityBytes() - storage.measureSize().fileBytes());
+    this.storage = storage;
+    disk.setAvailableBytes(() -> node.getDiskCapacityBytes() - storage.measureSize().fileBytes());
     this.random = random;
     this.clusterVersion = new ClusterVersion(node.getMaxClusterVersion());
     this.addressBook = new AddressBook(node.getAddress());

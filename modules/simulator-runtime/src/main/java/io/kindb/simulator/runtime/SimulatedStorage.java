@@ -1,12 +1,13 @@
 package io.kindb.simulator.runtime;
 
-import io.kindb.storage.StorageSize;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
 import io.kindb.storage.DiskSession;
+import io.kindb.storage.GroupLoader;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageReader;
 import io.kindb.storage.StorageSession;
+import io.kindb.storage.StorageSize;
 import io.kindb.storage.StorageSnapshot;
 import io.kindb.storage.memory.TieredSession;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -70,9 +71,11 @@ public final class SimulatedStorage implements Storage {
   }
 
   @Override
-public StorageSize measureSize() { return new StorageSize(content.getSizeBytes(), content.getSizeBytes()); }
+  public StorageSize measureSize() {
+    return new StorageSize(content.getSizeBytes(), content.getSizeBytes());
+  }
 
-@Override
+  @Override
   public void close() {}
 
   ImmutableTree getDurableContent() {
@@ -183,6 +186,24 @@ public StorageSize measureSize() { return new StorageSize(content.getSizeBytes()
       if (batch != null) {
         submittedWrites.addAll(batch);
       }
+    }
+
+    @Override
+    public GroupLoader openGroupLoader(int groupId) {
+      return new GroupLoader() {
+        @Override
+        public void put(byte[] key, byte[] value) {
+          Session.this.put(key, value);
+        }
+
+        @Override
+        public void finish() {
+          submitGroup(groupId);
+        }
+
+        @Override
+        public void close() {}
+      };
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
+import io.kindb.storage.GroupLoader;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageReader;
 import io.kindb.storage.StorageSession;
@@ -63,6 +64,39 @@ abstract class StorageContractTest {
     stopNode();
     startNode();
     assertThat(scan(session, FIRST_KEY, LAST_KEY, false, 10)).containsExactly("000101=aa");
+  }
+
+  /** The larger groups take one SST file, and two. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20_000, 700_000})
+  void loadedGroupReplacesDeletedKeysInTheTierAndTheStore(int valueBytes) {
+    session.cacheGroup(1);
+    session.put(parseHex("0001ff"), parseHex("aa"));
+    session.put(parseHex("000201"), parseHex("bb"));
+    try (StorageSnapshot earlier = session.createSnapshot(1)) {
+      session.deleteRange(parseHex("0001"), parseHex("0002"));
+      session.delete(parseHex("000100"));
+
+      try (GroupLoader loader = session.openGroupLoader(1)) {
+        IntStream.range(0, 100)
+            .forEach(index -> loader.put(new byte[] {0, 1, (byte) index}, new byte[valueBytes]));
+        loader.finish();
+      }
+
+      assertThat(scan(earlier, parseHex("0001"), parseHex("0002"), false, 10))
+          .containsExactly("0001ff=aa");
+    }
+    session.put(parseHex("000101"), parseHex("cc"));
+    for (int startCount = 0; startCount < 2; startCount++) {
+      assertThat(session.scanKeys(parseHex("0001"), parseHex("0003"), 1_000)).hasSize(101);
+      assertThat(session.get(parseHex("000100"))).hasSize(valueBytes);
+      assertThat(session.get(parseHex("000101"))).isEqualTo(parseHex("cc"));
+      assertThat(session.get(parseHex("0001ff"))).isNull();
+      session.submit();
+      storage.flush();
+      stopNode();
+      startNode();
+    }
   }
 
   @Test

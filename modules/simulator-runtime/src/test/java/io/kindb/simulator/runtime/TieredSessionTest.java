@@ -6,6 +6,7 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.DiskSession;
+import io.kindb.storage.GroupLoader;
 import io.kindb.storage.NonBlockingReader;
 import io.kindb.storage.StorageReader;
 import io.kindb.storage.StorageSession;
@@ -100,6 +101,11 @@ class TieredSessionTest {
 
     @Override
     public void submitGroup(int groupId) {}
+
+    @Override
+    public GroupLoader openGroupLoader(int groupId) {
+      throw new UnsupportedOperationException("StorageContractTest covers loaders");
+    }
 
     @Override
     public StorageSnapshot createSnapshot(int groupId) {

@@ -37,7 +37,8 @@ public record SqlResult(
     return isOutcomeUnknown()
         || getSqlState() == SqlState.DEADLOCK_DETECTED
         || getSqlState() == SqlState.SERIALIZATION_FAILURE
-        || getSqlState() == SqlState.LOCK_NOT_AVAILABLE || getSqlState() == SqlState.DISK_FULL
+        || getSqlState() == SqlState.LOCK_NOT_AVAILABLE
+        || getSqlState() == SqlState.DISK_FULL
         || getSqlState() == SqlState.CANNOT_CONNECT_NOW;
   }
 

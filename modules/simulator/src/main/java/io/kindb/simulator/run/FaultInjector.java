@@ -182,7 +182,7 @@ final class FaultInjector {
               network::heal);
       case 17 -> suspendNodes(nodeIndex, random.nextBoolean() ? nodeIndex : drawNode());
       case 18 -> crashTwoNodes(nodeIndex);
-case 20 ->
+      case 20 ->
           injectTemporaryFault(
               "fault: full disk",
               () -> machine.setDiskCapacityBytes(0),

@@ -1,14 +1,16 @@
 package io.kindb.simulator.failure;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.kindb.simulator.cluster.SimulatedCluster;
-import org.junit.jupiter.api.Test;
+
 import io.kindb.catalog.SqlState;
-import java.util.List;
+import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
-import io.kindb.simulator.runtime.SimulatedNode;
-import java.util.stream.IntStream;
 import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.runtime.SimulatedNode;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 /** A nearly full disk sheds replicas, then refuses new data, and recovers when space returns. */
 class FullDiskTest {
   private static final int PARTITION_COUNT = 32;
@@ -45,7 +47,9 @@ class FullDiskTest {
             "DROP TABLE notes")) {
       connection.query(sql);
     }
-    assertThat(connection.query("SELECT count(*), count(reviewer_id), sum(length(body)) FROM children"))
+    assertThat(
+            connection.query(
+                "SELECT count(*), count(reviewer_id), sum(length(body)) FROM children"))
         .containsExactly(List.of(800L, 600L, 790_000L));
     assertThat(queryProblems(2)).contains("full disk");
 
@@ -76,9 +80,13 @@ class FullDiskTest {
   @Test
   void nodeShedsOnlyWhatDoesNotFitAndGetsItBack() {
     startCluster(5);
+    cluster.getSimulation().runFor(10_000);
     int initialCount = queryReplicaCount(4);
 
-    setCapacity(4, 2_300_000);
+    SimulatedNode machine = cluster.getMachine(4);
+    long usedBytes = SimulatedNode.DEFAULT_DISK_CAPACITY_BYTES - machine.getDisk().getFreeBytes();
+    setCapacity(
+        4, usedBytes + machine.getProcess().getStorage().measureSize().dataBytes() + 400_000);
     assertThat(queryProblems(4)).doesNotContain("full disk");
     cluster.getSimulation().runFor(30_000);
 
@@ -163,6 +171,11 @@ class FullDiskTest {
   }
 
   private Object queryNodeColumn(int nodeIndex, String column) {
-    return connection.query("SELECT %s FROM kindb.nodes WHERE node_id = %d".formatted(column, cluster.getNodeId(nodeIndex))).getFirst().getFirst();
+    return connection
+        .query(
+            "SELECT %s FROM kindb.nodes WHERE node_id = %d"
+                .formatted(column, cluster.getNodeId(nodeIndex)))
+        .getFirst()
+        .getFirst();
   }
 }

@@ -7,6 +7,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.DiskSession;
+import io.kindb.storage.GroupLoader;
 import io.kindb.storage.NonBlockingReader;
 import io.kindb.storage.ReadStatistics;
 import io.kindb.storage.Storage;
@@ -153,6 +154,14 @@ public final class TieredSession implements StorageSession {
   @Override
   public Promise<Unit> awaitWriteCapacity() {
     return store.awaitWriteCapacity();
+  }
+
+  /** The tier would take the loaded keys for absent, so the group leaves it. */
+  @Override
+  public GroupLoader openGroupLoader(int groupId) {
+    cancelEviction(groupId);
+    evictGroup(groupId);
+    return store.openGroupLoader(groupId);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.kindb.storage.rocksdb;
 
-import org.rocksdb.RocksDBException;
 import io.kindb.storage.Storage;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
@@ -9,11 +8,14 @@ import org.rocksdb.Cache;
 import org.rocksdb.ChecksumType;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.Options;import org.rocksdb.Env;import org.rocksdb.SstFileManager;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 
 /** RocksDB's options for a memory budget, with the native objects that they refer to. */
 final class RocksConfiguration implements AutoCloseable {
@@ -39,7 +41,8 @@ final class RocksConfiguration implements AutoCloseable {
 
   private final Filter filter = new BloomFilter(10);
   private final Cache cache;
-  private final Options options; private final SstFileManager fileManager = createFileManager();
+  private final Options options;
+  private final SstFileManager fileManager = createFileManager();
 
   RocksConfiguration(long memoryBudgetBytes, int backgroundThreadCount) {
     long memtableBytes = Math.clamp(memoryBudgetBytes / 12, 4 * MIB, 256 * MIB);
@@ -53,7 +56,8 @@ final class RocksConfiguration implements AutoCloseable {
     options = new Options();
     options
         .setCreateIfMissing(true)
-        .setSstFileManager(fileManager).setTableFormatConfig(createTableConfiguration())
+        .setSstFileManager(fileManager)
+        .setTableFormatConfig(createTableConfiguration())
         .useFixedLengthPrefixExtractor(Storage.FILTER_PREFIX_LENGTH)
         .setWriteBufferSize(memtableBytes)
         // Each insert pays a cache miss for this filter, and only misses of the memory tier gain.
@@ -88,11 +92,14 @@ final class RocksConfiguration implements AutoCloseable {
     return options;
   }
 
-  SstFileManager getFileManager() { return fileManager; }
+  SstFileManager getFileManager() {
+    return fileManager;
+  }
 
-@Override
+  @Override
   public void close() {
-    options.close(); fileManager.close();
+    options.close();
+    fileManager.close();
     cache.close();
     filter.close();
   }
@@ -116,6 +123,11 @@ final class RocksConfiguration implements AutoCloseable {
         .setPinL0FilterAndIndexBlocksInCache(true);
   }
 
-private static SstFileManager createFileManager() {
- try { return new SstFileManager(Env.getDefault()); } catch (RocksDBException exception) { throw RocksStorage.createError(exception); } }
+  private static SstFileManager createFileManager() {
+    try {
+      return new SstFileManager(Env.getDefault());
+    } catch (RocksDBException exception) {
+      throw RocksStorage.createError(exception);
+    }
+  }
 }

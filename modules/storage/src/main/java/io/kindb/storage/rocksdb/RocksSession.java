@@ -4,11 +4,13 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.DiskSession;
+import io.kindb.storage.GroupLoader;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageReader;
 import io.kindb.storage.StorageSnapshot;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
@@ -19,13 +21,20 @@ final class RocksSession implements DiskSession {
 
   private final EventLoop loop;
   private final RocksDB database;
+  private final Options databaseOptions;
   private final PrefixLimit prefixLimit;
   private final PrefixScanner prefixScanner;
   private final CacheOnlyGet cacheOnlyGet;
   private final BlockingReader blockingReader;
   private final GroupBatches batches;
 
-  RocksSession(EventLoop loop, RocksDB database, PrefixLimit prefixLimit, long batchBytes) {
+  RocksSession(
+      EventLoop loop,
+      RocksDB database,
+      Options databaseOptions,
+      PrefixLimit prefixLimit,
+      long batchBytes) {
+    this.databaseOptions = databaseOptions;
     this.batches = new GroupBatches(database, batchBytes);
     this.loop = loop;
     this.database = database;
@@ -111,6 +120,12 @@ final class RocksSession implements DiskSession {
             WriteBacklog.isExcessive(database)
                 ? loop.sleep(BACKLOG_POLL_MILLIS).map(_ -> true)
                 : Promise.of(false));
+  }
+
+  @Override
+  public GroupLoader openGroupLoader(int groupId) {
+    submitGroup(groupId);
+    return new SstLoader(database, databaseOptions, prefixLimit, groupId);
   }
 
   @Override

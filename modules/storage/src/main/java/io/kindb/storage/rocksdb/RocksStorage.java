@@ -1,11 +1,11 @@
 package io.kindb.storage.rocksdb;
 
-import io.kindb.storage.StorageSize;
 import io.kindb.runtime.CorruptDataException;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.UnknownFormatException;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageSession;
+import io.kindb.storage.StorageSize;
 import io.kindb.storage.memory.TieredSession;
 import java.io.IOError;
 import java.io.IOException;
@@ -55,7 +55,8 @@ public final class RocksStorage implements Storage {
 
   private final RocksConfiguration configuration;
   private final RocksDB database;
-  private final PrefixLimit prefixLimit; private final SpaceManager spaceManager;
+  private final PrefixLimit prefixLimit;
+  private final SpaceManager spaceManager;
   private final long sessionTierBytes;
   private final int loopCount;
   private final Arena tierArena = Arena.ofShared();
@@ -69,7 +70,9 @@ public final class RocksStorage implements Storage {
     this.loopCount = loopCount;
     this.configuration = configuration;
     this.database = database;
-    this.prefixLimit = new PrefixLimit(database); this.spaceManager = new SpaceManager(database, configuration.getFileManager());
+    this.prefixLimit = new PrefixLimit(database);
+    this.spaceManager = new SpaceManager(database, configuration.getFileManager());
+    SstLoader.deleteUnfinishedFiles(database);
   }
 
   /**
@@ -139,19 +142,26 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
-  public StorageSize measureSize() { return spaceManager.measureSize(); }
+  public StorageSize measureSize() {
+    return spaceManager.measureSize();
+  }
 
   @Override
-  public void limitCompactionSpace(long freeBytes) { spaceManager.limitCompactionSpace(freeBytes); }
+  public void limitCompactionSpace(long freeBytes) {
+    spaceManager.limitCompactionSpace(freeBytes);
+  }
 
   @Override
-  public void startFullCompaction(int pauseRatio) { spaceManager.startFullCompaction(pauseRatio); }
+  public void startFullCompaction(int pauseRatio) {
+    spaceManager.startFullCompaction(pauseRatio);
+  }
 
   /** Closes the store. No other thread may be using it. */
   @Override
   public void close() {
     sessionsByLoopIndex.values().forEach(session -> session.store.close());
-    tierArena.close(); spaceManager.close();
+    tierArena.close();
+    spaceManager.close();
     database.close();
     configuration.close();
   }
@@ -166,7 +176,8 @@ public final class RocksStorage implements Storage {
 
   private LoopSession createSession(EventLoop loop) {
     long batchBytes = Math.min(MAX_SESSION_BATCH_BYTES, sessionTierBytes / 32);
-    var store = new RocksSession(loop, database, prefixLimit, batchBytes);
+    var store =
+        new RocksSession(loop, database, configuration.getOptions(), prefixLimit, batchBytes);
     return new LoopSession(
         store,
         new TieredSession(

@@ -1,16 +1,19 @@
 package io.kindb.storage.rocksdb;
 
-import org.rocksdb.RocksDBException;
-import java.nio.file.DirectoryStream;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.TimeUnit;
 import io.kindb.storage.StorageSize;
 import java.io.IOException;
-import org.rocksdb.RocksDB;import org.rocksdb.CompactRangeOptions;import org.rocksdb.SstFileManager;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
+
 /** Measures, limits and reclaims the disk space of a RocksDB database. Thread-safe. */
 final class SpaceManager implements AutoCloseable {
   /** The space that compactions leave to the log. */
@@ -21,9 +24,13 @@ final class SpaceManager implements AutoCloseable {
   private final RocksDB database;
   private final SstFileManager fileManager;
   private final CompactRangeOptions options =
-      new CompactRangeOptions().setExclusiveManualCompaction(false).setAllowWriteStall(true).setCanceled(false);
+      new CompactRangeOptions()
+          .setExclusiveManualCompaction(false)
+          .setAllowWriteStall(true)
+          .setCanceled(false);
   private final ExecutorService executor =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("full-compaction").daemon().factory());
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("full-compaction").daemon().factory());
   private boolean isCompacting;
   private long compactedSequenceNumber = -1;
   private long endNanos = System.nanoTime() - MIN_PAUSE_NANOS;
@@ -36,7 +43,8 @@ final class SpaceManager implements AutoCloseable {
   }
 
   StorageSize measureSize() {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of(database.getName()), "*.sst")) {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(Path.of(database.getName()), "*.sst")) {
       long fileBytes = 0;
       for (Path file : files) {
         // Unlike Files.size, this gives 0 for a file that a compaction has just deleted.

@@ -65,7 +65,8 @@ final class RowConditions {
 
   static void addInsert(CommitRequest request, TableSchema table, Row row, byte[] payload) {
     request.addCondition(new Condition.RowAbsent(row.key(), LockMode.EXCLUSIVE));
-    request.addWrite(new Write.PutRow(row.key(), payload)); request.recordNewData();
+    request.addWrite(new Write.PutRow(row.key(), payload));
+    request.recordNewData();
     addEntryWrites(request, table, row.key(), null, row);
   }
 
@@ -100,8 +101,10 @@ final class RowConditions {
           case PUT -> new Write.PutRow(key, requireNonNull(change.payload()));
           case REMOVE -> new Write.RemoveRow(key);
         });
-    if (change.kind() == Kind.PUT && assignsValue(change)) { request.recordNewData(); }
-if (!change.kind().createsTombstone()) {
+    if (change.kind() == Kind.PUT && assignsValue(change)) {
+      request.recordNewData();
+    }
+    if (!change.kind().createsTombstone()) {
       addEntryWrites(request, delta.table(), key, base, change.row());
     }
   }

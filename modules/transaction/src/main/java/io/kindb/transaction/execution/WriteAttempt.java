@@ -1,6 +1,5 @@
 package io.kindb.transaction.execution;
 
-import io.kindb.kvclient.DiskSpaceCheck;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Schema;
@@ -9,6 +8,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.AttemptFence;
 import io.kindb.kvclient.CommitOutcome;
 import io.kindb.kvclient.CommitRequest;
+import io.kindb.kvclient.DiskSpaceCheck;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
@@ -116,7 +116,10 @@ final class WriteAttempt {
   private Promise<Unit> commitPatch(Write.PatchRow patch) {
     var request = new CommitRequest(FenceTag.forTransaction(scope.schema().getVersion()));
     request.addCondition(patch.createCondition());
-    request.addWrite(patch); if (!patch.patch().assignsOnlyNulls()) { request.recordNewData(); }
+    request.addWrite(patch);
+    if (!patch.patch().assignsOnlyNulls()) {
+      request.recordNewData();
+    }
     return commit(request, List.of());
   }
 
@@ -170,8 +173,10 @@ final class WriteAttempt {
   }
 
   private Promise<Unit> commit(CommitRequest request, List<RowDelta> deltas) {
-    if (request.addsData()) { DiskSpaceCheck.checkRequest(state.getGateway().cluster(), request); }
-state.addLockTokens(request);
+    if (request.addsData()) {
+      DiskSpaceCheck.checkRequest(state.getGateway().cluster(), request);
+    }
+    state.addLockTokens(request);
     settings.commitGuard().listConditions().forEach(request::addCondition);
     request.setCascadeAwaited(CascadeWait.canBeginWithCommit(settings, deltas));
     return state

@@ -1,0 +1,153 @@
+package io.kindb.storage.rocksdb;
+
+import io.kindb.storage.GroupLoader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * Writes a group's pairs to SST files and ingests them, so they pass through no memtable. A small
+ * group, and the small rest of a large one, is written as a batch, because each ingestion stops all
+ * writes for a sync of the manifest. See journal/design/catch-up.md.
+ */
+final class SstLoader implements GroupLoader {
+  private record Pair(byte[] key, byte[] value) {}
+
+  private static final String FILE_NAME_PREFIX = "ingest-";
+  private static final long MIN_FILE_BYTES = 1 << 20;
+  private static final long MAX_FILE_BYTES = 64 << 20;
+
+  private final RocksDB database;
+  private final Options options;
+  private final PrefixLimit prefixLimit;
+  private final Path path;
+  private final List<Pair> bufferedPairs = new ArrayList<>();
+  private @Nullable SstFileWriter writer;
+
+  /** The size of the pairs in {@code bufferedPairs} or {@code writer}. */
+  private long pendingBytes;
+
+  SstLoader(RocksDB database, Options options, PrefixLimit prefixLimit, int groupId) {
+    this.database = database;
+    this.options = options;
+    this.prefixLimit = prefixLimit;
+    path = Path.of(database.getName(), FILE_NAME_PREFIX + groupId);
+  }
+
+  /** Deletes the files of the loads that an earlier process did not finish. */
+  static void deleteUnfinishedFiles(RocksDB database) {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(Path.of(database.getName()), FILE_NAME_PREFIX + "*")) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot clean " + database.getName(), exception);
+    }
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    prefixLimit.observeKey(key);
+    pendingBytes += (long) key.length + value.length;
+    try {
+      if (writer == null && pendingBytes < MIN_FILE_BYTES) {
+        bufferedPairs.add(new Pair(key, value));
+        return;
+      }
+      getWriter().put(key, value);
+      if (pendingBytes >= MAX_FILE_BYTES) {
+        finish();
+      }
+    } catch (RocksDBException exception) {
+      throw RocksStorage.createError(exception);
+    }
+  }
+
+  @Override
+  public void finish() {
+    try {
+      if (writer == null) {
+        writeBufferedPairs();
+      } else {
+        writer.finish();
+        close();
+        ingestFile();
+      }
+      pendingBytes = 0;
+    } catch (RocksDBException exception) {
+      throw RocksStorage.createError(exception);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (writer != null) {
+      writer.close();
+      writer = null;
+    }
+  }
+
+  private SstFileWriter getWriter() throws RocksDBException {
+    if (writer == null) {
+      try (var envOptions = new EnvOptions().setBytesPerSync(options.bytesPerSync())) {
+        writer = new SstFileWriter(envOptions, options);
+      }
+      writer.open(path.toString());
+      for (Pair pair : bufferedPairs) {
+        writer.put(pair.key, pair.value);
+      }
+      bufferedPairs.clear();
+    }
+    return writer;
+  }
+
+  private void writeBufferedPairs() throws RocksDBException {
+    try (var batch = new WriteBatch();
+        var writeOptions =
+            new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true)) {
+      for (Pair pair : bufferedPairs) {
+        batch.put(pair.key, pair.value);
+      }
+      database.write(writeOptions, batch);
+      bufferedPairs.clear();
+    }
+  }
+
+  /**
+   * The deletion of the group's earlier keys may still be in a memtable. RocksDB would stop all
+   * writes while it flushes that, so it is told to refuse instead.
+   */
+  private void ingestFile() throws RocksDBException {
+    List<String> paths = List.of(path.toString());
+    try (var ingestOptions =
+            new IngestExternalFileOptions().setMoveFiles(true).setAllowBlockingFlush(false);
+        var flushOptions = new FlushOptions().setWaitForFlush(true)) {
+      try {
+        database.ingestExternalFile(paths, ingestOptions);
+      } catch (RocksDBException exception) {
+        if (exception.getStatus() == null
+            || exception.getStatus().getCode() != Status.Code.InvalidArgument) {
+          throw exception;
+        }
+        database.flush(flushOptions);
+        database.ingestExternalFile(paths, ingestOptions.setAllowBlockingFlush(true));
+      }
+    }
+  }
+}
