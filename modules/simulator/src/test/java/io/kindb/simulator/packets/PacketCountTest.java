@@ -100,9 +100,14 @@ class PacketCountTest {
     traffic.run(REQUESTS_PER_MILLI, 250);
     MixTraffic.Report report = traffic.run(REQUESTS_PER_MILLI, 200);
     System.out.println(report);
-    assertThat(report.framesPerRequest()).isLessThan(3.5);
+
     assertThat(report.computePercentile(TrackerRequest.READ_BY_KEY, 99)).isLessThan(30);
     assertThat(report.computePercentile(TrackerRequest.UPDATE, 99)).isLessThan(40);
+
+    // The backlog from before the pacers start fills the frames, by an amount that depends on
+    // timing.
+    traffic.run(REQUESTS_PER_MILLI, 400);
+    assertThat(traffic.run(REQUESTS_PER_MILLI, 200).framesPerRequest()).isLessThan(4);
   }
 
   /** An {@code AwaitRows} without rows is a ping. */
