@@ -134,7 +134,9 @@ final class BlockChanges implements StagedChanges, MigrationJob {
   @Override
   public Promise<Unit> lockTables(Set<Integer> tableIds, StatementSettings settings) {
     SchemaChange lock = history.getLast().createLock(tableIds);
-    return lock == null ? Promise.done() : applyStage(new StatementStage(history.getLast(), lock), settings, new Promise<>());
+    return lock == null
+        ? Promise.done()
+        : applyStage(new StatementStage(history.getLast(), lock), settings, new Promise<>());
   }
 
   @Override
@@ -180,12 +182,16 @@ final class BlockChanges implements StagedChanges, MigrationJob {
   private Promise<Unit> stageChange(
       SchemaChange change, StatementSettings settings, Promise<Unit> cancellation) {
     StagedCatalog unlocked = history.getLast();
- var stage = new StatementStage(unlocked, change); return staging.lockForDdl(stage.listAlteredTableIds(), stage.isAdditive(), settings)
+    var stage = new StatementStage(unlocked, change);
+    return staging
+        .lockForDdl(stage.listAlteredTableIds(), stage.isAdditive(), settings)
         .map(_ -> unlocked.listLockedTableIds().equals(history.getLast().listLockedTableIds()))
-.map(isCurrent -> isCurrent ? stage : new StatementStage(history.getLast(), change)).then(current -> applyStage(current, settings, cancellation));
+        .map(isCurrent -> isCurrent ? stage : new StatementStage(history.getLast(), change))
+        .then(current -> applyStage(current, settings, cancellation));
   }
 
-  private Promise<Unit> applyStage(StatementStage stage, StatementSettings settings, Promise<Unit> cancellation) {
+  private Promise<Unit> applyStage(
+      StatementStage stage, StatementSettings settings, Promise<Unit> cancellation) {
     return staging
         .expandDeletes(stage.listChangedTableIds(), settings.cancellation())
         .then(

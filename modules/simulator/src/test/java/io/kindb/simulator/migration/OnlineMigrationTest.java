@@ -11,7 +11,6 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -116,7 +115,8 @@ class OnlineMigrationTest {
             migration
                 .awaitResult(
                     "ALTER TABLE files ADD rank int; UPDATE files SET rank = n FROM generate_series(0, 9) n WHERE project_id = n")
-                .getSqlState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+                .getSqlState())
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 
   @Test
@@ -340,7 +340,10 @@ class OnlineMigrationTest {
     migration.query("ROLLBACK; CREATE INDEX by_points ON tasks (points)");
   }
 
-  /** The gateway gets no vote, so only the job learns that the block has committed. */
+  /**
+   * The gateway gets no vote, so only the job learns that the block has committed. The attempt
+   * before the cascade permit is refused.
+   */
   @Test
   void commitWithUnknownOutcomeReportsItsUnfinishedCascade() {
     migration.query(
@@ -349,7 +352,8 @@ class OnlineMigrationTest {
     simulation.setCallDelay(
         call -> {
           if (call instanceof PartitionRequest.Envelope envelope
-              && envelope.request() instanceof PartitionRequest.Prepare) {
+              && envelope.request() instanceof PartitionRequest.Prepare prepare
+              && prepare.hasCascadePermit()) {
             isolated.complete(Unit.VALUE);
           }
           return 0;

@@ -68,7 +68,8 @@ class TableLockRuleTest extends TwoClientTestBase {
         "ALTER TABLE tasks DROP points",
         "ALTER TABLE tasks RENAME points TO score",
         "ALTER TABLE tasks ALTER points TYPE text",
-        "ALTER TABLE tasks ALTER second TYPE bigint USING points", "TRUNCATE tasks",
+        "ALTER TABLE tasks ALTER second TYPE bigint USING points",
+        "TRUNCATE tasks",
         "DROP TABLE tasks",
         "DROP TABLE versions");
   }

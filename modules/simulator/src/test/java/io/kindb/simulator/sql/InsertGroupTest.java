@@ -147,8 +147,11 @@ class InsertGroupTest {
     var writer = new RecordingClient(simulation, cluster.getSessionFactory(1));
     client.executeQuery("BEGIN; ALTER TABLE children ADD note text");
     announce("INSERT INTO children VALUES ($1, $1)", 1, 2);
-    assertThatThrownBy(() -> writer.executeQuery("SET lock_timeout = 100; INSERT INTO children VALUES (3, 3)"))
-        .isInstanceOfSatisfying(SqlException.class, error -> assertThat(error.getSqlState()).isEqualTo(SqlState.LOCK_NOT_AVAILABLE));
+    assertThatThrownBy(
+            () -> writer.executeQuery("SET lock_timeout = 100; INSERT INTO children VALUES (3, 3)"))
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.LOCK_NOT_AVAILABLE));
   }
 
   private void announce(String sql, long... values) {
