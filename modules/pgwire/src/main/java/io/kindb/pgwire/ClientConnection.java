@@ -41,6 +41,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   private static final long MEMORY_POLL_MILLIS = 200;
 
+/** Keeps pipelines of statements that complete at once from stalling the event loop. */
+private static final int MESSAGES_PER_ITERATION = 256;
+
   private final Channel channel;
   private final MemoryAccount outputMemory;
   private final EventLoop loop;
@@ -58,7 +61,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   private boolean isInProcessingLoop;
   private boolean exceedsOutputMemory;
   private boolean isOutputUpdateScheduled;
-  private boolean isPausedForHeap;
+  private boolean isPaused;
   private boolean isDraining;
   private boolean hasInputEnded;
   private boolean isClosing;
@@ -203,7 +206,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
       return;
     }
     isInProcessingLoop = true;
-    while (!isMessageRunning && !isClosing && channel.isWritable() && !pauseForHeap()) {
+int messageCount = 0;
+    while (!isMessageRunning && !isClosing && channel.isWritable() && !isPaused) {
+// Under heap pressure, only open transactions continue.
+if (getAccount().getBudget().isUnderPressure() && processor.isIdle() && input.hasWork()) {
+isPaused = true; loop.schedule(MEMORY_POLL_MILLIS, this::endPause); break; }
+if (messageCount++ == MESSAGES_PER_ITERATION) { isPaused = true; loop.executeNextIteration(this::endPause); break; }
       FrontendMessage message = input.poll();
       if (message == null) {
         break;
@@ -222,25 +230,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     }
   }
 
-  /**
-   * Returns whether the next message must wait. Under heap pressure, only open transactions
-   * continue.
-   */
-  private boolean pauseForHeap() {
-    if (!isPausedForHeap
-        && getAccount().getBudget().isUnderPressure()
-        && processor.isIdle()
-        && input.hasWork()) {
-      isPausedForHeap = true;
-      loop.schedule(
-          MEMORY_POLL_MILLIS,
-          () -> {
-            isPausedForHeap = false;
-            resume();
-          });
-    }
-    return isPausedForHeap;
-  }
+  private void endPause() { isPaused = false; resume(); }
 
   private void startMessage(FrontendMessage message) {
     switch (message) {
@@ -292,7 +282,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
           ? ClientTimer.Wait.INPUT
           : null;
     }
-    if (isPausedForHeap) {
+    if (isPaused) {
       return null;
     }
     if (input.isInputIncomplete()) {

@@ -1,5 +1,6 @@
 package io.kindb.pgwire;
 
+import java.util.ArrayList;
 import static io.kindb.pgwire.ProtocolClient.STARTUP;
 import static io.kindb.pgwire.ProtocolClient.encodeMessage;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,8 +55,17 @@ class MemoryPressureTest {
     assertThat(client.channel.isOpen()).isFalse();
   }
 
-  @Test
-  void countsUnsentOutputBelowTheWaterMark() {
+  @Test void longPipelineYieldsTheEventLoop() {
+client.session.operations.clear();
+var operationCounts = new ArrayList<Integer>();
+client.channel.eventLoop().execute(() -> operationCounts.add(client.session.operations.size()));
+
+String responses = client.exchange(Collections.nCopies(1_000, ProtocolClient.SYNC).toArray(byte[][]::new));
+
+assertThat(responses).isEqualTo("Z".repeat(1_000));
+assertThat(operationCounts).containsExactly(256); }
+
+@Test void countsUnsentOutputBelowTheWaterMark() {
     client.stopReading();
 
     client.exchange(PIPELINE);
