@@ -41,8 +41,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   private static final long MEMORY_POLL_MILLIS = 200;
 
-/** Keeps pipelines of statements that complete at once from stalling the event loop. */
-private static final int MESSAGES_PER_ITERATION = 256;
+  /** Keeps pipelines of statements that complete at once from stalling the event loop. */
+  private static final int MESSAGES_PER_ITERATION = 256;
 
   private final Channel channel;
   private final MemoryAccount outputMemory;
@@ -206,12 +206,19 @@ private static final int MESSAGES_PER_ITERATION = 256;
       return;
     }
     isInProcessingLoop = true;
-int messageCount = 0;
+    int messageCount = 0;
     while (!isMessageRunning && !isClosing && channel.isWritable() && !isPaused) {
-// Under heap pressure, only open transactions continue.
-if (getAccount().getBudget().isUnderPressure() && processor.isIdle() && input.hasWork()) {
-isPaused = true; loop.schedule(MEMORY_POLL_MILLIS, this::endPause); break; }
-if (messageCount++ == MESSAGES_PER_ITERATION) { isPaused = true; loop.executeNextIteration(this::endPause); break; }
+      // Under heap pressure, only open transactions continue.
+      if (getAccount().getBudget().isUnderPressure() && processor.isIdle() && input.hasWork()) {
+        isPaused = true;
+        loop.schedule(MEMORY_POLL_MILLIS, this::endPause);
+        break;
+      }
+      if (messageCount++ == MESSAGES_PER_ITERATION) {
+        isPaused = true;
+        loop.executeNextIteration(this::endPause);
+        break;
+      }
       FrontendMessage message = input.poll();
       if (message == null) {
         break;
@@ -230,7 +237,10 @@ if (messageCount++ == MESSAGES_PER_ITERATION) { isPaused = true; loop.executeNex
     }
   }
 
-  private void endPause() { isPaused = false; resume(); }
+  private void endPause() {
+    isPaused = false;
+    resume();
+  }
 
   private void startMessage(FrontendMessage message) {
     switch (message) {

@@ -1,6 +1,5 @@
 package io.kindb.pgwire;
 
-import java.util.ArrayList;
 import static io.kindb.pgwire.ProtocolClient.STARTUP;
 import static io.kindb.pgwire.ProtocolClient.encodeMessage;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.kindb.runtime.HeapGovernor;
 import io.kindb.runtime.MemoryUse;
 import io.kindb.simulator.runtime.SimulatedHeap;
 import io.kindb.sql.session.TransactionStatus;
+import java.util.ArrayList;
 import java.util.Collections;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,17 +55,21 @@ class MemoryPressureTest {
     assertThat(client.channel.isOpen()).isFalse();
   }
 
-  @Test void longPipelineYieldsTheEventLoop() {
-client.session.operations.clear();
-var operationCounts = new ArrayList<Integer>();
-client.channel.eventLoop().execute(() -> operationCounts.add(client.session.operations.size()));
+  @Test
+  void longPipelineYieldsTheEventLoop() {
+    client.session.operations.clear();
+    var operationCounts = new ArrayList<Integer>();
+    client.channel.eventLoop().execute(() -> operationCounts.add(client.session.operations.size()));
 
-String responses = client.exchange(Collections.nCopies(1_000, ProtocolClient.SYNC).toArray(byte[][]::new));
+    String responses =
+        client.exchange(Collections.nCopies(1_000, ProtocolClient.SYNC).toArray(byte[][]::new));
 
-assertThat(responses).isEqualTo("Z".repeat(1_000));
-assertThat(operationCounts).containsExactly(256); }
+    assertThat(responses).isEqualTo("Z".repeat(1_000));
+    assertThat(operationCounts).containsExactly(256);
+  }
 
-@Test void countsUnsentOutputBelowTheWaterMark() {
+  @Test
+  void countsUnsentOutputBelowTheWaterMark() {
     client.stopReading();
 
     client.exchange(PIPELINE);
