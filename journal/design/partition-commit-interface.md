@@ -21,6 +21,7 @@ A timestamp in the log was not enough. The leader had stamped a range removal wh
 The ranges now join the pending writes, for which such a read waits. `VersionHistory` had also assumed that bulk removals arrive in the order of their timestamps.
 
 `AppliedChangeChecker` rebuilds every table in the simulator. It ignores the order of the reports, so it needs no handling of replicas, replays or snapshots, and tests the timestamps themselves.
+Seed 18 catches the mutation `subtree-change`, which removes a subtree with `Cleanup` again.
 
 A reader of the changes must still expect three things: a step can remove a row that a range has just removed, a SET NULL transaction has its own id, and a dropped or truncated table shows only in the catalog.
 

@@ -18,6 +18,7 @@ An estimate that timed out early [counted as small](../bugs/concurrent-large-del
 | **The root's leader counts up to 1,024 before the vote; beyond that the gateway counts everything** | Chosen. The leader's count holds no lock, asks for no permit and keeps no state |
 
 Both use `DescendantCounter`. Partitions turn rows into ranges themselves, so the counter needs no catalog, follows UNIQUE keys, and sends one request to a partition where the sample sent one for each range.
+In `PacketCountTest`, a project now takes 7.2 round trips and 31 calls, and a workspace 10.2 and 123. The sample took 7 and 32, and 10 and 130.
 
 ## The weight
 

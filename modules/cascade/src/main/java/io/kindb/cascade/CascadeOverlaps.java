@@ -1,11 +1,11 @@
 package io.kindb.cascade;
 
 import io.kindb.kvclient.Gateway;
-import io.kindb.kvclient.Parallel;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse.Overlaps;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;

@@ -10,6 +10,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.codec.RecordCodec;

@@ -13,6 +13,7 @@ import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;

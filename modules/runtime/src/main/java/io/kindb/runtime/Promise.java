@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -92,6 +93,21 @@ public sealed class Promise<T> {
     var repetition = new Repetition(iteration);
     repetition.accept(true, null);
     return repetition;
+  }
+
+  /** Runs {@code attempt} until it yields a value, and fails if it fails. */
+  public static <T> Promise<T> repeatUntilPresent(Supplier<Promise<Optional<T>>> attempt) {
+    var result = new Promise<T>();
+    return repeatWhile(
+            () ->
+                attempt
+                    .get()
+                    .map(
+                        value -> {
+                          value.ifPresent(result::complete);
+                          return value.isEmpty();
+                        }))
+        .then(_ -> result);
   }
 
   public boolean isDone() {

@@ -1,2 +1,2 @@
-/** Combinators for promises that the control plane's event-driven code shares. */
+/** Waits for conditions, which the control plane's event-driven code shares. */
 package io.kindb.control.async;

@@ -9,7 +9,6 @@ import io.kindb.catalog.SqlState;
 import io.kindb.control.ColumnRenamer;
 import io.kindb.control.SchemaChange;
 import io.kindb.control.StagedChanges;
-import io.kindb.control.async.Tasks;
 import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.JobResult;
 import io.kindb.control.metadata.MetadataRequest;
@@ -22,6 +21,7 @@ import io.kindb.control.plan.StatementStage;
 import io.kindb.control.scan.BlockWorker;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.RetryException;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.MigrationJob;
@@ -196,7 +196,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
         .expandDeletes(stage.listChangedTableIds(), settings.cancellation())
         .then(
             _ ->
-                Tasks.runForEach(
+                Parallel.forEach(
                     stage.listRemovedDeferrableKeyIds(),
                     1,
                     id -> staging.runDeferredChecks(id, settings)))
@@ -246,7 +246,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
         .map(_ -> setCatalog(plan.staged().view()))
         .then(
             _ ->
-                Tasks.runForEach(
+                Parallel.forEach(
                     plan.unvalidatedKeyIds(), 1, id -> staging.exemptEarlierWrites(id, settings)))
         .then(_ -> worker.runWorks(plan.localValidations(), settings));
   }

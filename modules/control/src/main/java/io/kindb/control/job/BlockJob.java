@@ -2,7 +2,6 @@ package io.kindb.control.job;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SqlState;
-import io.kindb.control.async.Tasks;
 import io.kindb.control.metadata.Batch;
 import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.JobResult;
@@ -137,7 +136,7 @@ final class BlockJob {
             jobs.sendRequest(new MetadataRequest.CancelBatch(jobId, number));
           }
         });
-    Tasks.repeatUntilPresent(
+    Promise.repeatUntilPresent(
             () ->
                 jobs.sendRequest(new MetadataRequest.AwaitBatch(jobId, number))
                     .map(BlockJob::interpretResponse))

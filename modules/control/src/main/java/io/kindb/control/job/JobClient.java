@@ -4,7 +4,6 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.control.async.Tasks;
 import io.kindb.control.metadata.ImageFetcher;
 import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.JobResult;
@@ -85,7 +84,7 @@ record JobClient(
     TransactionId requestId = gateway.committer().createTransactionId();
     String text = statement.substring(0, Math.min(statement.length(), MAX_STATEMENT_LENGTH));
     var barrier = new CascadeBarrier(this, cancellation::isDone);
-    return Tasks.repeatUntilPresent(
+    return Promise.repeatUntilPresent(
         () ->
             acquireDdlLock(requestId, cancellation)
                 .then(
@@ -105,7 +104,7 @@ record JobClient(
    * the fences still keep the node from using an older one.
    */
   Promise<JobResult> awaitJob(long jobId) {
-    return Tasks.repeatUntilPresent(() -> pollJob(jobId))
+    return Promise.repeatUntilPresent(() -> pollJob(jobId))
         .then(
             result ->
                 fetcher

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.control.SchemaChangeStatus;
-import io.kindb.control.async.Tasks;
 import io.kindb.control.metadata.Job;
 import io.kindb.control.metadata.JobError;
 import io.kindb.control.metadata.JobHeader;
@@ -16,6 +15,7 @@ import io.kindb.control.metadata.WorkProgress;
 import io.kindb.control.plan.RolloutStep;
 import io.kindb.control.plan.Work;
 import io.kindb.kvclient.Gateway;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
@@ -218,7 +218,7 @@ public final class JobRunner {
             List.of(broadcast.retirePredecessor(version), broadcast.dropRelations(droppedIds)))
         .then(
             _ ->
-                Tasks.runForEach(
+                Parallel.forEach(
                     cleanups,
                     1,
                     work ->

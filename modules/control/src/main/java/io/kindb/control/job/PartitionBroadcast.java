@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Keys;
-import io.kindb.control.async.Tasks;
 import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.kvclient.PartitionRouter;
@@ -13,6 +12,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
@@ -89,7 +89,7 @@ final class PartitionBroadcast {
             })
         .then(
             _ ->
-                Tasks.runForEach(
+                Parallel.forEach(
                     listPartitionIds(),
                     FENCE_CONCURRENCY,
                     id -> pollRoots(id, requireNonNull(cascadeIdsByPartitionId.get(id)), keyIds)));
@@ -179,7 +179,7 @@ final class PartitionBroadcast {
    * Records that the incomplete relations of each of {@code fences}, by partition id, are repaired.
    */
   Promise<Unit> recordRepairs(NavigableMap<Integer, Fence> fences) {
-    return Tasks.runForEach(
+    return Parallel.forEach(
         fences.entrySet(),
         FENCE_CONCURRENCY,
         entry ->
@@ -289,7 +289,7 @@ final class PartitionBroadcast {
       int concurrency,
       PartitionRequest<R> request,
       BiPredicate<Integer, R> requirement) {
-    return Tasks.runForEach(
+    return Parallel.forEach(
         partitionIds,
         concurrency,
         partitionId ->

@@ -2,7 +2,6 @@ package io.kindb.control.job;
 
 import io.kindb.catalog.Index;
 import io.kindb.catalog.Table;
-import io.kindb.control.async.Tasks;
 import io.kindb.control.metadata.JobError;
 import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.control.metadata.MetadataState;
@@ -10,6 +9,7 @@ import io.kindb.control.plan.RewriteDefinition;
 import io.kindb.control.plan.Work;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.Fence;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
@@ -72,7 +72,7 @@ final class RelationRepairer {
     List<Work> works = planRowRepairs(state, fences);
     works.addAll(planEntryRepairs(state, fences));
     LOGGER.warn("Repairing the relations that partitionIds={} have lost", fences.keySet());
-    return Tasks.runForEach(works, 1, work -> runWork(work, isInvalid))
+    return Parallel.forEach(works, 1, work -> runWork(work, isInvalid))
         .then(
             _ ->
                 isInvalid.getAsBoolean()

@@ -1,6 +1,5 @@
 package io.kindb.control.job;
 
-import io.kindb.control.async.Tasks;
 import io.kindb.control.image.Member;
 import io.kindb.control.metadata.JobError;
 import io.kindb.control.metadata.MetadataLeadership;
@@ -8,6 +7,7 @@ import io.kindb.control.plan.Work;
 import io.kindb.control.scan.ScanTask;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.kvclient.Gateway;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
@@ -96,7 +96,7 @@ final class WorkCoordinator {
           .computeIfAbsent(findWorker(cursor.partitionId()), _ -> new ArrayList<>())
           .add(cursor);
     }
-    return Tasks.runForEach(
+    return Parallel.forEach(
         cursorsByWorker.entrySet(),
         cursorsByWorker.size(),
         entry -> runTasks(entry.getKey(), entry.getValue(), timeoutMillis));

@@ -3,10 +3,10 @@ package io.kindb.control.leader;
 import io.kindb.control.image.Topology;
 import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.kvclient.Gateway;
-import io.kindb.kvclient.Parallel;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 

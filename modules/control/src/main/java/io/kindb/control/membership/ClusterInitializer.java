@@ -3,12 +3,12 @@ package io.kindb.control.membership;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.ClusterSettings;
-import io.kindb.control.async.Tasks;
 import io.kindb.control.image.ClusterImage;
 import io.kindb.control.image.NodeDescriptor;
 import io.kindb.control.membership.MembershipResponse.Waiting;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
@@ -113,7 +113,7 @@ public final class ClusterInitializer {
     long clusterId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
     ClusterSettings settings = ClusterSettings.DEFAULT.withReplicaCount(request.replicaCount());
     return reserveNode(nodes.getFirst())
-        .then(_ -> Tasks.runForEach(nodes, nodes.size(), this::reserveNode))
+        .then(_ -> Parallel.forEach(nodes, nodes.size(), this::reserveNode))
         .then(
             _ ->
                 loop.executeBlocking(

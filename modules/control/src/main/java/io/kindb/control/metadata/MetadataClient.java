@@ -2,7 +2,6 @@ package io.kindb.control.metadata;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.control.async.Tasks;
 import io.kindb.kvclient.SchemaChangeOwner;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.EventLoop;
@@ -43,7 +42,7 @@ public final class MetadataClient {
 
   private Promise<MetadataResponse> send(MetadataRequest request, long timeoutMillis) {
     long deadlineMillis = loop.getMonotonicMillis() + timeoutMillis;
-    return Tasks.repeatUntilPresent(
+    return Promise.repeatUntilPresent(
         () ->
             loop.getMonotonicMillis() < deadlineMillis
                 ? callLeader(request)

@@ -4,7 +4,6 @@ import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.ClusterSettings;
-import io.kindb.control.async.Tasks;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.Topology;
 import io.kindb.control.membership.ClusterInitializer;
@@ -13,6 +12,7 @@ import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.UnreachableException;
 import java.util.List;
@@ -57,7 +57,7 @@ record AdminService(
     }
     var request = new AdminRequest.Recover(lostNodeIds, /* isForwarded= */ true);
     Set<Integer> nodeIds = store.getTopology().members().keySet();
-    return Tasks.runForEach(
+    return Parallel.forEach(
             nodeIds,
             nodeIds.size(),
             nodeId ->

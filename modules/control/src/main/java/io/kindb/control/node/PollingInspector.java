@@ -5,7 +5,6 @@ import io.kindb.control.ClusterInspector;
 import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
 import io.kindb.control.SchemaChangeStatus;
-import io.kindb.control.async.Tasks;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.Member;
 import io.kindb.control.image.Topology;
@@ -15,6 +14,7 @@ import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.replication.GroupStatus;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import java.util.List;
 import java.util.NavigableMap;
@@ -80,7 +80,7 @@ final class PollingInspector implements ClusterInspector {
       Topology topology, boolean includePartitions) {
     NavigableMap<Integer, NodeReport> reports = new TreeMap<>();
     Set<Integer> nodeIds = topology.members().keySet();
-    return Tasks.runForEach(
+    return Parallel.forEach(
             nodeIds,
             nodeIds.size(),
             nodeId ->

@@ -8,11 +8,11 @@ import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
-import io.kindb.control.async.Tasks;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.partition.protocol.PartitionResponse.Page;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
@@ -77,12 +77,12 @@ final class Backfiller implements PageProcessor {
 
   @Override
   public Promise<Unit> flush() {
-    return Tasks.runForEach(
+    return Parallel.forEach(
             buffer.listRuns(),
             PartitionAccess.REQUEST_CONCURRENCY,
             run -> access.runInBatches(run.get(), key -> key, this::writeEntries))
         .then(
-            _ -> Tasks.runForEach(ranges, PartitionAccess.REQUEST_CONCURRENCY, this::recheckRange));
+            _ -> Parallel.forEach(ranges, PartitionAccess.REQUEST_CONCURRENCY, this::recheckRange));
   }
 
   private PageEntries computeEntries(Page page) {

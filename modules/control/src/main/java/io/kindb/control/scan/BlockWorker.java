@@ -10,9 +10,9 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
-import io.kindb.control.async.Tasks;
 import io.kindb.control.plan.Work;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
@@ -48,7 +48,7 @@ public record BlockWorker(
 
   /** Runs {@code works} in turn. A violation fails with its {@link SqlException}. */
   public Promise<Unit> runWorks(List<Work> works, StatementSettings settings) {
-    return Tasks.runForEach(
+    return Parallel.forEach(
         works,
         1,
         work -> transaction.executeStatement(settings, rows -> runWork(work, rows, settings)));
@@ -181,7 +181,7 @@ public record BlockWorker(
       return findRows(rows, edge.getParent(), keyValues);
     }
     Boolean[] parents = new Boolean[keyValues.size()];
-    return Tasks.runForEach(
+    return Parallel.forEach(
             IntStream.range(0, parents.length).boxed().toList(),
             LOOKUP_CONCURRENCY,
             index ->
@@ -207,7 +207,7 @@ public record BlockWorker(
     return forEachPage(
         rows.getReads()
             .scanRows(ScanRange.forTable(rows.getSchema().getTable(work.sourceTableId()))),
-        page -> Tasks.runForEach(page, 1, row -> copyRow(rows, target, converter, row)));
+        page -> Parallel.forEach(page, 1, row -> copyRow(rows, target, converter, row)));
   }
 
   private Promise<Unit> copyRow(

@@ -4,7 +4,6 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.control.async.Tasks;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.kvclient.CommitOutcome;
 import io.kindb.kvclient.CommitRequest;
@@ -27,6 +26,7 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
@@ -122,7 +122,7 @@ final class PartitionAccess {
       keyBytes += key.length;
       batches.getLast().add(element);
     }
-    return Tasks.runForEach(batches, REQUEST_CONCURRENCY, task);
+    return Parallel.forEach(batches, REQUEST_CONCURRENCY, task);
   }
 
   /** Returns how much a task may read before it writes. */

@@ -7,10 +7,10 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
-import io.kindb.control.async.Tasks;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.RowEvaluator;
@@ -132,7 +132,7 @@ final class ReferenceValidator implements PageProcessor {
           }
         };
     if (!edge.getForeignKey().referencesPrimaryKey()) {
-      return Tasks.runForEach(
+      return Parallel.forEach(
               prefixes,
               PartitionAccess.REQUEST_CONCURRENCY,
               prefix ->

@@ -4,10 +4,10 @@ import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
-import io.kindb.control.async.Tasks;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.partition.protocol.PartitionResponse.Page;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.constraint.Edges;
@@ -29,7 +29,7 @@ record UniqueValidator(EntryConfirmer confirmer, Index index, Violations violati
         .then(
             page -> {
               NavigableSet<byte[]> repeatedPrefixes = findRepeatedPrefixes(page);
-              return Tasks.runForEach(
+              return Parallel.forEach(
                       repeatedPrefixes, PartitionAccess.REQUEST_CONCURRENCY, this::validateKey)
                   .map(
                       _ -> {

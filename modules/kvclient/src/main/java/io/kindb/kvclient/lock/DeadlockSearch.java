@@ -2,8 +2,8 @@ package io.kindb.kvclient.lock;
 
 import io.kindb.kvclient.LockRegistry;
 import io.kindb.kvclient.LockWait;
-import io.kindb.kvclient.Parallel;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,6 +1,6 @@
 package io.kindb.kvclient.read;
 
-import io.kindb.kvclient.Parallel;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;

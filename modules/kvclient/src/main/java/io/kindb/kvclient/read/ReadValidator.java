@@ -1,10 +1,10 @@
 package io.kindb.kvclient.read;
 
 import io.kindb.catalog.KeyCodec;
-import io.kindb.kvclient.Parallel;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import java.util.Arrays;
 import java.util.List;

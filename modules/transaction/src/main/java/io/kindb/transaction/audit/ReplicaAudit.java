@@ -1,10 +1,10 @@
 package io.kindb.transaction.audit;
 
 import io.kindb.kvclient.Gateway;
-import io.kindb.kvclient.Parallel;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;

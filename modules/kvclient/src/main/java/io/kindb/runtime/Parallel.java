@@ -1,8 +1,8 @@
-package io.kindb.kvclient;
+package io.kindb.runtime;
 
-import io.kindb.runtime.Promise;
-import io.kindb.runtime.Unit;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -32,18 +32,38 @@ public final class Parallel {
       }
       return Promise.all(promises);
     }
-    var results = new ArrayList<R>(items.size());
-    return Promise.repeatWhile(
-            () -> {
-              int end = Math.min(items.size(), results.size() + windowSize);
-              return map(items.subList(results.size(), end), windowSize, operation)
-                  .map(
-                      windowResults -> {
-                        results.addAll(windowResults);
-                        return end < items.size();
-                      });
-            })
-        .map(_ -> results);
+    var results = new ArrayList<Promise<R>>(items.size());
+    Promise<Unit> ended =
+        forEach(
+            items,
+            windowSize,
+            item -> {
+              var result = new Promise<R>();
+              results.add(result);
+              Promise.start(() -> operation.apply(item)).forwardTo(result);
+              return result.map(_ -> Unit.VALUE);
+            });
+    return ended.handle(_ -> Promise.all(results), _ -> Promise.all(results));
+  }
+
+  /**
+   * Applies {@code operation} to {@code items}, at most {@code windowSize} at a time. After a
+   * failure no more are started, and the result fails once the running ones have finished.
+   */
+  public static <T> Promise<Unit> forEach(
+      Collection<T> items, int windowSize, Function<T, Promise<Unit>> operation) {
+    var queue = new ArrayDeque<>(items);
+    var workers = new ArrayList<Promise<Unit>>();
+    while (workers.size() < windowSize && !queue.isEmpty()) {
+      Promise<Unit> worker =
+          Promise.repeatWhile(
+              () ->
+                  queue.isEmpty()
+                      ? Promise.of(false)
+                      : operation.apply(queue.remove()).map(_ -> true));
+      workers.add(worker.andFinally(queue::clear));
+    }
+    return Promise.all(workers).map(_ -> Unit.VALUE);
   }
 
   /** As {@link #map}, without the results. */
