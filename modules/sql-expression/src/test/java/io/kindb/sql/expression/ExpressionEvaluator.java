@@ -26,7 +26,7 @@ final class ExpressionEvaluator {
                   case "getTimeZone" -> ZONE;
                   case "getOutputStyle" -> new OutputStyle(ZONE, IntervalStyle.POSTGRES);
                   case "findCandidateCache" -> cache;
-                  case "recordWork", "addOperandBytes" -> null;
+                  case "recordWork", "addOperandBytes", "reserveTemporaryBytes" -> null;
                   default -> throw new AssertionError("unexpected call of " + method);
                 });
   }
