@@ -59,15 +59,17 @@ final class RestartRuleTest {
     cluster.simulation.getNetwork().isolate(deposedNode.machine);
     cluster.write(0, 0);
     killNodes(2);
-    rollBackNode(4, image);
     cluster.simulation.getNetwork().heal();
+    cluster.simulation.getNetwork().isolate(cluster.getNode(2).machine);
+    rollBackNode(4, image);
 
     deposedNode.machine.resume();
 
     var outcome = deposedNode.getStateMachine(0).write(cluster.createCommand(0));
 
     assertThat(cluster.simulation.await(outcome)).isFalse();
-    assertThat(cluster.getNode(4).installedSnapshotCount).isOne();
+    assertThat(cluster.getNode(4).installedSnapshotCount).isEqualTo(2);
+    cluster.simulation.getNetwork().heal();
     assertGroupWaitsForNode(2);
   }
 
@@ -123,6 +125,18 @@ final class RestartRuleTest {
     cutPower();
     startNodes(2, 3);
     assertGroupWaitsForNode(1);
+  }
+
+  @Test
+  void repeatedOverrideDoesNotPostponeTheRecovery() {
+    cutPower();
+    startNodes(2, 3);
+    for (int count = 0; count < 100; count++) {
+      declareLost(1);
+      cluster.simulation.runFor(100);
+    }
+
+    assertThat(cluster.findLeader(0)).isNotNull();
   }
 
   @Test

@@ -88,6 +88,7 @@ final class MemberProgress {
     return mode != Mode.PROBING
         && !isSuspect()
         && unansweredProbeCount <= 1
+        && acknowledgedIndex == matchIndex
         && matchIndex >= log.getCommittedConfiguration().index()
         && matchIndex + maxLag >= log.getCommitIndex()
         && isReachable();

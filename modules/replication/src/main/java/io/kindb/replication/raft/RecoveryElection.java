@@ -74,10 +74,13 @@ final class RecoveryElection {
     resetBackoff();
   }
 
+  /** Never postpones the next poll, however often it is called. */
   void resetBackoff() {
     pollCount = 0;
     reservationCount = 0;
-    remainingTicks = 0;
+    if (remainingTicks >= 2 * MIN_TIMEOUT_TICKS) {
+      remainingTicks = drawTimeoutTicks(/* factor= */ 1);
+    }
   }
 
   /** A replica that is not suspect leaves time for an ordinary election. */
@@ -87,8 +90,7 @@ final class RecoveryElection {
     }
     if (remainingTicks == 0) {
       int factor = state.isSuspect ? Math.min(++pollCount, MAX_BACKOFF_FACTOR) : MAX_BACKOFF_FACTOR;
-      int minTicks = MIN_TIMEOUT_TICKS * Math.max(factor, 1 << reservationCount);
-      remainingTicks = minTicks + state.context.getRandom().nextInt(minTicks);
+      remainingTicks = drawTimeoutTicks(Math.max(factor, 1 << reservationCount));
     } else if (--remainingTicks == 0 && !state.context.isDiskBacklogged()) {
       isPolling = true;
       startRound(RecoveryRound.POLL, /* epoch= */ 0);
@@ -203,6 +205,11 @@ final class RecoveryElection {
     stopPolling();
     reservationCount = Math.min(reservationCount + 1, MAX_DOUBLING_COUNT);
     return state.reserveEpoch(epoch);
+  }
+
+  private int drawTimeoutTicks(int factor) {
+    int minTicks = MIN_TIMEOUT_TICKS * factor;
+    return minTicks + state.context.getRandom().nextInt(minTicks);
   }
 
   private void stopPolling() {

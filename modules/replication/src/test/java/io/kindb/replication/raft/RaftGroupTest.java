@@ -215,6 +215,22 @@ final class RaftGroupTest {
   }
 
   @Test
+  void suspectThatAnswersDuringATransferIsNoTargetOfTheNext() {
+    var replica = new ScriptedReplica(1, 2, 3);
+    Leader leader = replica.campaign(2);
+    replica.acknowledge(2, 2, 3);
+    assertThat(leader.transferLeadership(2)).isTrue();
+
+    replica.group.handlePeerUp(2);
+    while (!leader.isServing()) {
+      replica.group.handleMessage(2, new RaftMessage.AppendStored(2, 2, 7, false));
+      replica.group.tick();
+    }
+
+    assertThat(leader.transferLeadership(2)).isFalse();
+  }
+
+  @Test
   void confirmationAsksOnePeerAndIgnoresAnswersToEarlierRounds() {
     var replica = new ScriptedReplica(1, 2, 3);
     Leader leader = replica.campaign(2);

@@ -260,7 +260,7 @@ final class FaultInjector {
   }
 
   private void addNode() {
-    if (cluster.getNodeCount() < MAX_NODE_COUNT) {
+    if (cluster.getNodeCount() < Math.max(MAX_NODE_COUNT, initialNodeCount + 1)) {
       statistics.countEvent("fault: node added");
       cluster.addNode();
     }
