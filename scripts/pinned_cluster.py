@@ -15,6 +15,13 @@ BUSY_PROCESSES_PER_CPU = 9
 READY_TIMEOUT_SECONDS = 180
 
 
+def run_command(*arguments: str | int | Path) -> str:
+    result = subprocess.run(list(map(str, arguments)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    if result.returncode != 0:
+        raise RuntimeError(f"{arguments} failed with exit_status={result.returncode}:\n{result.stdout[-2000:]}")
+    return result.stdout
+
+
 class Node:
     def __init__(self, command: list[str], port: int, zone: str, cpus: list[int], log_path: Path) -> None:
         self.command = ["taskset", "-c", ",".join(map(str, cpus)), *command, "--port", str(port), "--zone", zone]
@@ -29,6 +36,10 @@ class Node:
     def start_process(self) -> None:
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
+
+    def replace_program(self, program: str) -> None:
+        """Takes effect at the next start."""
+        self.command[self.command.index("node") - 1] = program
 
     def kill_process(self) -> None:
         self.process.kill()
