@@ -20,8 +20,9 @@ about 800 lines net.
 
 | Option | Result |
 |---|---|
-| Refuse them in the handshake | 0.2.0 and 0.3.0 send the same handshake. A protocol number that depends on the store would also lock out a node whose cached image lags |
-| Let them stop at the first message of format 4, as they already do | Chosen. The error names the remedy, the store is unchanged, and no old node acts on a new message. Upgrading one node by mistake thus forces the stop of the others |
+| Let them stop at the first message of format 4 | Built first, from reading the error for an unknown format. On real processes it was destructive: one upgraded node made both others log "this node was removed" and mark their stores. A member takes a version that it never announced as proof of its removal |
+| Another protocol number in the challenge while the cluster is below version 4 | It would lock out a node whose cached image missed the activation |
+| Send the complement of the cluster id in that state, and require it | Chosen (`FullStopUpgrade`). Earlier releases refuse it without a change, and log the text of the new node's refusal. Every node of this release accepts it, so a lagging one fetches the image |
 
 ## Stored definitions
 

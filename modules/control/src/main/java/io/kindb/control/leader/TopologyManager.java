@@ -10,6 +10,7 @@ import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.replication.DiskReport;
 import io.kindb.replication.DiskState;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -49,9 +50,12 @@ final class TopologyManager {
                 .then(_ -> changeTopology(this::computePeriodicChange)));
   }
 
-  /** Records that the cascades of format version 1 are complete. */
+  /**
+   * Records that the cascades of format version 1 are complete, but not that every member is
+   * upgraded.
+   */
   Promise<Unit> clearVersion1Cascades() {
-    return changeTopology(topology -> TopologyChange.createUpgrade(topology.getActiveVersion()));
+    return changeTopology(_ -> TopologyChange.createUpgrade(ClusterVersion.OLDEST - 1));
   }
 
   void recordHeartbeat(

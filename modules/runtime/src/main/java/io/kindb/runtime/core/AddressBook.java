@@ -110,12 +110,16 @@ public final class AddressBook implements Network {
     if (hello.destinationNodeId() == NO_NODE) {
       return hello.sourceNodeId() == NO_NODE;
     }
-    if (!identity.equals(new Identity(hello.clusterId(), hello.destinationNodeId()))) {
+    if (!isDestination(hello)) {
       return false;
     }
     announcedAddressesByNodeId.put(hello.sourceNodeId(), hello.sourceAddress());
     addressesByNodeId.put(hello.sourceNodeId(), hello.sourceAddress());
     return true;
+  }
+
+  public boolean isDestination(Hello hello) {
+    return identity.equals(new Identity(hello.clusterId(), hello.destinationNodeId()));
   }
 
   /** Returns null if the address is unknown, or if this node has no identity to connect with. */

@@ -45,6 +45,7 @@ final class IncomingLink extends TcpLink {
       if (transport.isTlsRequired() && PeerTls.isFromPlaintextNode(getChannel())) {
         throw new Handshake.RefusedException(PeerTls.MODE_MISMATCH_MESSAGE);
       }
+      hello = checkRelease(hello);
     } catch (Handshake.RefusedException exception) {
       sendHandshakeFrame(Handshake.createRefusal(String.valueOf(exception.getMessage())));
       throw exception;
@@ -62,6 +63,16 @@ final class IncomingLink extends TcpLink {
                   .formatted(hello.destinationNodeId(), hello.clusterId())));
       getChannel().close();
     }
+  }
+
+  /** Returns {@code hello} with the true cluster id. */
+  private Hello checkRelease(Hello hello) {
+    if (transport.getFullStopUpgrade().appliesTo(hello)
+        && runtime.getNetwork().isDestination(hello)) {
+      throw new Handshake.RefusedException(FullStopUpgrade.REFUSAL);
+    }
+    Hello complemented = FullStopUpgrade.complementClusterId(hello);
+    return runtime.getNetwork().isDestination(complemented) ? complemented : hello;
   }
 
   private void moveToLoop(Hello hello) {

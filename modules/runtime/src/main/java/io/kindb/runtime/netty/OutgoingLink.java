@@ -8,6 +8,7 @@ import java.util.Arrays;
 /** The end that opened a connection. It holds frames back until the peer has authenticated. */
 final class OutgoingLink extends TcpLink {
   private final Hello hello;
+  private final boolean needsFullStop;
   private final Connection connection;
   private final ArrayDeque<byte[]> queuedFrames = new ArrayDeque<>();
   private long queuedBytes;
@@ -16,7 +17,8 @@ final class OutgoingLink extends TcpLink {
 
   OutgoingLink(TcpTransport transport, Hello hello, Connection connection) {
     super(transport);
-    this.hello = hello;
+    needsFullStop = transport.getFullStopUpgrade().appliesTo(hello);
+    this.hello = needsFullStop ? FullStopUpgrade.complementClusterId(hello) : hello;
     this.connection = connection;
   }
 
@@ -57,11 +59,22 @@ final class OutgoingLink extends TcpLink {
       }
       return;
     }
-    handshake.verifyResult(frame);
+    verifyResult(frame);
     establish(connection);
     while (!queuedFrames.isEmpty()) {
       byte[] queuedFrame = queuedFrames.remove();
       super.sendFrame(queuedFrame, queuedFrame.length);
+    }
+  }
+
+  private void verifyResult(byte[] frame) {
+    try {
+      handshake.verifyResult(frame);
+    } catch (Handshake.RefusedException refusal) {
+      throw needsFullStop
+          ? new Handshake.RefusedException(
+              "%s (the peer answered: %s)".formatted(FullStopUpgrade.REFUSAL, refusal.getMessage()))
+          : refusal;
     }
   }
 

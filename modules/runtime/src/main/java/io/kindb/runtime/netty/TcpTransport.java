@@ -128,6 +128,10 @@ final class TcpTransport implements Transport {
     return options.security();
   }
 
+  FullStopUpgrade getFullStopUpgrade() {
+    return new FullStopUpgrade(runtime.getClusterVersion());
+  }
+
   int getSendBufferLimitBytes() {
     return options.sendBufferLimitBytes();
   }

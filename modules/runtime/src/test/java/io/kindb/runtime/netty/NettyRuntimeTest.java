@@ -3,6 +3,7 @@ package io.kindb.runtime.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
@@ -90,6 +91,25 @@ class NettyRuntimeTest {
     clusterId++;
     startPeer(2, 1, "secret");
     assertThatThrownBy(call(0, ECHO, 2, 0, new byte[0])::join).hasMessageContaining("refused");
+  }
+
+  /** Like a node of an earlier release, the caller sends the true cluster id. */
+  @Test
+  void nodeOfAnOlderClusterVersionRefusesAMemberThatMayRunAnEarlierRelease() throws IOException {
+    caller.getClusterVersion().observeCommittedVersion(ClusterVersion.OLDEST);
+    startPeer(2, 1, "secret")
+        .getClusterVersion()
+        .observeCommittedVersion(ClusterVersion.OLDEST - 1);
+
+    assertThatThrownBy(call(0, ECHO, 2, 0, new byte[0])::join).hasMessageContaining("refused");
+  }
+
+  @Test
+  void nodeThatMissedAnActivationReachesAnUpgradedMember() throws IOException {
+    caller.getClusterVersion().observeCommittedVersion(ClusterVersion.OLDEST - 1);
+    startPeer(2, 1, "secret").getClusterVersion().observeCommittedVersion(ClusterVersion.OLDEST);
+
+    assertThat(call(0, ECHO, 2, 0, new byte[] {7}).join()).containsExactly(7);
   }
 
   @Test

@@ -1,0 +1,33 @@
+package io.kindb.runtime.netty;
+
+import io.kindb.runtime.ClusterVersion;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.core.Hello;
+
+/**
+ * Separates this node from members of earlier releases while its cluster is below {@link
+ * ClusterVersion#OLDEST}. They would take its messages as proof that they were removed, and abandon
+ * their stores.
+ *
+ * <p>Such a node names its cluster by the complement of its id. Earlier releases refuse that, and
+ * the node refuses members that do not send it.
+ */
+record FullStopUpgrade(ClusterVersion version) {
+  static final String REFUSAL =
+      "an upgrade from a cluster version below %d needs a stop of all nodes; start all of them with the new release"
+          .formatted(ClusterVersion.OLDEST);
+
+  boolean appliesTo(Hello hello) {
+    return version.getCommitted() < ClusterVersion.OLDEST
+        && hello.destinationNodeId() != Network.NO_NODE;
+  }
+
+  static Hello complementClusterId(Hello hello) {
+    return new Hello(
+        ~hello.clusterId(),
+        hello.sourceNodeId(),
+        hello.sourceLoopIndex(),
+        hello.sourceAddress(),
+        hello.destinationNodeId());
+  }
+}
