@@ -64,7 +64,7 @@ final class StatusCommand extends HostCommand {
       }
       if (!status.hasMetadataLeader()) {
         throw new CommandException(
-            "the node at %s reaches no metadata leader, so its settings and node list may be outdated",
+            "the node at %s reaches no metadata leader, so its settings and node list may be stale",
             host);
       }
     }

@@ -37,7 +37,7 @@ public final class ConnectionAccount {
     return new MemoryReservation(getBudget(), memoryClass, this);
   }
 
-  /** Another thread may read an outdated size. */
+  /** Another thread may read a stale size. */
   public long getSizeBytes() {
     return usedBytes + pooledBytes;
   }

@@ -3,7 +3,7 @@ package io.kindb.runtime;
 /**
  * The sum of one event loop's {@link ConnectionAccount}s. It takes credit from the node in steps
  * and keeps up to two steps unused, so most changes take no lock. Only its loop changes it; other
- * threads may read outdated counters.
+ * threads may read stale counters.
  */
 final class LoopAccount {
   private static final long MAX_STEP_BYTES = 4 << 20;

@@ -23,7 +23,7 @@ public interface Database {
     return getNextValue(sequence, catalogVersion, /* fenced= */ false);
   }
 
-  /** If {@code fenced}, the statement is also run again if {@code catalogVersion} is outdated. */
+  /** If {@code fenced}, the statement is also run again if {@code catalogVersion} is stale. */
   Promise<Long> getNextValue(Sequence sequence, long catalogVersion, boolean fenced);
 
   /** Discards this node's cached values if a {@code setval} has followed their allocation. */

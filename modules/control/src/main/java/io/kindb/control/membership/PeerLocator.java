@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reconnects members whose images have outdated addresses. Owned by loop 0.
+ * Reconnects members whose images have stale addresses. Owned by loop 0.
  *
  * <p>A member that does not reach the metadata leader repeats its {@code Join}. The receiver and
  * the metadata voters learn the sender's address from it, and the sender gets the receiver's image.

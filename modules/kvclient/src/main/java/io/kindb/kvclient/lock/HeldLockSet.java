@@ -26,7 +26,7 @@ final class HeldLockSet {
     LockRequest request;
     final @Nullable Lock earlier;
 
-    /** Of the row, it has only the header, whose version shows a later request to be outdated. */
+    /** Of the row, it has only the header, whose version shows a later request to be stale. */
     final LockResult result;
 
     private Lock(LockRequest request, LockResult result, @Nullable Lock earlier) {

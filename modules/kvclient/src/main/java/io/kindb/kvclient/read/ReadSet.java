@@ -50,7 +50,7 @@ final class ReadSet {
   private static final int PAGE_OVERHEAD_BYTES = 256;
 
   /** The observation of a partition whose observed clock is below the snapshot's timestamp. */
-  private static final int OUTDATED = -1;
+  private static final int STALE = -1;
 
   private final ClosedTimestamps closedTimestamps;
   private final long startSequenceNumber;
@@ -82,8 +82,8 @@ final class ReadSet {
     observations.putIfAbsent(partitionId, contactCount);
   }
 
-  void recordOutdatedClock(int partitionId) {
-    observations.put(partitionId, OUTDATED);
+  void recordStaleClock(int partitionId) {
+    observations.put(partitionId, STALE);
   }
 
   void recordRow(byte[] key, byte @Nullable [] value, long timestamp) {
@@ -108,7 +108,7 @@ final class ReadSet {
 
   /** Records that the snapshot has a new timestamp, and keeps its observed clocks. */
   void recordRestart() {
-    observations.replaceAll((_, _) -> OUTDATED);
+    observations.replaceAll((_, _) -> STALE);
     contactNumbers.clear();
     contactCount = 0;
   }
@@ -163,7 +163,7 @@ final class ReadSet {
     closed = true;
   }
 
-  /** A partition's own contact precedes its observed clock, unless that is outdated. */
+  /** A partition's own contact precedes its observed clock, unless that is stale. */
   private boolean needsValidation(int partitionId) {
     int observation = observations.get(partitionId);
     boolean hasOwnContact =

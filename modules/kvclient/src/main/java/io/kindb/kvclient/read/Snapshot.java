@@ -211,7 +211,7 @@ public final class Snapshot {
     if (timestamp == 0 && !globalTimestampRequired && !isBarrierRequired()) {
       timestamp = readTimestamp;
       if (observedClock < readTimestamp) {
-        readSet.recordOutdatedClock(partitionId);
+        readSet.recordStaleClock(partitionId);
       }
     }
     observedClocks.putIfAbsent(partitionId, observedClock);

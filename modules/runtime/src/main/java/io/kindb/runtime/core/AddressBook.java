@@ -66,7 +66,7 @@ public final class AddressBook implements Network {
 
   /**
    * Switches between the assigned and the announced address if {@code failedAddress} is still the
-   * current one. The first may be outdated, and the second may belong to a copy of the peer.
+   * current one. The first may be stale, and the second may belong to a copy of the peer.
    */
   void switchPeerAddress(int nodeId, NodeAddress failedAddress) {
     NodeAddress assignedAddress = assignedAddressesByNodeId.getOrDefault(nodeId, failedAddress);

@@ -54,7 +54,7 @@ final class VolatileDirectory implements Closeable {
     }
   }
 
-  /** Only the first write of a file allocates memory, so a failure leaves no outdated content. */
+  /** Only the first write of a file allocates memory, so a failure leaves no stale content. */
   synchronized void writeFile(String name, byte[] content) {
     FileChannel channel = channelsByName.get(name);
     if (channel != null) {

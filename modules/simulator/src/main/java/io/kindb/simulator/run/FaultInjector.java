@@ -98,7 +98,7 @@ final class FaultInjector {
                 : 0);
   }
 
-  /** {@code listener} gets the index of a node that wakes with outdated leaderships. */
+  /** {@code listener} gets the index of a node that wakes with stale leaderships. */
   void addWakeListener(IntConsumer listener) {
     wakeListeners.add(listener);
   }

@@ -111,7 +111,7 @@ class SessionMemoryTest extends MemoryTestBase {
   }
 
   @Test
-  void statementsAndFinishedCursorsRetainNoOutdatedCatalog() {
+  void statementsAndFinishedCursorsRetainNoStaleCatalog() {
     client.executeQuery("CREATE TABLE t (id int PRIMARY KEY)");
     simulation.runFor(1_000);
     client.executeQuery("INSERT INTO t VALUES (1)");

@@ -50,7 +50,7 @@ class SnapshotBarrierTest {
   }
 
   @Test
-  void readerWithAnOutdatedCatalogClosesItsBarrier() {
+  void readerWithAStaleCatalogClosesItsBarrier() {
     var openIds = new HashSet<TransactionId>();
     simulation.setCallDelay(
         request -> {

@@ -39,7 +39,7 @@ public record LockRows(
   /** After this many consecutive rows have failed their recheck, later ones are probed together. */
   private static final int MAX_SINGLE_RECHECK_COUNT = 4;
 
-  private static final int OUTDATED_PROBE_ROW_COUNT = 256;
+  private static final int STALE_PROBE_ROW_COUNT = 256;
 
   /** What one execution knows about the operators that consume the locked rows. */
   private static final class Consumption {
@@ -277,7 +277,7 @@ public record LockRows(
               });
     }
 
-    /** A probe for outdated rows evaluates their conditions once more. */
+    /** A probe for stale rows evaluates their conditions once more. */
     private boolean needsProbe() {
       return hasSkippedRow
           || (failedRecheckCount >= MAX_SINGLE_RECHECK_COUNT
@@ -288,12 +288,12 @@ public record LockRows(
 
     private Promise<Optional<RowSource>> probeFirstRows(
         List<@Nullable Object[]> batch, long maxCount) {
-      int spareCount = hasSkippedRow ? EXPECTED_SKIPPED_ROW_COUNT : OUTDATED_PROBE_ROW_COUNT;
+      int spareCount = hasSkippedRow ? EXPECTED_SKIPPED_ROW_COUNT : STALE_PROBE_ROW_COUNT;
       int rowCount = (int) Math.min(maxCount + spareCount, batch.size());
       List<@Nullable Object[]> rows = batch.subList(0, rowCount);
       return (hasSkippedRow
               ? locker.removeSkippedRows(frame, rows, mode)
-              : locker.removeOutdatedRows(frame, rows, mode))
+              : locker.removeStaleRows(frame, rows, mode))
           .map(
               freeRows -> {
                 // A wait for the first rows outdates the probe of the others.

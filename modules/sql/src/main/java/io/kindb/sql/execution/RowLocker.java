@@ -233,7 +233,7 @@ public record RowLocker(
   }
 
   /** Yields {@code rows} without those that a commit has deleted or disqualified. Takes no lock. */
-  Promise<List<@Nullable Object[]>> removeOutdatedRows(
+  Promise<List<@Nullable Object[]>> removeStaleRows(
       Frame frame, List<@Nullable Object[]> rows, RowLockMode mode) {
     return frame
         .getRowLocks()

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A statement as it was described to the client. It is planned again for each new catalog version.
  * It fails if its result columns change, since the client would misread the rows. A named statement
- * keeps its parameter types. Those of the unnamed one may come from an outdated catalog, so it also
+ * keeps its parameter types. Those of the unnamed one may come from a stale catalog, so it also
  * fails if they change.
  *
  * <p>It retains only its text and description. The {@link StatementCache} has its syntax tree and
@@ -87,7 +87,7 @@ final class PreparedStatement {
     return definition.properties;
   }
 
-  /** {@code source} is the result of {@link StatementCache#loadPrepared} for this statement. */
+  /** {@code source} is the {@link StatementCache}'s entry for this statement. */
   CachedPlan getPlan(CachedStatement source, NameScope scope, Supplier<Schema> schemaSupplier) {
     CachedPlan cached =
         source.getPlan(
@@ -150,7 +150,7 @@ final class PreparedStatement {
             && listNamesAndTypes(described).equals(listNamesAndTypes(columns)));
   }
 
-  /** An outdated type modifier changes no value, so the unnamed statement does not fail for it. */
+  /** A stale type modifier changes no value, so the unnamed statement does not fail for it. */
   private List<List<Object>> listNamesAndTypes(List<ResultColumn> columns) {
     return columns.stream()
         .map(

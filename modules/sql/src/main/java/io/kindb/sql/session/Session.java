@@ -29,8 +29,8 @@ public interface Session {
   StatementDescription describeStatement(String statementName);
 
   /**
-   * Fails if the description of a prepared statement comes from an outdated catalog. It must
-   * precede the report of a parameter that is invalid for its described type (I13).
+   * Fails if the description of a prepared statement comes from a stale catalog. It must precede
+   * the report of a parameter that is invalid for its described type (I13).
    */
   Promise<Unit> confirmDescription(String statementName);
 

@@ -81,7 +81,7 @@ final class StatementCache {
         new LargeQueryParser(loop, budget.getLimitBytes(MemoryUse.SORTS) / loopCount);
     capacityBytes =
         Math.clamp(budget.getCacheBytes() / loopCount, MIN_CAPACITY_BYTES, MAX_CAPACITY_BYTES);
-    schemas.addInstallListener(() -> loop.execute(() -> removeOutdatedPlans(null)));
+    schemas.addInstallListener(() -> loop.execute(() -> removeStalePlans(null)));
   }
 
   /** Returns the statements of a simple query that is short enough to have a template. */
@@ -188,8 +188,8 @@ final class StatementCache {
 
   private void recordPlan(Key key, Entry entry, Plan plan) {
     if (entry.sizeBytes > 0) {
-      if (isOutdated(plan)) {
-        removeOutdatedPlans(plan.schema());
+      if (isStale(plan)) {
+        removeStalePlans(plan.schema());
       }
       updateSize(key, entry);
     }
@@ -210,14 +210,14 @@ final class StatementCache {
   }
 
   /** The entries keep their sizes, since most are planned again. */
-  private void removeOutdatedPlans(@Nullable Schema retainedSchema) {
+  private void removeStalePlans(@Nullable Schema retainedSchema) {
     otherSchema = retainedSchema;
     for (Entry entry : entries.values()) {
-      entry.statements.forEach(statement -> statement.removePlans(this::isOutdated));
+      entry.statements.forEach(statement -> statement.removePlans(this::isStale));
     }
   }
 
-  private boolean isOutdated(Plan plan) {
+  private boolean isStale(Plan plan) {
     Schema schema = plan.schema();
     return schema != null
         && !schema.equals(schemas.findLatestSchema())

@@ -44,7 +44,7 @@ public final class ChainMonitor {
   private final Map<Integer, Boolean> cyclicByTableId = new HashMap<>();
   private final Set<Integer> strictTableIds = new HashSet<>();
 
-  /** Weak, so that an idle event loop retains no outdated catalog. */
+  /** Weak, so that an idle event loop retains no stale catalog. */
   private WeakReference<@Nullable Schema> cachedSchema = new WeakReference<>(null);
 
   private final Map<Integer, Integer> runningSampleCountsByTableId = new HashMap<>();

@@ -340,13 +340,13 @@ final class RowVersionLocks {
   }
 
   private static void checkSnapshotVersion(RowToLock target, LockResult result) {
-    if (isOutdated(target, result)) {
+    if (isStale(target, result)) {
       throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
     }
   }
 
   /** Returns whether a result, granted or not, already fails a REPEATABLE READ statement. */
-  private static boolean isOutdated(RowToLock target, LockResult result) {
+  private static boolean isStale(RowToLock target, LockResult result) {
     Row row = target.row();
     byte[] value = result.value();
     if (value == null || RowCodec.getVersion(value) <= row.version()) {

@@ -157,7 +157,7 @@ final class WriteAttempt {
       return Promise.failed(failure);
     }
     int firstPosition = kind == CompletionMode.COMMIT ? 0 : startPosition;
-    return new OutdatedChangeCheck(scope)
+    return new StaleChangeCheck(scope)
         .checkReplacedRows(firstPosition)
         .then(_ -> Promise.failed(failure));
   }

@@ -26,7 +26,7 @@ import io.kindb.transaction.constraint.OrphanSearch;
 import io.kindb.transaction.constraint.WriteScope;
 import io.kindb.transaction.execution.CascadeWait;
 import io.kindb.transaction.execution.CompletionMode;
-import io.kindb.transaction.execution.OutdatedChangeCheck;
+import io.kindb.transaction.execution.StaleChangeCheck;
 import io.kindb.transaction.execution.StatementRun;
 import io.kindb.transaction.execution.TransactionSchema;
 import io.kindb.transaction.execution.TransactionState;
@@ -209,7 +209,7 @@ public final class Migration implements SchemaStaging {
   public Promise<Unit> checkWrittenRows(Cancellation cancellation) {
     WriteScope scope = state.createWriteScope(schemas.getCurrent(), cancellation);
     return ReadRetries.runReads(
-        state, cancellation, () -> new OutdatedChangeCheck(scope).checkAllKeys());
+        state, cancellation, () -> new StaleChangeCheck(scope).checkAllKeys());
   }
 
   @Override

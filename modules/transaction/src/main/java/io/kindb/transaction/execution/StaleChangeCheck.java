@@ -14,10 +14,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Fails with {@link Reason#WRITE_CONFLICT} if the stored row under a buffered change differs. */
-public final class OutdatedChangeCheck {
+public final class StaleChangeCheck {
   private final WriteScope scope;
 
-  public OutdatedChangeCheck(WriteScope scope) {
+  public StaleChangeCheck(WriteScope scope) {
     this.scope = scope;
   }
 
