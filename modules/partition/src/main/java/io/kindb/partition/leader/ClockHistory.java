@@ -47,16 +47,23 @@ public final class ClockHistory {
 
   /**
    * Returns when the attempt {@code id} began. The timestamps only place it between two samples, or
-   * before the start of the process.
+   * before the start of the process. The estimates from the two samples differ after a step of the
+   * clock, and their mean errs by at most half the interval.
    */
   long computeStartMillis(TransactionId id) {
     Map.Entry<Long, Long> later = millisByTimestamp.ceilingEntry(id.timestamp());
     if (later == null) {
       later = Map.entry(clock.nextTimestamp(), loop.getMonotonicMillis());
     }
-    long leadMicros = Math.max(0, later.getKey() - id.timestamp()) >> HybridClock.LOGICAL_BITS;
-    long startMillis = later.getValue() - leadMicros / 1_000;
+    long backwardMillis = later.getValue() - subtractTimestamps(later.getKey(), id.timestamp());
     Map.Entry<Long, Long> earlier = millisByTimestamp.lowerEntry(id.timestamp());
-    return earlier == null ? startMillis : Math.max(startMillis, earlier.getValue());
+    if (earlier == null) { return backwardMillis; }
+    long forwardMillis = earlier.getValue() + subtractTimestamps(id.timestamp(), earlier.getKey());
+    return (Math.max(backwardMillis, earlier.getValue()) + Math.min(forwardMillis, later.getValue())) / 2;
+  }
+
+  /** Returns the difference in milliseconds, or 0 if it is negative. */
+  private static long subtractTimestamps(long laterTimestamp, long earlierTimestamp) {
+    return (Math.max(0, laterTimestamp - earlierTimestamp) >> HybridClock.LOGICAL_BITS) / 1_000;
   }
 }
