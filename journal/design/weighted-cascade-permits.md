@@ -35,6 +35,15 @@ Waiters must count too, or a stream of medium deletes starves a giant one. If al
 
 ## Cost
 
+An exact count reads more than a sample. These are single simulated deletes of a workspace with 10 projects and three comments for each task, on 9 nodes with 256 partitions and a round trip of 2 ms:
+
+| Rows | The sample | Rounds of 256 rows | Rounds of 1,024 rows (chosen) |
+|---|---|---|---|
+| 811 | 21 ms, 925 calls | 21 ms, 943 | 21 ms, 941 |
+| 2,011 | 80 ms, 1,694 | 92 ms, 2,047 | 90 ms, 2,013 |
+| 20,011 | 104 ms, 9,600 | 164 ms, 13,036 | 120 ms, 11,165 |
+| 100,011 | 159 ms, 13,564 | 241 ms, 19,676 | 182 ms, 16,239 |
+
 - A delete of 1,024 rows or more is sent twice, even if a permit is free, and depends on partition 1.
 - The leader reads a root's child ranges twice. A delete with grandchildren is no longer evaluated twice.
 - Until a rolling upgrade activates cluster version 5, an upgraded leader counts only its own partition.

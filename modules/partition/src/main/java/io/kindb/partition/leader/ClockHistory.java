@@ -57,9 +57,13 @@ public final class ClockHistory {
     }
     long backwardMillis = later.getValue() - subtractTimestamps(later.getKey(), id.timestamp());
     Map.Entry<Long, Long> earlier = millisByTimestamp.lowerEntry(id.timestamp());
-    if (earlier == null) { return backwardMillis; }
+    if (earlier == null) {
+      return backwardMillis;
+    }
     long forwardMillis = earlier.getValue() + subtractTimestamps(id.timestamp(), earlier.getKey());
-    return (Math.max(backwardMillis, earlier.getValue()) + Math.min(forwardMillis, later.getValue())) / 2;
+    return (Math.max(backwardMillis, earlier.getValue())
+            + Math.min(forwardMillis, later.getValue()))
+        / 2;
   }
 
   /** Returns the difference in milliseconds, or 0 if it is negative. */

@@ -48,7 +48,7 @@ public final class DescendantCounter {
 
   private static final int SHARED_TARGETS_PER_ROUND = 2_048;
   private static final int MIN_TARGETS_PER_ROUND = 16;
-  private static final int MAX_TARGETS_PER_ROUND = 256;
+  private static final int MAX_TARGETS_PER_ROUND = 1_024;
   private static final int MIN_PAGE_SIZE = 16;
   private static final int MAX_PAGE_SIZE = 1_024;
 
