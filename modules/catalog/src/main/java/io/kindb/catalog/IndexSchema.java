@@ -2,6 +2,7 @@ package io.kindb.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -138,7 +139,26 @@ public final class IndexSchema {
     return keyCodec;
   }
 
-  /** Returns the entry that {@code row} has in this index, or null if it has none. */
+  /**
+   * Returns the entries that {@code row} has in this index, in {@link Bytes#ORDER}. A null row has
+   * none.
+   */
+  public List<byte[]> computeEntryKeys(@Nullable Row row) {
+    byte[] entryKey = row == null ? null : computeEntryKey(row);
+    return entryKey == null ? List.of() : List.of(entryKey);
+  }
+
+  /**
+   * Returns the entries that differ between two versions of a row. Null stands for an absent row.
+   */
+  public EntryChanges computeEntryChanges(@Nullable Row oldRow, @Nullable Row newRow) {
+    return EntryChanges.compare(computeEntryKeys(oldRow), computeEntryKeys(newRow));
+  }
+
+  /**
+   * For an index with at most one entry for each row, such as a reverse index: returns it, or null.
+   * Code for any index uses {@link #computeEntryKeys}.
+   */
   public byte @Nullable [] computeEntryKey(Row row) {
     byte[] prefix = encodeEntryPrefix(row.values());
     if (prefix == null) {

@@ -96,8 +96,8 @@ final class Backfiller implements PageProcessor {
               .getRowCodec()
               .decodeRow(page.keys().get(rowIndex), requireNonNull(page.values().get(rowIndex)));
       for (IndexSchema index : indexes) {
-        byte[] entryKey = index.computeEntryKey(row);
-        if (entryKey != null) {
+        List<byte[]> rowEntryKeys = index.computeEntryKeys(row);
+        for (byte[] entryKey : rowEntryKeys) {
           if (checksSizes) {
             checkEntrySize(index, entryKey);
             index.checkSizeAfterSetNull(row.values());
@@ -106,7 +106,8 @@ final class Backfiller implements PageProcessor {
           }
           entryKeys.add(entryKey);
           byteCount += entryKey.length;
-        } else if (!index.getIndex().isPlain()) {
+        }
+        if (rowEntryKeys.isEmpty() && !index.getIndex().isPlain()) {
           index.checkValues(row.values()); // An expression that fails gives no entry either.
         }
       }

@@ -1,11 +1,11 @@
 package io.kindb.partition.protocol;
 
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.EntryChanges;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -25,16 +25,12 @@ public final class SetNullWrites {
     var writes = new ArrayList<Write>();
     writes.add(new Write.PutRow(row.key(), table.getRowCodec().encodePayloadWithoutLimit(updated)));
     for (IndexSchema index : table.getIndexes()) {
-      byte[] oldEntryKey = index.computeEntryKey(row);
-      byte[] newEntryKey = index.computeEntryKey(updated);
-      if (Arrays.equals(oldEntryKey, newEntryKey)) {
-        continue;
+      EntryChanges changes = index.computeEntryChanges(row, updated);
+      if (index.getIndex().id() != edge.getForeignKey().reverseIndexId()) {
+        changes.removedKeys().forEach(key -> writes.add(new Write.RemoveEntry(key)));
       }
-      if (oldEntryKey != null && index.getIndex().id() != edge.getForeignKey().reverseIndexId()) {
-        writes.add(new Write.RemoveEntry(oldEntryKey));
-      }
-      if (newEntryKey != null && index.getIndex().state().isWritable()) {
-        writes.add(new Write.PutEntry(newEntryKey));
+      if (index.getIndex().state().isWritable()) {
+        changes.addedKeys().forEach(key -> writes.add(new Write.PutEntry(key)));
       }
     }
     return writes;

@@ -131,8 +131,7 @@ final class TableAudit {
     tally.rowCount += rows.size();
     for (Row row : rows) {
       for (IndexSchema index : publicIndexes) {
-        byte[] entryKey = index.computeEntryKey(row);
-        if (entryKey != null) {
+        for (byte[] entryKey : index.computeEntryKeys(row)) {
           tally.digest.addRequiredEntry(row.key(), entryKey);
         }
       }
@@ -180,8 +179,7 @@ final class TableAudit {
   private Promise<Unit> checkEntries(IndexSchema index, List<Row> rows) {
     var rowsByEntryKey = new TreeMap<byte[], Row>(Bytes.ORDER);
     for (Row row : rows) {
-      byte[] entryKey = index.computeEntryKey(row);
-      if (entryKey != null) {
+      for (byte[] entryKey : index.computeEntryKeys(row)) {
         rowsByEntryKey.put(entryKey, row);
       }
     }

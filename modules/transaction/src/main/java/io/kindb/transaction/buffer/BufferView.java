@@ -119,9 +119,10 @@ final class BufferView {
     var rows = new TreeMap<byte[], Row>(Keys.LOGICAL_ORDER);
     for (RowChange latest : buffer.listLatestChanges(rowRange)) {
       Row row = findRow(table, findVisibleChange(latest));
-      byte[] scanKey = row == null || index == null ? latest.key() : index.computeEntryKey(row);
-      if (row != null && scanKey != null) {
-        rows.put(scanKey, row);
+      if (row != null && index == null) {
+        rows.put(latest.key(), row);
+      } else if (row != null && index != null) {
+        index.computeEntryKeys(row).forEach(entryKey -> rows.put(entryKey, row));
       }
     }
     return rows;

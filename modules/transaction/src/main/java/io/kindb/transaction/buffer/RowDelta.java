@@ -6,7 +6,6 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.transaction.RowToLock;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +47,6 @@ public record RowDelta(TableSchema table, @Nullable Row oldRow, RowChange change
   /** Returns whether the old and new rows have different entries in {@code index}. */
   public boolean changesEntry(IndexSchema index) {
     Row newRow = change.row();
-    return oldRow == null
-        || newRow == null
-        || !Arrays.equals(index.computeEntryKey(oldRow), index.computeEntryKey(newRow));
+    return oldRow == null || newRow == null || !index.computeEntryChanges(oldRow, newRow).isEmpty();
   }
 }

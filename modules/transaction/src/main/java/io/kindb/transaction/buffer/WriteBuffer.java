@@ -530,18 +530,16 @@ public final class WriteBuffer {
   }
 
   private void updateEntry(IndexSchema index, Row row, boolean present) {
-    byte[] entryKey = index.computeEntryKey(row);
-    if (entryKey == null) {
-      return;
+    for (byte[] entryKey : index.computeEntryKeys(row)) {
+      int oldSize = rowsByEntry.size();
+      if (present) {
+        rowsByEntry.put(entryKey, row);
+      } else {
+        rowsByEntry.remove(entryKey);
+      }
+      searchedEntryBytes +=
+          (rowsByEntry.size() - oldSize) * (HEAP_BYTES_PER_SEARCHED_ENTRY + entryKey.length);
     }
-    int oldSize = rowsByEntry.size();
-    if (present) {
-      rowsByEntry.put(entryKey, row);
-    } else {
-      rowsByEntry.remove(entryKey);
-    }
-    searchedEntryBytes +=
-        (rowsByEntry.size() - oldSize) * (HEAP_BYTES_PER_SEARCHED_ENTRY + entryKey.length);
   }
 
   /** A primary-key update counts as one row. */

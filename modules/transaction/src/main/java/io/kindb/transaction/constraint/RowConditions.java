@@ -2,6 +2,7 @@ package io.kindb.transaction.constraint;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.EntryChanges;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
@@ -150,15 +151,16 @@ final class RowConditions {
       return;
     }
     for (IndexSchema index : table.getIndexes()) {
-      byte[] oldEntry = oldRow == null ? null : index.computeEntryKey(oldRow);
-      byte[] newEntry = newRow == null ? null : index.computeEntryKey(newRow);
-      if (!Arrays.equals(oldEntry, newEntry)) {
-        if (oldEntry != null && index.isUnique()) {
+      EntryChanges changes = index.computeEntryChanges(oldRow, newRow);
+      for (byte[] oldEntry : changes.removedKeys()) {
+        if (index.isUnique()) {
           request.addWrite(new Write.RemoveEntry(oldEntry));
-        } else if (oldEntry != null) {
+        } else {
           request.addLateEntryRemoval(oldEntry, rowKey);
         }
-        if (newEntry != null && index.getIndex().state().isWritable()) {
+      }
+      for (byte[] newEntry : changes.addedKeys()) {
+        if (index.getIndex().state().isWritable()) {
           request.addWrite(new Write.PutEntry(newEntry));
         }
       }

@@ -198,14 +198,13 @@ public final class RowDeleter {
   private List<byte[]> removeEntries(TableSchema table, Row row, int creatorIndexId) {
     var keptEntryKeys = new ArrayList<byte[]>(0);
     for (IndexSchema index : table.getIndexes()) {
-      byte[] entryKey = index.getIndex().id() == creatorIndexId ? null : index.computeEntryKey(row);
-      if (entryKey == null) {
+      if (index.getIndex().id() == creatorIndexId) {
         continue;
       }
       if (index.isUnique() || carriesCascade(table, index)) {
-        keptEntryKeys.add(entryKey);
+        keptEntryKeys.addAll(index.computeEntryKeys(row));
       } else {
-        writes.removeEntry(entryKey);
+        index.computeEntryKeys(row).forEach(writes::removeEntry);
       }
     }
     return keptEntryKeys;
