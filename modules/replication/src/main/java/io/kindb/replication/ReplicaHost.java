@@ -25,6 +25,7 @@ public interface ReplicaHost {
    *
    * @param targetVersion orders the targets of the group. The configuration records it, and a call
    *     with a lower version is refused, so a caller with outdated knowledge cannot undo a move.
+   * @param retainedLearners other nodes that stay as learners if they are members. None is added
    * @param preferredLeaderNodeId one of {@code voters}, or {@link io.kindb.runtime.Network#NO_NODE}
    *     to keep the leader if it is among them
    * @return true once the target configuration is committed and this node is the expected leader;
@@ -32,8 +33,9 @@ public interface ReplicaHost {
    *     preferred leader), or gets or has had a newer target. The caller then repeats the call on
    *     the leader.
    */
-  Promise<Boolean> reconfigureGroup(
-      int groupId, long targetVersion, List<Integer> voters, int preferredLeaderNodeId);
+  Promise<Boolean> reconfigureGroup(int groupId, long targetVersion, List<Integer> voters, List<Integer> retainedLearners, int preferredLeaderNodeId);
+
+default Promise<Boolean> reconfigureGroup(int groupId, long targetVersion, List<Integer> voters, int preferredLeaderNodeId) { return reconfigureGroup(groupId, targetVersion, voters, List.of(), preferredLeaderNodeId); }
 
   /** Starts a leadership transfer if this node leads and {@code targetNodeId} is a live voter. */
   void transferLeadership(int groupId, int targetNodeId);

@@ -48,6 +48,13 @@ final class RandomFaultTest {
     new FaultScenario(seed, ClusterVersion.LATEST, ROLLBACKS.get((int) (seed / 3 % 3))).run();
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void losesNothingWhenRemovedVotersStayAsLearners(long seed) {
+    DiskFaults faults = seed % 2 == 0 ? DiskFaults.NONE : DiskFaults.ROLLBACKS_OF_ONE_NODE;
+    new FaultScenario(seed, ClusterVersion.LATEST, faults).retainLearners().run();
+  }
+
   @Test
   void repeatsTheSameTraceForOneSeed() {
     assertThat(new FaultScenario(7, ClusterVersion.LATEST, DiskFaults.ONE_RESTORE).run())

@@ -14,6 +14,9 @@ public enum ClusterFeature {
 
   /** The status of a cluster includes the warnings about its placement. */
   PLACEMENT_WARNINGS(5),
+
+  /** A repair keeps the replicas of a dead member as learners. */
+  RETAINED_LEARNERS(5),
   /** A store that cannot prove that it is current does not vote until it has rejoined. */
   RESTART_RULE(5),
 

@@ -1,5 +1,6 @@
 package io.kindb.control.leader;
 
+import java.util.stream.Stream;
 import io.kindb.control.image.Topology;
 import io.kindb.replication.DiskReport;
 import io.kindb.replication.DiskState;
@@ -28,7 +29,7 @@ final class CapacityEstimator {
     topology.assignments().stream()
         .skip(1)
         .forEach(
-            assignment -> assignment.getVotersBeforeMove().forEach(nodeId -> heldCounts[nodeId]++));
+            assignment -> Stream.concat(assignment.getVotersBeforeMove().stream(), assignment.retainedLearners().stream()).distinct().forEach(nodeId -> heldCounts[nodeId]++));
     var reports = new TreeMap<Integer, DiskReport>();
     topology
         .members()

@@ -33,7 +33,7 @@ final class Rebalancer {
 
   private final EventLoop loop;
   private final MoveScheduler scheduler;
-  private final ZoneMonitor zoneMonitor;
+  private final ZoneMonitor zoneMonitor; private final LearnerRetention retention;
   private final Map<Integer, Long> reportedMoveCounts = new TreeMap<>();
   private final CapacityEstimator capacityEstimator;
   private SortedMap<Integer, Integer> plannedLimits = new TreeMap<>();
@@ -48,7 +48,7 @@ final class Rebalancer {
   Rebalancer(EventLoop loop, NodeMonitor monitor) {
     this.loop = loop;
     scheduler = new MoveScheduler(monitor::isLive);
-    zoneMonitor = new ZoneMonitor(monitor);
+    zoneMonitor = new ZoneMonitor(monitor); retention = new LearnerRetention(monitor);
     capacityEstimator = new CapacityEstimator(monitor);
     lastUpdateMillis = loop.getMonotonicMillis();
   }
@@ -91,7 +91,7 @@ final class Rebalancer {
     if (plan != null && plan.isDone()) {
       change
           .assignments()
-          .putAll(scheduler.selectChanges(topology.applyChange(change), plan.getValue()));
+          .putAll(scheduler.selectChanges(topology.applyChange(change), plan.getValue(), nodeId -> retention.isAwaited(topology, nodeId))); change.assignments().putAll(retention.releaseLearners(topology.applyChange(change), plan.getValue()));
     }
     reportedMoveCounts.clear();
   }
@@ -128,7 +128,7 @@ final class Rebalancer {
                     location.withMaxReplicaCount(
                         limits.getOrDefault(location.nodeId(), Location.UNLIMITED)))
             .toList();
-    List<List<Integer>> voters = topology.assignments().stream().map(Assignment::voters).toList();
+    List<List<Integer>> voters = LearnerRetention.listVotersToPlanFrom(topology);
     plan =
         loop.executeBlocking(
             () -> PlacementPlanner.planPlacement(locations, planInput.replicaCount(), voters));

@@ -151,7 +151,7 @@ final class ReplicaAgent {
 
   private static boolean isInPlace(GroupStatus status, Assignment assignment) {
     return assignment.hasVoters(status.configuration().voters())
-        && status.configuration().learners().isEmpty();
+        && assignment.retainedLearners().containsAll(status.configuration().learners());
   }
 
   /** The metadata group keeps whichever leader it has, since a change interrupts its jobs. */
@@ -182,9 +182,7 @@ final class ReplicaAgent {
         !voters.contains(nodeId) && host.isPeerAlive(assignment.getPreferredLeaderNodeId());
     host.reconfigureGroup(
             groupId,
-            moveCount,
-            voters,
-            handOver ? assignment.getPreferredLeaderNodeId() : Network.NO_NODE)
+            moveCount, voters, assignment.retainedLearners(), handOver ? assignment.getPreferredLeaderNodeId() : Network.NO_NODE)
         .onValue(
             reached -> {
               moveCountsInProgress.remove(groupId, moveCount);

@@ -53,6 +53,18 @@ class NodeMonitorTest {
     assertThat(monitor.listPredecessors(members, REPLACED)).isEmpty();
   }
 
+  @Test
+  void deadMemberIsAwaitedForAnHourOnceTheFeatureIsActive() {
+    var retention = new LearnerRetention(monitor);
+    var members = new TreeMap<>(Map.of(1, REPLACED.withState(Member.State.DEAD)));
+    var topology = new Topology(ClusterSettings.DEFAULT, 2, members, List.of(), ClusterVersion.LATEST);
+
+    assertThat(retention.isAwaited(topology, 1)).isTrue();
+    assertThat(retention.isAwaited(new Topology(ClusterSettings.DEFAULT, 2, members, List.of(), 4), 1)).isFalse();
+    nowMillis += LearnerRetention.MAX_SILENCE_MILLIS;
+    assertThat(retention.isAwaited(topology, 1)).isFalse();
+  }
+
   private List<Member> collectChangedMembers() {
     var members = new TreeMap<>(Map.of(REPLACED.nodeId(), REPLACED, SUCCESSOR.nodeId(), SUCCESSOR));
     var change = ImageDelta.TopologyChange.create(null);

@@ -1,5 +1,6 @@
 package io.kindb.replication.host;
 
+import io.kindb.replication.raft.MembershipTarget;
 import io.kindb.replication.Configuration;
 import io.kindb.replication.GroupStatus;
 import io.kindb.replication.Replica;
@@ -220,13 +221,12 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
         slot.getRecoveryState());
   }
 
-  Promise<Boolean> reconfigure(
-      long targetVersion, List<Integer> voters, int preferredLeaderNodeId) {
-    if (raft.getLeader() == null || targetVersion < log.getLatestConfiguration().targetVersion()) {
+  Promise<Boolean> reconfigure(MembershipTarget target) {
+    if (raft.getLeader() == null || target.version() < log.getLatestConfiguration().targetVersion()) {
       return Promise.of(false);
     }
     services.scheduler.flushQueue.add(this);
-    return requests.setTarget(targetVersion, voters, preferredLeaderNodeId);
+    return requests.setTarget(target);
   }
 
   /** Returns whether this is a voter that may lack an entry that was committed at the last call. */

@@ -1,5 +1,6 @@
 package io.kindb.replication.host;
 
+import io.kindb.replication.raft.MembershipTarget;
 import io.kindb.replication.raft.Leader;
 import io.kindb.runtime.Promise;
 import java.util.ArrayDeque;
@@ -10,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderRequests {
   private record Confirmation(long round, Promise<Boolean> promise) {}
 
-  private record Target(
-      long version, List<Integer> voters, int preferredLeaderNodeId, Promise<Boolean> promise) {}
+  private record Target(MembershipTarget members, Promise<Boolean> promise) {}
 
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>(2);
   private @Nullable Target target;
@@ -38,16 +38,14 @@ final class LeaderRequests {
     hasConfirmations = !confirmations.isEmpty();
   }
 
-  Promise<Boolean> setTarget(long version, List<Integer> voters, int preferredLeaderNodeId) {
+  Promise<Boolean> setTarget(MembershipTarget members) {
     Target previous = target;
     if (previous != null
-        && previous.version == version
-        && previous.voters.equals(voters)
-        && previous.preferredLeaderNodeId == preferredLeaderNodeId) {
+        && previous.members.equals(members)) {
       return previous.promise;
     }
     var promise = new Promise<Boolean>();
-    target = new Target(version, voters, preferredLeaderNodeId, promise);
+    target = new Target(members, promise);
     isTargetReached = false;
     if (previous != null) {
       previous.promise.complete(false);
@@ -64,7 +62,7 @@ final class LeaderRequests {
     isTargetReached =
         target != null
             && leader.advanceReconfiguration(
-                target.version, target.voters, target.preferredLeaderNodeId);
+                target.members);
   }
 
   /**

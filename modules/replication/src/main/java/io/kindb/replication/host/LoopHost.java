@@ -1,5 +1,6 @@
 package io.kindb.replication.host;
 
+import io.kindb.replication.raft.MembershipTarget;
 import io.kindb.replication.GroupStatus;
 import io.kindb.replication.HealthView;
 import io.kindb.replication.InvalidStoreException;
@@ -98,12 +99,12 @@ public final class LoopHost implements ReplicaHost {
 
   @Override
   public Promise<Boolean> reconfigureGroup(
-      int groupId, long targetVersion, List<Integer> voters, int preferredLeaderNodeId) {
+      int groupId, long targetVersion, List<Integer> voters, List<Integer> retainedLearners, int preferredLeaderNodeId) {
     checkVoters(voters, preferredLeaderNodeId);
     GroupReplica replica = findReplica(groupId);
     return replica == null
         ? Promise.of(false)
-        : replica.reconfigure(targetVersion, List.copyOf(voters), preferredLeaderNodeId);
+        : replica.reconfigure(new MembershipTarget(targetVersion, voters, retainedLearners, preferredLeaderNodeId));
   }
 
   @Override

@@ -150,13 +150,12 @@ public final class Leader {
    * <p>One configuration change is in the log at a time, and only after an entry of this term has
    * committed. Otherwise two leaders could use configurations whose majorities do not intersect.
    */
-  public boolean advanceReconfiguration(
-      long targetVersion, List<Integer> voters, int preferredLeaderNodeId) {
+  public boolean advanceReconfiguration(MembershipTarget target) {
     if (!isServing() || !members.local.isVoter || log.hasUncommittedConfiguration()) {
       return false;
     }
     Configuration next =
-        new MembershipPlanner(state, members, targetVersion, voters).planNextConfiguration();
+        new MembershipPlanner(state, members, target).planNextConfiguration();
     if (next != null) {
       appendEntry(LogEntry.Kind.CONFIGURATION, Configuration.CODEC.encode(next));
       members.updateFromLog();
@@ -164,7 +163,7 @@ public final class Leader {
       return false;
     }
     Configuration current = log.getLatestConfiguration();
-    if (!current.voters().containsAll(voters)) {
+    List<Integer> voters = target.voters(); int preferredLeaderNodeId = target.preferredLeaderNodeId(); if (!current.voters().containsAll(voters)) {
       return false;
     }
     if (!voters.contains(state.localNodeId)) {

@@ -19,15 +19,14 @@ final class MembershipPlanner {
   private final Members members;
   private final Configuration current;
   private final long targetVersion;
-  private final List<Integer> targetVoters;
+  private final List<Integer> targetVoters; private final List<Integer> retainedLearners;
 
   MembershipPlanner(
-      RaftState state, Members members, long targetVersion, List<Integer> targetVoters) {
+      RaftState state, Members members, MembershipTarget target) {
     this.state = state;
     this.members = members;
     this.current = state.log.getLatestConfiguration();
-    this.targetVersion = targetVersion;
-    this.targetVoters = targetVoters;
+    targetVersion = target.version(); targetVoters = target.voters(); retainedLearners = target.retainedLearners();
   }
 
   /**
@@ -43,7 +42,7 @@ final class MembershipPlanner {
 
   private @Nullable Configuration planMemberChange() {
     for (int nodeId : current.learners()) {
-      if (!targetVoters.contains(nodeId)) {
+      if (retainedLearners.contains(nodeId)) { continue; } if (!targetVoters.contains(nodeId)) {
         return createConfiguration(current.voters(), removeNode(current.learners(), nodeId));
       }
       Configuration promotion = createPromotion(nodeId);
@@ -58,7 +57,7 @@ final class MembershipPlanner {
       }
     }
     Configuration removal =
-        current.learners().isEmpty() ? planVoterRemoval(current.voters()) : null;
+        retainedLearners.containsAll(current.learners()) ? planVoterRemoval(current.voters()) : null;
     return removal != null && removal.hasQuorum(this::hasAcceptedAppend) ? removal : null;
   }
 
@@ -108,13 +107,16 @@ final class MembershipPlanner {
   private @Nullable Configuration planVoterRemoval(List<Integer> candidateIds) {
     return listRemovableVoters(candidateIds).stream()
         .filter(nodeId -> nodeId != state.localNodeId)
-        .map(nodeId -> createConfiguration(removeNode(current.voters(), nodeId), listNonVoters()))
+        .map(this::createRemoval)
         .filter(members::hasAvailableQuorum)
         .findFirst()
         .orElse(null);
   }
 
-  /** Returns the unreachable ones first, and the leader last. */
+  private Configuration createRemoval(int nodeId) {
+  return createConfiguration(removeNode(current.voters(), nodeId), retainedLearners.contains(nodeId) ? addNode(listNonVoters(), nodeId) : listNonVoters()); }
+
+/** Returns the unreachable ones first, and the leader last. */
   private List<Integer> listRemovableVoters(List<Integer> candidateIds) {
     return candidateIds.stream()
         .filter(nodeId -> current.isVoter(nodeId) && !targetVoters.contains(nodeId))

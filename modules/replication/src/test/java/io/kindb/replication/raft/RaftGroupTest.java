@@ -65,7 +65,7 @@ final class RaftGroupTest {
     replica.acknowledge(2, 2, 3);
     assertThat(replica.log.getCommitIndex()).isEqualTo(1);
 
-    leader.advanceReconfiguration(0, List.of(1, 2), 1);
+    leader.advanceReconfiguration(new MembershipTarget(0, List.of(1, 2), List.of(), 1));
     assertThat(replica.log.hasUncommittedConfiguration()).isFalse();
   }
 

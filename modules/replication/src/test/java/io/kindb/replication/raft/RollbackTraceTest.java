@@ -102,7 +102,7 @@ final class RollbackTraceTest {
 
   @Test
   void recoveryNeedsAVoterWhoseRemovalIsUncommitted() {
-    group.getRaft(A).getLeader().advanceReconfiguration(1, List.of(A, B), A);
+    group.getRaft(A).getLeader().advanceReconfiguration(new MembershipTarget(1, List.of(A, B), List.of(), A));
     forgetLaterLeader();
     group.runCampaign(A, B);
     group.assertRecovery(A, B, C);
@@ -151,9 +151,9 @@ final class RollbackTraceTest {
   @Test
   void learnerWithTheLongestLogRecoversTheGroup() {
     Leader leader = group.getRaft(A).getLeader();
-    leader.advanceReconfiguration(1, List.of(A, B), A);
+    leader.advanceReconfiguration(new MembershipTarget(1, List.of(A, B), List.of(), A));
     group.deliverMessages(List.of(), A, B);
-    leader.advanceReconfiguration(2, List.of(A, B, C), A);
+    leader.advanceReconfiguration(new MembershipTarget(2, List.of(A, B, C), List.of(), A));
     group.replicateCommand(A, C);
     group.rollBackNode(A, INITIAL_DISK);
 
@@ -187,7 +187,7 @@ final class RollbackTraceTest {
     List<Delivery> delayedMessages = delayMessages(filter, B, A, C);
     group.startReplica(C, group.copyDisk(C), StoreTrust.PROVEN);
     group.runCampaign(A, C);
-    while (!group.getRaft(A).getLeader().advanceReconfiguration(1, List.of(A, B, D), A)) {
+    while (!group.getRaft(A).getLeader().advanceReconfiguration(new MembershipTarget(1, List.of(A, B, D), List.of(), A))) {
       group.replicateCommand(A, C, D);
     }
     group.interruptLinks(A);
