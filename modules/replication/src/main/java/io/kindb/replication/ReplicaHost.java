@@ -33,9 +33,17 @@ public interface ReplicaHost {
    *     preferred leader), or gets or has had a newer target. The caller then repeats the call on
    *     the leader.
    */
-  Promise<Boolean> reconfigureGroup(int groupId, long targetVersion, List<Integer> voters, List<Integer> retainedLearners, int preferredLeaderNodeId);
+  Promise<Boolean> reconfigureGroup(
+      int groupId,
+      long targetVersion,
+      List<Integer> voters,
+      List<Integer> retainedLearners,
+      int preferredLeaderNodeId);
 
-default Promise<Boolean> reconfigureGroup(int groupId, long targetVersion, List<Integer> voters, int preferredLeaderNodeId) { return reconfigureGroup(groupId, targetVersion, voters, List.of(), preferredLeaderNodeId); }
+  default Promise<Boolean> reconfigureGroup(
+      int groupId, long targetVersion, List<Integer> voters, int preferredLeaderNodeId) {
+    return reconfigureGroup(groupId, targetVersion, voters, List.of(), preferredLeaderNodeId);
+  }
 
   /** Starts a leadership transfer if this node leads and {@code targetNodeId} is a live voter. */
   void transferLeadership(int groupId, int targetNodeId);

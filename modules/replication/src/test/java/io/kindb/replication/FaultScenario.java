@@ -29,7 +29,8 @@ final class FaultScenario {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final List<Target> initialTargets = new ArrayList<>();
-  private final List<Target> targets = new ArrayList<>(); private boolean retainsLearners;
+  private final List<Target> targets = new ArrayList<>();
+  private boolean retainsLearners;
 
   FaultScenario(long seed, int clusterVersion, DiskFaults diskFaults) {
     this.diskFaults = diskFaults;
@@ -53,9 +54,12 @@ final class FaultScenario {
   }
 
   /** Keeps each removed voter as a learner until the faults end. */
-FaultScenario retainLearners() { retainsLearners = true; return this; }
+  FaultScenario retainLearners() {
+    retainsLearners = true;
+    return this;
+  }
 
-/** Returns the hash of the simulation's trace. */
+  /** Returns the hash of the simulation's trace. */
   long run() {
     int faultInterval = random.nextInt(10, 150);
     int moveInterval = random.nextInt(10, 200);
@@ -71,7 +75,8 @@ FaultScenario retainLearners() { retainsLearners = true; return this; }
       }
       simulation.runFor(random.nextInt(3) == 0 ? random.nextInt(30) : 0);
     }
-    retainsLearners = false; endFaults();
+    retainsLearners = false;
+    endFaults();
     awaitTargets();
     cluster.writeToAllGroups();
     cluster.awaitConvergence();
@@ -114,7 +119,12 @@ FaultScenario retainLearners() { retainsLearners = true; return this; }
     Target initial = initialTargets.get(groupId);
     Target target = targets.get(groupId);
     host.bootstrapGroup(groupId, initial.voters, initial.leaderNodeId);
-    List<Integer> learners = cluster.nodes.stream().map(other -> other.nodeId).filter(id -> retainsLearners && !target.voters.contains(id)).toList(); host.reconfigureGroup(groupId, 0, target.voters, learners, target.leaderNodeId);
+    List<Integer> learners =
+        cluster.nodes.stream()
+            .map(other -> other.nodeId)
+            .filter(id -> retainsLearners && !target.voters.contains(id))
+            .toList();
+    host.reconfigureGroup(groupId, 0, target.voters, learners, target.leaderNodeId);
     if (!target.voters.contains(node.nodeId) && random.nextInt(10) == 0) {
       host.verifyMembership(groupId, target.voters);
     }

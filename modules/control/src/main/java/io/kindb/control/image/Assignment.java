@@ -1,8 +1,8 @@
 package io.kindb.control.image;
 
-import java.util.function.IntPredicate;
 import io.kindb.runtime.Since;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -12,33 +12,56 @@ import java.util.stream.Stream;
  * @param voters the node ids, with the preferred leader first
  * @param previousVoters during a move, the nodes that the group is moving from; otherwise empty
  * @param moveCount the number of moves that have been started, which orders the group's targets
- * @param retainedLearners the nodes that were dead when they lost their vote. They stay members of the group, so they can return without a snapshot
+ * @param retainedLearners the nodes that were dead when they lost their vote. They stay members of
+ *     the group, so they can return without a snapshot
  * @param votersBeforeRepair the voters before that; empty if there is no such node
  */
-public record Assignment(List<Integer> voters, List<Integer> previousVoters, long moveCount, @Since(5) List<Integer> retainedLearners, @Since(5) List<Integer> votersBeforeRepair) {
-  public Assignment(List<Integer> voters, List<Integer> previousVoters, long moveCount) { this(voters, previousVoters, moveCount, List.of(), List.of()); }
+public record Assignment(
+    List<Integer> voters,
+    List<Integer> previousVoters,
+    long moveCount,
+    @Since(5) List<Integer> retainedLearners,
+    @Since(5) List<Integer> votersBeforeRepair) {
+  public Assignment(List<Integer> voters, List<Integer> previousVoters, long moveCount) {
+    this(voters, previousVoters, moveCount, List.of(), List.of());
+  }
 
   public static Assignment of(List<Integer> voters) {
     return new Assignment(voters, List.of(), 0);
   }
 
   public Assignment startMove(List<Integer> newVoters) {
-    return startMove(newVoters, _ -> false); }
+    return startMove(newVoters, _ -> false);
+  }
 
-  /** The voters that the move removes become retained learners if they satisfy {@code isRetained}. */
+  /**
+   * The voters that the move removes become retained learners if they satisfy {@code isRetained}.
+   */
   public Assignment startMove(List<Integer> newVoters, IntPredicate isRetained) {
-    List<Integer> learners = Stream.concat(retainedLearners.stream(), voters.stream().filter(isRetained::test)).toList();
-    return new Assignment(newVoters, listNodeIds(), moveCount + 1, learners, retainedLearners.isEmpty() ? voters : votersBeforeRepair)
+    List<Integer> learners =
+        Stream.concat(retainedLearners.stream(), voters.stream().filter(isRetained::test)).toList();
+    return new Assignment(
+            newVoters,
+            listNodeIds(),
+            moveCount + 1,
+            learners,
+            retainedLearners.isEmpty() ? voters : votersBeforeRepair)
         .filterLearners(nodeId -> !newVoters.contains(nodeId));
   }
 
   public Assignment filterLearners(IntPredicate isKept) {
     List<Integer> learners = retainedLearners.stream().filter(isKept::test).toList();
-    return new Assignment(voters, previousVoters, moveCount, learners, learners.isEmpty() ? List.of() : votersBeforeRepair);
+    return new Assignment(
+        voters,
+        previousVoters,
+        moveCount,
+        learners,
+        learners.isEmpty() ? List.of() : votersBeforeRepair);
   }
 
   public Assignment withVoterOrder(List<Integer> orderedVoters) {
-    return new Assignment(orderedVoters, previousVoters, moveCount, retainedLearners, votersBeforeRepair);
+    return new Assignment(
+        orderedVoters, previousVoters, moveCount, retainedLearners, votersBeforeRepair);
   }
 
   public Assignment finishMove() {

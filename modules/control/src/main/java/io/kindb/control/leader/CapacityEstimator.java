@@ -1,6 +1,5 @@
 package io.kindb.control.leader;
 
-import java.util.stream.Stream;
 import io.kindb.control.image.Topology;
 import io.kindb.replication.DiskReport;
 import io.kindb.replication.DiskState;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Converts the free space that the members report to limits on their replica counts. */
 final class CapacityEstimator {
@@ -29,7 +29,12 @@ final class CapacityEstimator {
     topology.assignments().stream()
         .skip(1)
         .forEach(
-            assignment -> Stream.concat(assignment.getVotersBeforeMove().stream(), assignment.retainedLearners().stream()).distinct().forEach(nodeId -> heldCounts[nodeId]++));
+            assignment ->
+                Stream.concat(
+                        assignment.getVotersBeforeMove().stream(),
+                        assignment.retainedLearners().stream())
+                    .distinct()
+                    .forEach(nodeId -> heldCounts[nodeId]++));
     var reports = new TreeMap<Integer, DiskReport>();
     topology
         .members()

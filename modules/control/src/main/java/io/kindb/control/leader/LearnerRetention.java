@@ -1,13 +1,14 @@
 package io.kindb.control.leader;
 
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.control.image.Assignment;
 import io.kindb.control.image.Member;
 import io.kindb.control.image.Topology;
+import io.kindb.runtime.ClusterFeature;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.List;
+
 /**
  * Lets a member that returns after its repair reuse its replicas. They stay in their groups as
  * learners, so the other members keep the log for them, and the next plan starts from the placement
@@ -34,7 +35,8 @@ final class LearnerRetention {
     return topology.assignments().stream()
         .map(
             assignment ->
-                assignment.retainedLearners().stream().anyMatch(nodeId -> hasState(topology, nodeId, Member.State.ACTIVE))
+                assignment.retainedLearners().stream()
+                        .anyMatch(nodeId -> hasState(topology, nodeId, Member.State.ACTIVE))
                     ? assignment.votersBeforeRepair()
                     : assignment.voters())
         .toList();
@@ -47,7 +49,10 @@ final class LearnerRetention {
       Assignment assignment = topology.assignments().get(groupId);
       List<Integer> plannedVoters = plan.get(groupId);
       if (!assignment.retainedLearners().isEmpty()) {
-        changes.put(groupId, assignment.filterLearners(nodeId -> plannedVoters.contains(nodeId) || isAwaited(topology, nodeId)));
+        changes.put(
+            groupId,
+            assignment.filterLearners(
+                nodeId -> plannedVoters.contains(nodeId) || isAwaited(topology, nodeId)));
         changes.remove(groupId, assignment);
       }
     }

@@ -37,9 +37,11 @@ final class MoveScheduler {
   }
 
   /**
-   * Returns the assignments to change now, by group id. {@code plan} has the voters of each group. A voter that a partition loses stays as a learner if it satisfies {@code isRetained}.
+   * Returns the assignments to change now, by group id. {@code plan} has the voters of each group.
+   * A voter that a partition loses stays as a learner if it satisfies {@code isRetained}.
    */
-  NavigableMap<Integer, Assignment> selectChanges(Topology topology, List<List<Integer>> plan, IntPredicate isRetained) {
+  NavigableMap<Integer, Assignment> selectChanges(
+      Topology topology, List<List<Integer>> plan, IntPredicate isRetained) {
     var changes = new TreeMap<Integer, Assignment>();
     var incomingCounts = new HashMap<Integer, Integer>();
     var candidates = new ArrayDeque<Integer>();
@@ -54,15 +56,17 @@ final class MoveScheduler {
       if (!assignment.hasVoters(voters)) {
         (needsRepair(assignment, voters) ? repairs : candidates).add(groupId);
       } else if (assignment.getPreferredLeaderNodeId() != voters.getFirst()) {
-        changes.put(
-            groupId, assignment.withVoterOrder(voters));
+        changes.put(groupId, assignment.withVoterOrder(voters));
       }
     }
     repairs.reversed().forEach(candidates::addFirst);
     while (tokenCount >= 1 && !candidates.isEmpty()) {
       int groupId = candidates.removeFirst();
       Assignment assignment = topology.assignments().get(groupId);
-      Assignment move = groupId == Replica.METADATA_GROUP_ID ? assignment.startMove(plan.get(groupId)) : assignment.startMove(plan.get(groupId), isRetained);
+      Assignment move =
+          groupId == Replica.METADATA_GROUP_ID
+              ? assignment.startMove(plan.get(groupId))
+              : assignment.startMove(plan.get(groupId), isRetained);
       boolean hasSpace =
           groupId == Replica.METADATA_GROUP_ID
               || listAddedNodeIds(move).stream().noneMatch(topology::isLowOnSpace);

@@ -33,7 +33,8 @@ final class Rebalancer {
 
   private final EventLoop loop;
   private final MoveScheduler scheduler;
-  private final ZoneMonitor zoneMonitor; private final LearnerRetention retention;
+  private final ZoneMonitor zoneMonitor;
+  private final LearnerRetention retention;
   private final Map<Integer, Long> reportedMoveCounts = new TreeMap<>();
   private final CapacityEstimator capacityEstimator;
   private SortedMap<Integer, Integer> plannedLimits = new TreeMap<>();
@@ -48,7 +49,8 @@ final class Rebalancer {
   Rebalancer(EventLoop loop, NodeMonitor monitor) {
     this.loop = loop;
     scheduler = new MoveScheduler(monitor::isLive);
-    zoneMonitor = new ZoneMonitor(monitor); retention = new LearnerRetention(monitor);
+    zoneMonitor = new ZoneMonitor(monitor);
+    retention = new LearnerRetention(monitor);
     capacityEstimator = new CapacityEstimator(monitor);
     lastUpdateMillis = loop.getMonotonicMillis();
   }
@@ -91,7 +93,14 @@ final class Rebalancer {
     if (plan != null && plan.isDone()) {
       change
           .assignments()
-          .putAll(scheduler.selectChanges(topology.applyChange(change), plan.getValue(), nodeId -> retention.isAwaited(topology, nodeId))); change.assignments().putAll(retention.releaseLearners(topology.applyChange(change), plan.getValue()));
+          .putAll(
+              scheduler.selectChanges(
+                  topology.applyChange(change),
+                  plan.getValue(),
+                  nodeId -> retention.isAwaited(topology, nodeId)));
+      change
+          .assignments()
+          .putAll(retention.releaseLearners(topology.applyChange(change), plan.getValue()));
     }
     reportedMoveCounts.clear();
   }

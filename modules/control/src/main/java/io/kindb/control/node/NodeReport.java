@@ -70,9 +70,11 @@ record NodeReport(
                   new ArrayList<>(
                       replication.getHost(runtime.getEventLoop(0)).getHealthView().listProblems());
               // A dead member's learners have leaders even if it can reach no node that it knows.
-int nodeId = runtime.getNetwork().getLocalNodeId(); if (!isImageFresh
+              int nodeId = runtime.getNetwork().getLocalNodeId();
+              if (!isImageFresh
                   && replicas.stream()
-                      .filter(status -> status.configuration().isVoter(nodeId)).allMatch(status -> status.leaderNodeId() == Network.NO_NODE)) {
+                      .filter(status -> status.configuration().isVoter(nodeId))
+                      .allMatch(status -> status.leaderNodeId() == Network.NO_NODE)) {
                 problems.add(ISOLATION_PROBLEM);
               }
               return new NodeReport(

@@ -182,7 +182,10 @@ final class ReplicaAgent {
         !voters.contains(nodeId) && host.isPeerAlive(assignment.getPreferredLeaderNodeId());
     host.reconfigureGroup(
             groupId,
-            moveCount, voters, assignment.retainedLearners(), handOver ? assignment.getPreferredLeaderNodeId() : Network.NO_NODE)
+            moveCount,
+            voters,
+            assignment.retainedLearners(),
+            handOver ? assignment.getPreferredLeaderNodeId() : Network.NO_NODE)
         .onValue(
             reached -> {
               moveCountsInProgress.remove(groupId, moveCount);

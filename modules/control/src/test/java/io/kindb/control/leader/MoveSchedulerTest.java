@@ -82,6 +82,8 @@ class MoveSchedulerTest {
     var settings = new ClusterSettings(3, movesPerMinute, 300, null, null);
     scheduler.addTokens(settings, 60_000);
     return scheduler.selectChanges(
-        new Topology(settings, 6, new TreeMap<>(), assignments, ClusterVersion.LATEST), plan, _ -> false);
+        new Topology(settings, 6, new TreeMap<>(), assignments, ClusterVersion.LATEST),
+        plan,
+        _ -> false);
   }
 }

@@ -57,10 +57,13 @@ class NodeMonitorTest {
   void deadMemberIsAwaitedForAnHourOnceTheFeatureIsActive() {
     var retention = new LearnerRetention(monitor);
     var members = new TreeMap<>(Map.of(1, REPLACED.withState(Member.State.DEAD)));
-    var topology = new Topology(ClusterSettings.DEFAULT, 2, members, List.of(), ClusterVersion.LATEST);
+    var topology =
+        new Topology(ClusterSettings.DEFAULT, 2, members, List.of(), ClusterVersion.LATEST);
 
     assertThat(retention.isAwaited(topology, 1)).isTrue();
-    assertThat(retention.isAwaited(new Topology(ClusterSettings.DEFAULT, 2, members, List.of(), 4), 1)).isFalse();
+    assertThat(
+            retention.isAwaited(new Topology(ClusterSettings.DEFAULT, 2, members, List.of(), 4), 1))
+        .isFalse();
     nowMillis += LearnerRetention.MAX_SILENCE_MILLIS;
     assertThat(retention.isAwaited(topology, 1)).isFalse();
   }

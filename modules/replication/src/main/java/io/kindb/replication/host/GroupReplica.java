@@ -1,6 +1,5 @@
 package io.kindb.replication.host;
 
-import io.kindb.replication.raft.MembershipTarget;
 import io.kindb.replication.Configuration;
 import io.kindb.replication.GroupStatus;
 import io.kindb.replication.Replica;
@@ -9,6 +8,7 @@ import io.kindb.replication.raft.CatchUp;
 import io.kindb.replication.raft.EntryId;
 import io.kindb.replication.raft.Leader;
 import io.kindb.replication.raft.LogEntry;
+import io.kindb.replication.raft.MembershipTarget;
 import io.kindb.replication.raft.RaftGroup;
 import io.kindb.replication.raft.RaftLog;
 import io.kindb.replication.raft.RaftMessage;
@@ -20,7 +20,6 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.storage.StorageSession;
-import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -222,7 +221,8 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   }
 
   Promise<Boolean> reconfigure(MembershipTarget target) {
-    if (raft.getLeader() == null || target.version() < log.getLatestConfiguration().targetVersion()) {
+    if (raft.getLeader() == null
+        || target.version() < log.getLatestConfiguration().targetVersion()) {
       return Promise.of(false);
     }
     services.scheduler.flushQueue.add(this);

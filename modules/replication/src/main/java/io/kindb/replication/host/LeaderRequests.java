@@ -1,10 +1,9 @@
 package io.kindb.replication.host;
 
-import io.kindb.replication.raft.MembershipTarget;
 import io.kindb.replication.raft.Leader;
+import io.kindb.replication.raft.MembershipTarget;
 import io.kindb.runtime.Promise;
 import java.util.ArrayDeque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The promises that wait on one replica's leadership. */
@@ -40,8 +39,7 @@ final class LeaderRequests {
 
   Promise<Boolean> setTarget(MembershipTarget members) {
     Target previous = target;
-    if (previous != null
-        && previous.members.equals(members)) {
+    if (previous != null && previous.members.equals(members)) {
       return previous.promise;
     }
     var promise = new Promise<Boolean>();
@@ -59,10 +57,7 @@ final class LeaderRequests {
 
   /** Lets {@code leader} take a step. No callback runs until {@link #completeTarget}. */
   void advanceTarget(Leader leader) {
-    isTargetReached =
-        target != null
-            && leader.advanceReconfiguration(
-                target.members);
+    isTargetReached = target != null && leader.advanceReconfiguration(target.members);
   }
 
   /**

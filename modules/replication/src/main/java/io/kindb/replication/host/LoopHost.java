@@ -1,6 +1,5 @@
 package io.kindb.replication.host;
 
-import io.kindb.replication.raft.MembershipTarget;
 import io.kindb.replication.GroupStatus;
 import io.kindb.replication.HealthView;
 import io.kindb.replication.InvalidStoreException;
@@ -9,6 +8,7 @@ import io.kindb.replication.ReplicaHost;
 import io.kindb.replication.ReplicaProblems;
 import io.kindb.replication.peer.PeerMonitor;
 import io.kindb.replication.raft.Leader;
+import io.kindb.replication.raft.MembershipTarget;
 import io.kindb.replication.raft.RaftGroup;
 import io.kindb.replication.raft.StoreTrust;
 import io.kindb.replication.snapshot.SnapshotReceiver;
@@ -99,12 +99,17 @@ public final class LoopHost implements ReplicaHost {
 
   @Override
   public Promise<Boolean> reconfigureGroup(
-      int groupId, long targetVersion, List<Integer> voters, List<Integer> retainedLearners, int preferredLeaderNodeId) {
+      int groupId,
+      long targetVersion,
+      List<Integer> voters,
+      List<Integer> retainedLearners,
+      int preferredLeaderNodeId) {
     checkVoters(voters, preferredLeaderNodeId);
     GroupReplica replica = findReplica(groupId);
     return replica == null
         ? Promise.of(false)
-        : replica.reconfigure(new MembershipTarget(targetVersion, voters, retainedLearners, preferredLeaderNodeId));
+        : replica.reconfigure(
+            new MembershipTarget(targetVersion, voters, retainedLearners, preferredLeaderNodeId));
   }
 
   @Override

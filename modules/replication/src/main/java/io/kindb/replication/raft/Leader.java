@@ -154,8 +154,7 @@ public final class Leader {
     if (!isServing() || !members.local.isVoter || log.hasUncommittedConfiguration()) {
       return false;
     }
-    Configuration next =
-        new MembershipPlanner(state, members, target).planNextConfiguration();
+    Configuration next = new MembershipPlanner(state, members, target).planNextConfiguration();
     if (next != null) {
       appendEntry(LogEntry.Kind.CONFIGURATION, Configuration.CODEC.encode(next));
       members.updateFromLog();
@@ -163,7 +162,9 @@ public final class Leader {
       return false;
     }
     Configuration current = log.getLatestConfiguration();
-    List<Integer> voters = target.voters(); int preferredLeaderNodeId = target.preferredLeaderNodeId(); if (!current.voters().containsAll(voters)) {
+    List<Integer> voters = target.voters();
+    int preferredLeaderNodeId = target.preferredLeaderNodeId();
+    if (!current.voters().containsAll(voters)) {
       return false;
     }
     if (!voters.contains(state.localNodeId)) {

@@ -19,14 +19,16 @@ final class MembershipPlanner {
   private final Members members;
   private final Configuration current;
   private final long targetVersion;
-  private final List<Integer> targetVoters; private final List<Integer> retainedLearners;
+  private final List<Integer> targetVoters;
+  private final List<Integer> retainedLearners;
 
-  MembershipPlanner(
-      RaftState state, Members members, MembershipTarget target) {
+  MembershipPlanner(RaftState state, Members members, MembershipTarget target) {
     this.state = state;
     this.members = members;
     this.current = state.log.getLatestConfiguration();
-    targetVersion = target.version(); targetVoters = target.voters(); retainedLearners = target.retainedLearners();
+    targetVersion = target.version();
+    targetVoters = target.voters();
+    retainedLearners = target.retainedLearners();
   }
 
   /**
@@ -42,7 +44,10 @@ final class MembershipPlanner {
 
   private @Nullable Configuration planMemberChange() {
     for (int nodeId : current.learners()) {
-      if (retainedLearners.contains(nodeId)) { continue; } if (!targetVoters.contains(nodeId)) {
+      if (retainedLearners.contains(nodeId)) {
+        continue;
+      }
+      if (!targetVoters.contains(nodeId)) {
         return createConfiguration(current.voters(), removeNode(current.learners(), nodeId));
       }
       Configuration promotion = createPromotion(nodeId);
@@ -57,7 +62,9 @@ final class MembershipPlanner {
       }
     }
     Configuration removal =
-        retainedLearners.containsAll(current.learners()) ? planVoterRemoval(current.voters()) : null;
+        retainedLearners.containsAll(current.learners())
+            ? planVoterRemoval(current.voters())
+            : null;
     return removal != null && removal.hasQuorum(this::hasAcceptedAppend) ? removal : null;
   }
 
@@ -114,9 +121,12 @@ final class MembershipPlanner {
   }
 
   private Configuration createRemoval(int nodeId) {
-  return createConfiguration(removeNode(current.voters(), nodeId), retainedLearners.contains(nodeId) ? addNode(listNonVoters(), nodeId) : listNonVoters()); }
+    return createConfiguration(
+        removeNode(current.voters(), nodeId),
+        retainedLearners.contains(nodeId) ? addNode(listNonVoters(), nodeId) : listNonVoters());
+  }
 
-/** Returns the unreachable ones first, and the leader last. */
+  /** Returns the unreachable ones first, and the leader last. */
   private List<Integer> listRemovableVoters(List<Integer> candidateIds) {
     return candidateIds.stream()
         .filter(nodeId -> current.isVoter(nodeId) && !targetVoters.contains(nodeId))

@@ -102,7 +102,10 @@ final class RollbackTraceTest {
 
   @Test
   void recoveryNeedsAVoterWhoseRemovalIsUncommitted() {
-    group.getRaft(A).getLeader().advanceReconfiguration(new MembershipTarget(1, List.of(A, B), List.of(), A));
+    group
+        .getRaft(A)
+        .getLeader()
+        .advanceReconfiguration(new MembershipTarget(1, List.of(A, B), List.of(), A));
     forgetLaterLeader();
     group.runCampaign(A, B);
     group.assertRecovery(A, B, C);
@@ -187,7 +190,10 @@ final class RollbackTraceTest {
     List<Delivery> delayedMessages = delayMessages(filter, B, A, C);
     group.startReplica(C, group.copyDisk(C), StoreTrust.PROVEN);
     group.runCampaign(A, C);
-    while (!group.getRaft(A).getLeader().advanceReconfiguration(new MembershipTarget(1, List.of(A, B, D), List.of(), A))) {
+    while (!group
+        .getRaft(A)
+        .getLeader()
+        .advanceReconfiguration(new MembershipTarget(1, List.of(A, B, D), List.of(), A))) {
       group.replicateCommand(A, C, D);
     }
     group.interruptLinks(A);

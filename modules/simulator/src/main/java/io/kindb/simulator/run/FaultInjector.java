@@ -74,9 +74,12 @@ final class FaultInjector {
       upgrade.start();
     }
     startBaseConditions();
-    diskFaults.start(); if (simulation.getSeed() % 4 == 3) {
-  statistics.countEvent("fault: short dead-node timeout");
-  cluster.callAdmin(new AdminRequest.Configure(null, null, /* deadNodeTimeoutSeconds= */ 5, null, null)); }
+    diskFaults.start();
+    if (simulation.getSeed() % 4 == 3) {
+      statistics.countEvent("fault: short dead-node timeout");
+      cluster.callAdmin(
+          new AdminRequest.Configure(null, null, /* deadNodeTimeoutSeconds= */ 5, null, null));
+    }
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), this::addNode);
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), () -> crashNode(drawNode()));
     scheduleFault(random.nextInt(500, 5_000));
