@@ -76,8 +76,10 @@ abstract class StorageContractTest {
     try (StorageSnapshot earlier = session.createSnapshot(1)) {
       session.deleteRange(parseHex("0001"), parseHex("0002"));
       session.delete(parseHex("000100"));
-// The tier learns that the range is empty.
-for (int scanCount = 0; scanCount < 3; scanCount++) { assertThat(session.scanKeys(parseHex("000100"), parseHex("0001ff"), 1)).isEmpty(); }
+      // The tier learns that the range is empty.
+      for (int scanCount = 0; scanCount < 3; scanCount++) {
+        assertThat(session.scanKeys(parseHex("000100"), parseHex("0001ff"), 1)).isEmpty();
+      }
 
       try (GroupLoader loader = session.openGroupLoader(1)) {
         IntStream.range(0, 100)
