@@ -48,6 +48,16 @@ A lock is a catalog version, and fails every open transaction that has written t
 
 The wait is bounded at 5 s, because new writers queue behind it. A writer that itself waits for the migration is not awaited.
 
+Eight pgbench clients ran blocks that update one of 10,000 rows and stay open for 50 ms. Five migrations replaced the updated column under `LOCK TABLE`.
+Three nodes shared three CPUs of a loaded machine, in three alternating runs of 45 s. No increment was lost in any run.
+
+| | Failed transactions | Committed transactions | One migration |
+|---|---|---|---|
+| Release 0.3.0 | 18, 19, 21 | 1,375 to 1,660 | 0.8 to 11.0 s |
+| With the wait, and batches under the lock | 0, 0, 0 | 4,264 to 4,414 | 0.8 to 2.3 s |
+
+The two changes were not timed separately. On 0.3.0 the five migrations outlasted the load, so the last had little or none.
+
 ## Backfills under the lock
 
 Batches run under the shared catalog with the block's read-only tables writable. A batch also omits the lock and the condition on a parent that its block has locked, since the block's commit verifies that lock.
@@ -56,3 +66,8 @@ Committing batches under the block's own lock owner was rejected after reading t
 ## Queued DDL
 
 A block that waited for the DDL lock while it held row locks gave up after 30 s, deadlock or not. It now takes part in the search by which a migration already ended the schema waits behind its own wait.
+
+## Evidence
+
+`MigrationInterleavingTest` now draws joins, subqueries, queries, copies, savepoints, constraints and rewrites among up to four backfills, which the replay had to exclude. Each of its two generators passed seeds 5,000,000 to 5,019,999.
+`FlywayMigrationTest` failed none of 19,675 requests, with 62,000 tasks at 500 requests a second.
