@@ -17,7 +17,9 @@ Suspecting every store of 0.2.0 was rejected: an upgrade with one dead node, whi
 
 **Tests.** `FileSystemDiskTest.directoryStampInACopyOfHardLinksHasAnotherId`, `LostWritesTest.copyFromJustBeforeTheCrashRestoredInPlaceFormsNoMajority`, `StoreIdentityTest`.
 
-## What stays open
+## What stayed open
+
+[The restart rule](../design/restart-rule.md) has closed this since.
 
 A block-level rollback and a return to an untouched original give the node exactly the disk that it once had. Take nodes A, B and C:
 
@@ -39,4 +41,4 @@ a disk that loses synced writes, together with the marker, in a power loss, and 
 | Keep a boot counter in a second directory of the machine | Not built: a snapshot of the machine rolls it back too, a new container has none, and the unit may write only to the data directory |
 | Compare the change time of the data directory | Not built: it sees an original that was renamed, but not one that a mount had hidden, and takes `chown` for a restore |
 
-`LostWritesTest.blockLevelRollbackFormsNoMajorityWithANodeThatMissedTheWrites` shows the loss, and is expected to fail. [Operations](../../docs/failures.md#a-copied-or-discarded-store) says how to invalidate an original.
+`LostWritesTest.blockLevelRollbackFormsNoMajorityWithANodeThatMissedTheWrites` shows the loss, and was expected to fail. [Operations](../../docs/failures.md#a-copied-or-discarded-store) says how to invalidate an original.

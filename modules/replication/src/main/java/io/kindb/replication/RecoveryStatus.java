@@ -7,7 +7,7 @@ import java.util.TreeMap;
 /**
  * The replicas that the restart rule keeps from voting.
  *
- * @param rejoiningCount the suspect voters that follow a leader
+ * @param rejoiningCount the suspect voters that wait for no unreachable node
  * @param awaitedNodeIdsByGroupId for each blocked recovery, the nodes that must return or be
  *     {@linkplain ReplicaHost#declareLost declared lost}
  */

@@ -164,6 +164,27 @@ final class RestartRuleTest {
   }
 
   @Test
+  void suspectVoterCountsAsRejoiningWhileItInstallsASnapshot() {
+    cluster = TestCluster.createWithGroups(1, 3, 1, TestCluster.SMALL);
+    TestNode node = cluster.getNode(2);
+    node.machine.crash();
+    for (int count = 0; count < 100; count++) {
+      cluster.write(0, 1_000);
+      cluster.simulation.runFor(100);
+    }
+    node.machine.setMaxBlockingLatencyMicros(300_000);
+    startNodes(2);
+    cluster.simulation.runUntil(() -> node.getStatus(0) == null);
+
+    while (node.getStatus(0) == null) {
+      assertThat(countRejoiningReplicas(2)).isOne();
+      assertThat(node.getHost(0).getHealthView().replicaProblems().hasLaggingReplica()).isTrue();
+      cluster.simulation.runFor(10);
+    }
+    cluster.simulation.runUntil(() -> countRejoiningReplicas(2) == 0);
+  }
+
+  @Test
   void soleVoterServesAfterAPowerLoss() {
     cluster.moveGroup(0, List.of(1), 1);
     cluster.awaitConvergence();

@@ -70,6 +70,13 @@ final class GroupSlot {
     return services.fileTrust == StoreTrust.RESTORED ? StoreTrust.RESTORED : StoreTrust.UNPROVEN;
   }
 
+  /** Returns whether the slot is a voter that has no replica until its snapshot is installed. */
+  boolean isInstallingVoter() {
+    return inactiveImage != null
+        && inactiveImage.phase() == Phase.INSTALLING
+        && inactiveImage.configuration().isVoter(services.localNodeId);
+  }
+
   void saveRecoveryState(long reservedEpoch, boolean isSuspect, long commitIndex) {
     long clearedBootId = isSuspect ? 0 : services.node.identity().getSuspectBootId();
     recoveryState = new RecoveryState(reservedEpoch, clearedBootId);

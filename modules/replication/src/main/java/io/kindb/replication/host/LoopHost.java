@@ -164,6 +164,9 @@ public final class LoopHost implements ReplicaHost {
   @Override
   public RecoveryStatus getRecoveryStatus() {
     int rejoiningCount = 0;
+    for (GroupSlot slot : slots.listSlots()) {
+      rejoiningCount += slot.isInstallingVoter() && slot.getTrust() != StoreTrust.PROVEN ? 1 : 0;
+    }
     var awaitedNodeIds = new TreeMap<Integer, List<Integer>>();
     for (GroupReplica replica : slots.listReplicas()) {
       RaftGroup raft = replica.getRaft();
@@ -214,7 +217,7 @@ public final class LoopHost implements ReplicaHost {
   private void checkHealth() {
     HealthView health = getHealthView();
     boolean mayHaveBetterLeaders = health.mayHaveBetterLeaders();
-    boolean hasLaggingReplica = false;
+    boolean hasLaggingReplica = slots.listSlots().stream().anyMatch(GroupSlot::isInstallingVoter);
     boolean hasDivergedReplica = false;
     for (GroupReplica replica : slots.listReplicas()) {
       if (replica.getRaft().isDiverged()) {

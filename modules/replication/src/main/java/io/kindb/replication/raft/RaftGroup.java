@@ -121,9 +121,12 @@ public final class RaftGroup {
     return state.isDiverged;
   }
 
-  /** Returns whether the replica is a suspect voter that a leader is about to readmit. */
+  /** Returns whether the replica is a suspect voter that waits for no unreachable node. */
   public boolean isRejoining() {
-    return state.isSuspect && follower != null && getRole() == GroupStatus.Role.FOLLOWER;
+    List<Integer> voters = log.getLatestConfiguration().voters();
+    return state.isSuspect
+        && voters.contains(state.localNodeId)
+        && (follower != null || voters.stream().allMatch(state::isReachable));
   }
 
   /** Returns the nodes for which a recovery waits, unless {@link #declareLost} names them. */
