@@ -71,3 +71,6 @@ A block that waited for the DDL lock while it held row locks gave up after 30 s,
 
 `MigrationInterleavingTest` now draws joins, subqueries, queries, copies, savepoints, constraints and rewrites among up to four backfills, which the replay had to exclude. Each of its two generators passed seeds 5,000,000 to 5,019,999.
 `FlywayMigrationTest` failed none of 19,675 requests, with 62,000 tasks at 500 requests a second.
+
+The simulator catches the removal of the verification at seed 5. Removing the lock at DDL that is not additive survived 150 seeds, so it is not in the list of mutations:
+the simulator's migration always has a later `UPDATE`, which locks and verifies too. `TableLockRuleTest` asserts that clause.
