@@ -57,6 +57,20 @@ class ClusterAdministrationTest {
         .contains("unreachable", "unknown pending moves", "reaches no metadata leader");
   }
 
+  @Test
+  void restartIsSafeOnlyWhileEveryNodeIsUp() throws Exception {
+    assertThat(runCommand("check-restart", "--wait", "200").exitStatus()).isZero();
+    cluster.getNode(2).kill();
+
+    TestCluster.Result result = runCommand("check-restart");
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(result.output()).contains("not safe", "is unreachable");
+
+    cluster.runClusterCommand("start-node", "--node", 2);
+    assertThat(runCommand("check-restart", "--wait", "200").exitStatus()).isZero();
+    assertThat(runCommand("check-restart", "--wait", "-1").exitStatus()).isEqualTo(2);
+  }
+
   private TestCluster.Result runCommand(String name, String... options) {
     return TestCluster.runCommand(
         Stream.concat(Stream.of(name, "--host", cluster.getAddress(0)), Stream.of(options))

@@ -52,6 +52,12 @@ public final class RestartCheck {
         != status.partitionCount()) {
       blockers.add("some partitions have no leader");
     }
+    // A replica that is loading a snapshot is in no report.
+    if (blockers.isEmpty()
+        && status.nodes().stream().mapToInt(NodeStatus::replicaCount).sum()
+            < replicaCount * status.partitionCount()) {
+      blockers.add("some replicas are missing");
+    }
     return blockers;
   }
 

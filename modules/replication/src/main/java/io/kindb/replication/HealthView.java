@@ -72,7 +72,7 @@ public record HealthView(
 
   /** Returns whether this node may ask for further leaderships now. */
   public boolean canServeMore() {
-    return !local.isWarmingUp() && !isLoopBusy();
+    return local.phase() == NodePhase.RUNNING && !isLoopBusy();
   }
 
   /** Returns whether the loop delay shows that this node cannot serve more work now. */
@@ -96,8 +96,10 @@ public record HealthView(
   /** Returns a phrase for each problem of this node. */
   public List<String> listProblems() {
     var problems = new ArrayList<String>();
-    if (local.isWarmingUp()) {
-      problems.add("warming up");
+    switch (local.phase()) {
+      case RUNNING -> {}
+      case WARMING_UP -> problems.add("warming up");
+      case STOPPING -> problems.add("stopping");
     }
     if (local.hasSlowLoop()) {
       problems.add("slow event loop");

@@ -12,7 +12,6 @@ import java.util.SortedMap;
  *     because it loses packets
  * @param linkedNodeIds the peers that it reaches directly
  * @param hasSlowLoop whether an event loop has lately been much slower than those of most peers
- * @param isWarmingUp whether it is compiling its code, and accepts no clients yet
  * @param isCatchingUp whether one of its voting replicas lacks committed entries
  * @param loopDelayMicros the mean time for which a task has lately waited on its slowest loop
  * @param roundTripMillisByNodeId the last known round trip to each peer, without queueing
@@ -22,7 +21,7 @@ public record NodeHealth(
     boolean hasSlowLinks,
     List<Integer> linkedNodeIds,
     @Since(5) boolean hasSlowLoop,
-    @Since(5) boolean isWarmingUp,
+    @Since(5) NodePhase phase,
     @Since(5) boolean isCatchingUp,
     @Since(5) long loopDelayMicros,
     @Since(5) SortedMap<Integer, Integer> roundTripMillisByNodeId) {
@@ -34,7 +33,7 @@ public record NodeHealth(
         hasSlowLinks,
         linkedNodeIds,
         false,
-        false,
+        NodePhase.RUNNING,
         false,
         0,
         Collections.emptySortedMap());
@@ -46,7 +45,7 @@ public record NodeHealth(
         hasSlowLinks,
         linkedNodeIds,
         isSlow,
-        isWarmingUp,
+        phase,
         isCatchingUp,
         loopDelayMicros,
         roundTripMillisByNodeId);
@@ -58,7 +57,7 @@ public record NodeHealth(
         hasSlowLinks,
         nodeIds,
         hasSlowLoop,
-        isWarmingUp,
+        phase,
         isCatchingUp,
         loopDelayMicros,
         roundTripMillisByNodeId);
@@ -73,6 +72,6 @@ public record NodeHealth(
 
   /** Returns whether the node should pass its leaderships to others. */
   public boolean isDegraded() {
-    return hasSlowDisk || hasSlowLinks || hasSlowLoop || isWarmingUp;
+    return hasSlowDisk || hasSlowLinks || hasSlowLoop || phase != NodePhase.RUNNING;
   }
 }

@@ -29,6 +29,17 @@ final class DivergedRestartTest {
   }
 
   @Test
+  void nodeWithADivergedReplicaDivertsItsClients() {
+    assertThat(reportingNode.getHost(0).getHealthView().shouldDivertClients()).isFalse();
+
+    reportDivergence();
+
+    HealthView health = reportingNode.getHost(0).getHealthView();
+    assertThat(health.listProblems()).containsExactly("diverged replicas");
+    assertThat(health.shouldDivertClients()).isTrue();
+  }
+
+  @Test
   void otherHistoryServesWithoutTheReportingNode() {
     reportDivergence();
     restartWithNodes(1, 2, 3);

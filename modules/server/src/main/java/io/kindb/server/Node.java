@@ -1,7 +1,5 @@
 package io.kindb.server;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kindb.cascade.CascadeDriver;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
@@ -13,6 +11,7 @@ import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.cascade.DeleteBudget;
 import io.kindb.replication.InvalidStoreException;
+import io.kindb.replication.NodePhase;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
 import io.kindb.replication.node.ReplicationNode;
@@ -52,6 +51,10 @@ public final class Node implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
   private static final long HAND_OVER_TIMEOUT_MILLIS = 2_000;
+
+  /** Covers a heartbeat and the peers' next tick, and lets gateways follow their redirects. */
+  private static final long STOP_NOTICE_MILLIS = 300;
+
   private static final long LOCK_ERASURE_TIMEOUT_MILLIS = 5_000;
 
   private final NodeRuntime runtime;
@@ -159,9 +162,11 @@ public final class Node implements AutoCloseable {
         .map(history -> history.computeRecentRate(runtime.getWallClockMicros()));
   }
 
-  /** While the started node warms up, it leads only what no other node can. On loop 0. */
-  public void setWarmingUp(boolean isWarmingUp) {
-    requireNonNull(replication).setWarmingUp(isWarmingUp);
+  /** Tells the peers whether this node wants work. It has no effect before the start. On loop 0. */
+  public void setPhase(NodePhase phase) {
+    if (replication != null) {
+      replication.setPhase(phase);
+    }
   }
 
   /** Passes every leadership to another node, so that a shutdown causes no election. On loop 0. */
@@ -170,6 +175,7 @@ public final class Node implements AutoCloseable {
     if (opened == null) {
       return Promise.done();
     }
+    opened.setPhase(NodePhase.STOPPING);
     control.prepareShutdown();
     return LoopCalls.callAll(
             runtime,
@@ -177,7 +183,7 @@ public final class Node implements AutoCloseable {
                 opened
                     .getHost(runtime.getEventLoop(index))
                     .handOverLeaderships(HAND_OVER_TIMEOUT_MILLIS))
-        .map(_ -> Unit.VALUE);
+        .then(_ -> controlLoop.sleep(STOP_NOTICE_MILLIS));
   }
 
   /**

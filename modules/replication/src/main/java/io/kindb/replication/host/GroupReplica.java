@@ -49,7 +49,7 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   private long leaderCommitIndex;
 
   /** {@link #leaderCommitIndex} at the last {@link #checkLag}. */
-  private long checkedCommitIndex;
+  private long checkedCommitIndex = Long.MAX_VALUE;
 
   private SortedSet<Integer> retainedNodeIds = new TreeSet<>();
   private @Nullable Configuration retainedCommitted;

@@ -67,7 +67,7 @@ public final class LoopHost implements ReplicaHost {
             services.node.options().maxConcurrentSnapshots(),
             slots)
         .start();
-    loop.schedule(HEALTH_CHECK_INTERVAL_MILLIS, this::checkHealth);
+    checkHealth();
   }
 
   /** Closes all replicas for good, because the store is invalid. */

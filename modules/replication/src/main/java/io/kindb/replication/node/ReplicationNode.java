@@ -4,6 +4,7 @@ import io.kindb.replication.CommittedState;
 import io.kindb.replication.DiskReport;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.RecoveryStatus;
+import io.kindb.replication.NodePhase;
 import io.kindb.replication.Replica;
 import io.kindb.replication.ReplicaHost;
 import io.kindb.replication.ReplicationOptions;
@@ -168,9 +169,9 @@ public final class ReplicationNode implements AutoCloseable {
     return identity.recordRestoreReport();
   }
 
-  /** While the node warms up, it is a follower that others avoid. Called on loop 0. */
-  public void setWarmingUp(boolean isWarmingUp) {
-    monitor.setWarmingUp(isWarmingUp);
+  /** Sets the phase that the next heartbeats report. */
+  public void setPhase(NodePhase phase) {
+    monitor.setPhase(phase);
   }
 
   /** Called on loop 0. */

@@ -2,6 +2,7 @@ package io.kindb.replication.peer;
 
 import io.kindb.replication.HealthView;
 import io.kindb.replication.NodeHealth;
+import io.kindb.replication.NodePhase;
 import io.kindb.replication.ReplicaProblems;
 import io.kindb.replication.wal.WriteAheadLog;
 import io.kindb.runtime.ClusterFeature;
@@ -37,7 +38,7 @@ final class HealthMonitor {
   private final SlowLoopDetector slowLoopDetector = new SlowLoopDetector();
   private final Map<Integer, ReplicaProblems> replicaProblemsByLoopIndex =
       new ConcurrentSkipListMap<>();
-  private boolean isWarmingUp;
+  private volatile NodePhase phase = NodePhase.RUNNING;
   private int stalledTickBits;
   private int linkCount;
   private int lateLinkCount;
@@ -68,8 +69,9 @@ final class HealthMonitor {
     replicaProblemsByLoopIndex.put(loopIndex, problems);
   }
 
-  void setWarmingUp(boolean newIsWarmingUp) {
-    isWarmingUp = newIsWarmingUp;
+  /** Thread-safe. */
+  void setPhase(NodePhase newPhase) {
+    phase = newPhase;
   }
 
   /** Returns what heartbeats state. */
@@ -126,7 +128,7 @@ final class HealthMonitor {
             tick < linkRecoveryTick,
             linkedNodeIds,
             /* hasSlowLoop= */ false,
-            isWarmingUp,
+            phase,
             replicaProblems.hasLaggingReplica(),
             arePeersComparable ? loopDelayMicros : 0,
             arePeersComparable ? measureRoundTrips(peers) : new TreeMap<>());

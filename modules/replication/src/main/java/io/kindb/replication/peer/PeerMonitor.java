@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.replication.HealthView;
 import io.kindb.replication.InvalidStoreException;
+import io.kindb.replication.NodePhase;
 import io.kindb.replication.ReplicaProblems;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.store.RecoveredStore;
@@ -98,9 +99,9 @@ public final class PeerMonitor {
     isRunning = false;
   }
 
-  /** Sets {@link io.kindb.replication.NodeHealth#isWarmingUp}. */
-  public void setWarmingUp(boolean isWarmingUp) {
-    healthMonitor.setWarmingUp(isWarmingUp);
+  /** Thread-safe. */
+  public void setPhase(NodePhase phase) {
+    healthMonitor.setPhase(phase);
   }
 
   /** Thread-safe. */

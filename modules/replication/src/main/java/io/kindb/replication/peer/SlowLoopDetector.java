@@ -1,6 +1,7 @@
 package io.kindb.replication.peer;
 
 import io.kindb.replication.HealthView;
+import io.kindb.replication.NodePhase;
 
 /** Turns the loop delay into the problem "slow event loop", which begins fast and ends slowly. */
 final class SlowLoopDetector {
@@ -27,7 +28,7 @@ final class SlowLoopDetector {
   /** The loop must not be overloaded in the first {@code view}. */
   void updateState(long nowMillis, HealthView view) {
     // The warm-up loads the processors on purpose.
-    boolean isOverloaded = view.isLoopOverloaded() && !view.local().isWarmingUp();
+    boolean isOverloaded = view.isLoopOverloaded() && view.local().phase() != NodePhase.WARMING_UP;
     if (isSlow ? view.isLoopBusy() : !isOverloaded) {
       lastAgreementMillis = nowMillis;
     } else if (nowMillis - lastAgreementMillis >= (isSlow ? recoveryMillis : CONFIRMATION_MILLIS)) {

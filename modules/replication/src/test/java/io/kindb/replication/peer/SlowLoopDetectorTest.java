@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.replication.HealthView;
 import io.kindb.replication.NodeHealth;
+import io.kindb.replication.NodePhase;
 import io.kindb.replication.ReplicaProblems;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,13 @@ class SlowLoopDetectorTest {
 
   private static NodeHealth createHealth(int peerNodeId, long loopDelayMicros) {
     return new NodeHealth(
-        false, false, List.of(peerNodeId), false, false, false, loopDelayMicros, new TreeMap<>());
+        false,
+        false,
+        List.of(peerNodeId),
+        false,
+        NodePhase.RUNNING,
+        false,
+        loopDelayMicros,
+        new TreeMap<>());
   }
 }

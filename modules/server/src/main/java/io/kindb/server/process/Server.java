@@ -6,6 +6,7 @@ import io.kindb.control.node.DecommissionProgress;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.pgwire.PgServer;
 import io.kindb.pgwire.PgServerOptions;
+import io.kindb.replication.NodePhase;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.node.ReplicationNode;
 import io.kindb.runtime.EventLoop;
@@ -156,9 +157,9 @@ final class Server implements AutoCloseable {
             () -> LoopFutures.startOperation(loop, node::measurePeerStatementRate).join(),
             isCanceled);
     if (warmUp.isNeeded()) {
-      loop.execute(() -> node.setWarmingUp(true));
+      loop.execute(() -> node.setPhase(NodePhase.WARMING_UP));
       warmUp.runToEnd();
-      loop.execute(() -> node.setWarmingUp(false));
+      loop.execute(() -> node.setPhase(NodePhase.RUNNING));
     }
   }
 
@@ -182,6 +183,7 @@ final class Server implements AutoCloseable {
    */
   void drain() {
     draining = true;
+    runtime.getEventLoop(0).execute(() -> node.setPhase(NodePhase.STOPPING));
     if (sqlServer != null) {
       sqlServer.drain(DRAIN_TIMEOUT_MILLIS);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.NodeStatus;
+import io.kindb.replication.NodePhase;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
@@ -134,7 +135,7 @@ class HealthSignalTest {
 
   @Test
   void warmingNodeLeadsNothingButCompletesAMajority() {
-    cluster.getNode(NODE_INDEX).setWarmingUp(true);
+    cluster.getNode(NODE_INDEX).setPhase(NodePhase.WARMING_UP);
     simulation.runFor(2_000);
     assertThat(fetchNodeStatus().leaderCount()).isZero();
     assertThat(fetchNodeStatus().problems()).containsExactly("warming up");

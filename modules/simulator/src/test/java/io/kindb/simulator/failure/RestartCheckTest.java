@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.RestartCheck;
+import io.kindb.replication.NodePhase;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import java.util.List;
@@ -27,11 +28,11 @@ class RestartCheckTest {
 
       cluster.startNode(index);
       cluster.waitUntilReady();
-      cluster.getNode(index).setWarmingUp(true);
+      cluster.getNode(index).setPhase(NodePhase.WARMING_UP);
       cluster.getSimulation().runFor(5_000);
       assertThat(listBlockers(cluster)).containsExactly("node %d: warming up".formatted(nodeId));
 
-      cluster.getNode(index).setWarmingUp(false);
+      cluster.getNode(index).setPhase(NodePhase.RUNNING);
       cluster.getSimulation().runFor(200);
       assertThat(listBlockers(cluster)).containsExactly("leaderships are moving");
 
@@ -79,6 +80,20 @@ class RestartCheckTest {
     cluster.getMachine(1).resume();
     cluster.getSimulation().runFor(30_000);
     assertThat(listBlockers(cluster)).isEmpty();
+  }
+
+  @Test
+  void nodeBlocksARestartFromTheBeginningOfItsStopUntilALeaderHasReachedIt() {
+    SimulatedCluster cluster = startCluster(ClusterVersion.LATEST);
+    int nodeId = cluster.getNodeId(2);
+    cluster.getNode(2).setPhase(NodePhase.STOPPING);
+    assertThat(listBlockers(cluster)).contains("node %d: stopping".formatted(nodeId));
+
+    cluster.stopNode(2);
+    cluster.startNode(2);
+    cluster.waitUntilReady();
+    assertThat(listBlockers(cluster))
+        .contains("node %d: replicas are catching up".formatted(nodeId));
   }
 
   @Test
