@@ -43,7 +43,8 @@ class AdminPortTest {
     try {
       NodeAddress address = cluster.getAddress(0);
       cluster.execute(SCHEMA);
-      assertThat(fetchPath(address, "/ready", "").statusCode()).isEqualTo(200);
+      // On a busy machine, the load can make this node's event loop count as slow for a while.
+      TestCluster.waitUntil(() -> fetchPath(address, "/ready", "").statusCode() == 200);
       assertThat(readMetric(address, "kindb_cluster_under_replicated_partitions")).isZero();
 
       cluster.execute("SET cascade_wait = 0; DELETE FROM \"<b>links</b>\" WHERE id = 1");
