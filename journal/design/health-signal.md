@@ -38,3 +38,12 @@ The frame pacer ignores the queue of an avoided peer. It takes the mean over all
 `lossyNodeIsDetectedAmongStalledPeers` failed after an unrelated change of a timer. On release 0.3.0 it passes for 12 of the seeds 1 to 30.
 An echo counted as late at four ticks, but is usually one tick old, so one retransmission timeout of 200 ms never counted, and the detector saw only double losses.
 On links of up to 20 ms the limit is now three ticks.
+
+## Result
+
+With one of nine nodes starved, the slowest request of the other nodes' clients fell from 10 to 11 s to 2.3 to 2.8 s, and their p99 was normal after 3 s instead of never
+([three runs each](../../docs/performance.md#failures-and-restarts)). No restart is involved, so the warm-up has no part in this. The goal of 1.5 s is missed: in one traced run, the node
+reported its problem after 1.0 s and led nothing after 1.5 s, and the slowest requests were lists.
+
+Two weaknesses remain, each seen in one run on three nodes. A node that stayed starved had 23 leaderships 30 s after the fault began, and reported its problem; probably it had counted as recovered once.
+And a node that served all clients reported a slow loop during a bulk load and at saturation, so its `/ready` failed. The effect on relays is tested only in the simulator.
