@@ -72,8 +72,8 @@ public final class CascadeDriver implements CascadeExecutor {
 
   @Override
   public Promise<Optional<ChildCount>> countChildren(
-      int partitionId, PartitionRequest.CountChildren request) {
-    return new RemoteChildCounter(gateway).countChildren(partitionId, request);
+      int partitionId, PartitionRequest.CountChildren request, boolean awaitsElection) {
+    return new RemoteChildCounter(gateway).countChildren(partitionId, request, awaitsElection);
   }
 
   @Override

@@ -15,30 +15,33 @@ import java.util.Optional;
  * partition that stays without a leader, so that an outage makes no small delete wait for a permit.
  */
 public record RemoteChildCounter(Gateway gateway) implements DescendantCounter.Source {
-  private static final long ELECTION_WAIT_MILLIS = 3_000;
+  private static final long ELECTION_WAIT_MILLIS = 1_500;
 
   @Override
-  public Promise<Optional<ChildCount>> countChildren(int partitionId, CountChildren request) {
+  public Promise<Optional<ChildCount>> countChildren(
+      int partitionId, CountChildren request, boolean awaitsElection) {
     if (!gateway.clusterVersion().isActive(ClusterFeature.WEIGHTED_CASCADE_PERMITS)) {
       return Promise.of(Optional.of(new ChildCount(request.targets().size(), 0, List.of())));
     }
+    long waitMillis = awaitsElection ? ELECTION_WAIT_MILLIS : 0;
     PartitionRouter router = gateway.router();
     return router
-        .interruptOnCancel(router.send(partitionId, request), () -> throwIfUnavailable(partitionId))
+        .interruptOnCancel(
+            router.send(partitionId, request), () -> throwIfUnavailable(partitionId, waitMillis))
         .handle(
             response -> Promise.of(Optional.of(response)),
             failure ->
-                isUnavailable(partitionId)
+                isUnavailable(partitionId, waitMillis)
                     ? Promise.of(Optional.empty())
                     : Promise.failed(failure));
   }
 
-  private boolean isUnavailable(int partitionId) {
-    return gateway.router().isLeaderMissingFor(partitionId, ELECTION_WAIT_MILLIS);
+  private boolean isUnavailable(int partitionId, long waitMillis) {
+    return gateway.router().isLeaderMissingFor(partitionId, waitMillis);
   }
 
-  private void throwIfUnavailable(int partitionId) {
-    if (isUnavailable(partitionId)) {
+  private void throwIfUnavailable(int partitionId, long waitMillis) {
+    if (isUnavailable(partitionId, waitMillis)) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "partition %d has no reachable leader".formatted(partitionId));

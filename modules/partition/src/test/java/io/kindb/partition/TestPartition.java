@@ -266,7 +266,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
 
   @Override
   public Promise<Optional<ChildCount>> countChildren(
-      int partitionId, PartitionRequest.CountChildren request) {
+      int partitionId, PartitionRequest.CountChildren request, boolean awaitsElection) {
     throw new AssertionError("partitionId=%d does not exist".formatted(partitionId));
   }
 

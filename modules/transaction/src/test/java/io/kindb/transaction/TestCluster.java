@@ -233,8 +233,8 @@ final class TestCluster {
 
       @Override
       public Promise<Optional<ChildCount>> countChildren(
-          int partitionId, PartitionRequest.CountChildren request) {
-        return driver.countChildren(partitionId, request);
+          int partitionId, PartitionRequest.CountChildren request, boolean awaitsElection) {
+        return driver.countChildren(partitionId, request, awaitsElection);
       }
 
       @Override

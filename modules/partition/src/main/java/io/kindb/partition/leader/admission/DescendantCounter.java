@@ -26,8 +26,13 @@ import java.util.TreeMap;
 public final class DescendantCounter {
   /** Where a count sends its requests. */
   public interface Source {
-    /** Yields nothing if the partition is unavailable. A failure leaves the count unfinished. */
-    Promise<Optional<ChildCount>> countChildren(int partitionId, CountChildren request);
+    /**
+     * Yields nothing if the partition is unavailable. A failure leaves the count unfinished.
+     *
+     * @param awaitsElection false once the count has met an outage, so that its waits do not add up
+     */
+    Promise<Optional<ChildCount>> countChildren(
+        int partitionId, CountChildren request, boolean awaitsElection);
   }
 
   /**
@@ -174,7 +179,10 @@ public final class DescendantCounter {
           (partitionId, batch) ->
               responses.add(
                   source
-                      .countChildren(partitionId, new CountChildren(batch, limit, contactsLeaves))
+                      .countChildren(
+                          partitionId,
+                          new CountChildren(batch, limit, contactsLeaves),
+                          !reachesUnavailablePartition)
                       .map(response -> addResponse(batch, response))));
       return Promise.all(responses);
     }

@@ -99,9 +99,10 @@ public final class SmallDeleteCheck {
         });
   }
 
-  private Promise<Optional<ChildCount>> countChildren(int partitionId, CountChildren request) {
+  private Promise<Optional<ChildCount>> countChildren(
+      int partitionId, CountChildren request, boolean awaitsElection) {
     return partitionId == leadership.getPartitionId() && leadership.isActive()
         ? ChildCounter.countChildren(leadership, request).map(Optional::of)
-        : cascades.executor().countChildren(partitionId, request);
+        : cascades.executor().countChildren(partitionId, request, awaitsElection);
   }
 }

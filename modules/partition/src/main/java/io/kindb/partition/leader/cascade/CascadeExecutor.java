@@ -34,7 +34,7 @@ public interface CascadeExecutor {
 
   /** Yields nothing if {@code partitionId} is unavailable. May fail. */
   Promise<Optional<PartitionResponse.ChildCount>> countChildren(
-      int partitionId, PartitionRequest.CountChildren request);
+      int partitionId, PartitionRequest.CountChildren request, boolean awaitsElection);
 
   /** Renews or releases the permit of {@code age} for the roots in {@code partitionId}. */
   void updatePermit(TransactionId age, int partitionId, UpdateCascadePermit.Action action);
