@@ -348,7 +348,7 @@ public final class PartitionHost implements StateMachine.Factory {
         Math.min(
             loop.getMemoryBudget().getCapacityBytes(), cascades.executor().getMinBudgetBytes());
     cascades.staleEntryCollector().handleTick(computeStaleEntryLimit(minBudgetBytes));
-    visitLeaders(PartitionLeader::handleTick);
+    replicasById.values().forEach(PartitionReplica::handleTick);
     holderMonitor.handleTick();
     followerBacklog.handleTick();
     loop.schedule(TICK_MILLIS, this::handleTick);

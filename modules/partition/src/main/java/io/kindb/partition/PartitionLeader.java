@@ -27,11 +27,13 @@ import io.kindb.partition.state.PartitionFormat;
 import io.kindb.partition.state.PartitionState;
 import io.kindb.partition.state.StaleEntryStore;
 import io.kindb.replication.Replica;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.HandlerException;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.NonBlockingReader;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers a partition's requests for one period of leadership. */
 final class PartitionLeader {
+  /** Limits the committed before-images of a transfer, and also the prepared ones. */
+  private static final long MAX_HANDOVER_BYTES = 4 << 20;
 
   private final Leadership leadership;
   private final CatalogFence fence;
@@ -85,13 +89,28 @@ final class PartitionLeader {
     steps = new StepHandler(leadership, cascades, fence, rowLocks, tombstones, cleanup);
   }
 
-  /** Takes over the unfinished transactions and cascades of earlier leaders. */
-  void start() {
+  /**
+   * Takes over the unfinished transactions and cascades of earlier leaders.
+   *
+   * @param handover the last effect that the state has applied, or null
+   */
+  void start(Effect.@Nullable HandOverHistory handover) {
     leadership.runGuarded(
         () -> {
-          participant.start();
+          if (handover != null) {
+            adoptHandover(handover);
+          }
+          participant.start(handover == null ? List.of() : handover.preparedRows());
           tombstones.start();
         });
+  }
+
+  private void adoptHandover(Effect.HandOverHistory handover) {
+    leadership.history.adoptImage(handover.history());
+    // Any effect invalidates the handover on the other replicas.
+    reads
+        .getBarriers()
+        .adoptImage(handover.barriers(), leadership.replicateEffect(Effect.Cleanup.createEmpty()));
   }
 
   /** The response completes with {@code NotLeader} if leadership ends first. */
@@ -153,15 +172,29 @@ final class PartitionLeader {
   }
 
   /**
-   * Returns the log entry that passes the row locks to the next leader, or null if there are none.
+   * Returns the log entry that passes the row locks and before-images to the next leader, or null
+   * if it needs none.
    */
   byte @Nullable [] createHandoverCommand() {
     List<HeldLocks> holders = rowLocks.listHeldLocks();
-    return holders.isEmpty()
+    var effects = new ArrayList<Effect>();
+    if (!holders.isEmpty()) {
+      effects.add(new Effect.HandOverLocks(holders));
+    }
+    if (leadership.hasFeature(ClusterFeature.HISTORY_HANDOVER)
+        && (leadership.history.coversGlobalSnapshot() || reads.getBarriers().hasOpenBarrier())) {
+      // The history includes the lazy proposals, so they must precede it in the log.
+      leadership.flushProposals();
+      effects.add(
+          new Effect.HandOverHistory(
+              leadership.nextTimestamp(),
+              leadership.history.createImage(MAX_HANDOVER_BYTES),
+              participant.listPreparedRows(MAX_HANDOVER_BYTES),
+              reads.getBarriers().createImage()));
+    }
+    return effects.isEmpty()
         ? null
-        : PartitionFormat.encodeEffects(
-            leadership.context.runtime().getClusterVersion(),
-            List.of(new Effect.HandOverLocks(holders)));
+        : PartitionFormat.encodeEffects(leadership.context.runtime().getClusterVersion(), effects);
   }
 
   void handleNodeLoss(int nodeId) {

@@ -20,6 +20,9 @@ final class PartitionReplica implements StateMachine {
   /** Limits the cost of a defect that each new leader meets again. */
   private static final long LEADER_RESTART_DELAY_MILLIS = 100;
 
+  /** Covers a transfer that times out, and an election after it. */
+  private static final int HANDOVER_RETENTION_TICKS = 50;
+
   private final List<byte[]> deferredCommands = new ArrayList<>(0);
   private final PartitionHost host;
   private final Replica replica;
@@ -29,6 +32,11 @@ final class PartitionReplica implements StateMachine {
   private @Nullable PartitionLeader leader;
   private @Nullable ReplicaChecksum checksum;
   private boolean mayHoldLargePrepare;
+
+  /** Invariant: null, or the last effect that this process has applied to {@link #state}. */
+  private Effect.@Nullable HandOverHistory handover;
+
+  private int handoverAgeTicks;
 
   /** The size of the deferred commands that the {@link FollowerBacklog} has counted. */
   private int backlogBytes;
@@ -60,6 +68,15 @@ final class PartitionReplica implements StateMachine {
 
   int getLeaderNodeId() {
     return replica.getLeaderNodeId();
+  }
+
+  void handleTick() {
+    if (handover != null && ++handoverAgeTicks > HANDOVER_RETENTION_TICKS) {
+      handover = null;
+    }
+    if (leader != null) {
+      leader.handleTick();
+    }
   }
 
   Promise<PartitionResponse> getChecksum(long checksumId) {
@@ -112,6 +129,8 @@ final class PartitionReplica implements StateMachine {
     state.apply(effect);
     preparedBudget.recordEffect(state, effect);
     host.getEffectListener().accept(effect);
+    handover = findUsableHandover(effect);
+    handoverAgeTicks = 0;
     // While the log is replayed after a restart, storage may be ahead of the entry.
     if (effect instanceof Effect.ComputeChecksum(long checksumId, int formatVersion)
         && formatVersion >= ClusterVersion.OLDEST
@@ -119,6 +138,14 @@ final class PartitionReplica implements StateMachine {
       checksum =
           ReplicaChecksum.start(checksumId, replica, state.serializeForChecksum(formatVersion));
     }
+  }
+
+  /** A replayed handover does not describe storage, which may be ahead of it. */
+  private Effect.@Nullable HandOverHistory findUsableHandover(Effect effect) {
+    return effect instanceof Effect.HandOverHistory history
+            && history.timestamp() > host.getStartTimestamp()
+        ? history
+        : null;
   }
 
   @Override
@@ -129,7 +156,7 @@ final class PartitionReplica implements StateMachine {
   @Override
   public void onLeadershipGained() {
     leader = new PartitionLeader(host, replica, getState(), this::applyEffect, this::replaceLeader);
-    leader.start();
+    leader.start(handover);
   }
 
   /** Discards a leader whose handler has failed. The next one starts from the replicated state. */

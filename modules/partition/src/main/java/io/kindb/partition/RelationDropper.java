@@ -47,15 +47,11 @@ record RelationDropper(Leadership leadership, SequenceAllocator sequences) {
       return leadership.confirmResponse(PartitionResponse.DONE);
     }
     // The dropped keys have no before-images, and a pin is not fenced.
-    return leadership
-        .replicateEffect(drop)
-        .andFinally(
-            () -> {
-              for (int relationId : relationIds) {
-                leadership.history.recordBulkRemoval(
-                    computeRelationRange(relationId), leadership.nextTimestamp());
-              }
-            });
+    for (int relationId : relationIds) {
+      leadership.history.recordBulkRemoval(
+          computeRelationRange(relationId), leadership.nextTimestamp());
+    }
+    return leadership.replicateEffect(drop);
   }
 
   private Effect.Cleanup planDrop(StorageReader storage, int[] relationIds) {

@@ -196,6 +196,23 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
     replaceLeader();
   }
 
+  /** Begins a planned transfer. Returns the handover command, which is appended, or null. */
+  byte[] beginTransfer() {
+    byte[] command = machine.createHandoverCommand();
+    if (command != null) {
+      propose(command);
+    }
+    machine.onLeadershipLost();
+    return command;
+  }
+
+  /** Applies the log as a follower does, and leads again. */
+  void finishTransfer() {
+    applyLog();
+    machine.onLeadershipGained();
+    simulation.runFor(1);
+  }
+
   @Override
   public int getGroupId() {
     return 1;

@@ -12,6 +12,9 @@ public enum ClusterFeature {
   /** Heartbeats carry their sender's loop delay, round trips and progress of its start. */
   HEALTH_MEASUREMENTS(5),
 
+  /** A leadership transfer passes the before-images that snapshots need to the next leader. */
+  HISTORY_HANDOVER(5),
+
   /** The status of a cluster includes the warnings about its placement. */
   PLACEMENT_WARNINGS(5),
 

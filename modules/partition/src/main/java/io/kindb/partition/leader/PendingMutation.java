@@ -6,7 +6,9 @@ import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.RowMove;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
+import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.RowLock;
@@ -18,6 +20,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.codec.RecordCodec;
 import io.kindb.storage.NonBlockingReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +56,11 @@ public final class PendingMutation {
   private long rowBytes;
   private long writtenBytes;
   private Mutation mutation;
-  private boolean conditionsChecked;
 
-  /** An inherited transaction's rows are not read, since they may be on the disk only. */
+  /** Whether a written key that {@code rowsByKey} lacks has no row. */
+  private boolean hasAllReplacedRows;
+
+  /** The rows of a transaction that is inherited without them may be on the disk only. */
   private boolean lacksBeforeImages;
 
   private long voteTimestamp;
@@ -114,7 +119,7 @@ public final class PendingMutation {
    * condition, so only the rows that exist and may be written are kept.
    */
   public void recordConditionRow(Condition condition, byte @Nullable [] value) {
-    conditionsChecked = true;
+    hasAllReplacedRows = true;
     if (value != null && condition.mode() != LockMode.KEY_SHARE) {
       setBeforeImage(condition.key(), value);
     }
@@ -217,7 +222,7 @@ public final class PendingMutation {
     checkInvariant(
         !reader.hasMisses(), "a mutation was evaluated with missCount=%d", reader.getMissCount());
     voteTimestamp = timestamp;
-    if (!conditionsChecked) {
+    if (!hasAllReplacedRows) {
       for (Write write : mutation.writes()) {
         if (write instanceof Write.PutRow || write instanceof Write.RemoveRow) {
           lacksBeforeImages |= !rowsByKey.containsKey(write.key());
@@ -234,7 +239,35 @@ public final class PendingMutation {
     }
   }
 
-  /** Records the before-images of the applied mutation. It must precede {@link #release}. */
+  /**
+   * Returns the before-images of the prepared transaction {@code id}, or null if some are unknown.
+   */
+  public Effect.@Nullable ReplacedRows findReplacedRows(TransactionId id) {
+    if (lacksBeforeImages) {
+      return null;
+    }
+    var rows = new Effect.ReplacedRows(id, new ArrayList<>(), new ArrayList<>());
+    for (Write write : mutation.writes()) {
+      byte[] value = rowsByKey.get(write.key());
+      if (value != null) {
+        rows.keys().add(write.key());
+        rows.values().add(value);
+      }
+    }
+    return rows;
+  }
+
+  /**
+   * Takes the result of the previous leader's {@link #findReplacedRows}, before {@link #publish}.
+   */
+  public void adoptReplacedRows(Effect.ReplacedRows rows) {
+    hasAllReplacedRows = true;
+    for (int index = 0; index < rows.keys().size(); index++) {
+      setBeforeImage(rows.keys().get(index), rows.values().get(index));
+    }
+  }
+
+  /** Records the before-images, in the task that proposes the commit. */
   public void recordCommit(long commitTimestamp) {
     boolean insertsRows = false;
     for (Write write : mutation.writes()) {

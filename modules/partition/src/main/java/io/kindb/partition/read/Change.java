@@ -12,6 +12,9 @@ final class Change {
   final long commitTimestamp;
   final long voteTimestamp;
 
+  /** The tick of the {@link HistoryBudget} at which the retention period began. */
+  final long tick;
+
   /** The adjacent changes of the same key. */
   @Nullable Change older;
 
@@ -22,7 +25,8 @@ final class Change {
 
   private @Nullable Change pinnedCopy;
 
-  Change(byte[] key, byte[] previousValue, long commitTimestamp, long voteTimestamp) {
+  Change(byte[] key, byte[] previousValue, long commitTimestamp, long voteTimestamp, long tick) {
+    this.tick = tick;
     this.key = key;
     this.previousValue = previousValue;
     this.commitTimestamp = commitTimestamp;
@@ -32,7 +36,7 @@ final class Change {
   /** Returns the copy that all pins share. It retains no adjacent change. */
   Change getPinnedCopy() {
     if (pinnedCopy == null) {
-      pinnedCopy = new Change(key, previousValue, commitTimestamp, NEVER_UNCERTAIN);
+      pinnedCopy = new Change(key, previousValue, commitTimestamp, NEVER_UNCERTAIN, tick);
     }
     return pinnedCopy;
   }

@@ -53,7 +53,8 @@ final class ChangeGroup {
     var reader = new ByteReader(writer.getBuffer(), 0, writer.getSize());
     while (reader.getRemaining() > 0) {
       decodedChanges.add(
-          new Change(reader.readBytes(), reader.readBytes(), commitTimestamp, reader.readLong()));
+          new Change(
+              reader.readBytes(), reader.readBytes(), commitTimestamp, reader.readLong(), tick));
     }
     return decodedChanges;
   }

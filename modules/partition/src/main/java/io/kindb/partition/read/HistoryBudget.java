@@ -22,9 +22,17 @@ public final class HistoryBudget {
 
   public void advanceTick() {
     tick++;
-    while (!queue.isEmpty() && tick - queue.getFirst().tick > retentionTicks) {
+    while (!queue.isEmpty() && hasExpired(queue.getFirst().tick)) {
       evictOldest();
     }
+  }
+
+  long getTick() {
+    return tick;
+  }
+
+  boolean hasExpired(long startTick) {
+    return tick - startTick > retentionTicks;
   }
 
   /** Returns the number of retention periods that have passed. */
@@ -33,8 +41,12 @@ public final class HistoryBudget {
   }
 
   ChangeGroup createGroup(
-      VersionHistory history, long commitTimestamp, long maxTimestamp, int firstSizeBytes) {
-    queue.add(new ChangeGroup(history, commitTimestamp, maxTimestamp, tick, firstSizeBytes));
+      VersionHistory history,
+      long commitTimestamp,
+      long maxTimestamp,
+      long startTick,
+      int firstSizeBytes) {
+    queue.add(new ChangeGroup(history, commitTimestamp, maxTimestamp, startTick, firstSizeBytes));
     return queue.getLast();
   }
 

@@ -78,6 +78,11 @@ public final class PinRegistry {
     return hasPins;
   }
 
+  public boolean hasPin(long pinId, int partitionId) {
+    Pin pin = pinsById.get(pinId);
+    return pin != null && pin.statesByPartitionId.containsKey(partitionId);
+  }
+
   public void removePin(long pinId, int partitionId) {
     Pin pin = pinsById.get(pinId);
     PinnedState state = pin == null ? null : pin.statesByPartitionId.remove(partitionId);

@@ -1,8 +1,13 @@
 package io.kindb.partition.read;
 
 import io.kindb.partition.state.Effect.KeySpan;
+import io.kindb.partition.state.HistoryImage;
+import io.kindb.partition.state.HistoryImage.BeforeImage;
+import io.kindb.partition.state.HistoryImage.BulkRemoval;
 import io.kindb.runtime.Bytes;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -14,11 +19,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Added entries are not recorded. A reader that sees one too early rejects it at its row.
  * Inserted rows have no before-image either, since their version tells a reader to skip them.
+ *
+ * <p>Invariant: a change is recorded when it is proposed, so {@link #createImage} covers the whole
+ * log. Undoing a change that is not applied yet yields the value that storage still holds.
  */
 public final class VersionHistory implements ChangeSource {
   static final KeySpan ALL_KEYS = new KeySpan(new byte[0], new byte[] {-1, -1, -1});
-
-  private record BulkRemoval(KeySpan range, long timestamp) {}
 
   private static final byte[] ENTRY_VALUE = {};
 
@@ -33,7 +39,9 @@ public final class VersionHistory implements ChangeSource {
 
   private final ArrayDeque<BulkRemoval> bulkRemovals = new ArrayDeque<>(0);
 
+  private final long startTimestamp;
   private long oldestReadableTimestamp;
+  private long newestSnapshotTimestamp;
   private long newestTimestamp;
   private long newestBulkRemovalTimestamp;
   private long insertPeriod;
@@ -41,8 +49,73 @@ public final class VersionHistory implements ChangeSource {
   /** {@code startTimestamp} must follow every change that is already in storage. */
   public VersionHistory(HistoryBudget budget, long startTimestamp) {
     this.budget = budget;
+    this.startTimestamp = startTimestamp;
     oldestReadableTimestamp = startTimestamp;
     insertPeriod = budget.getPeriod();
+  }
+
+  /** Continues the history of the previous leader. It must precede every recorded change. */
+  public void adoptImage(HistoryImage image) {
+    oldestReadableTimestamp = Math.min(startTimestamp, image.oldestReadableTimestamp());
+    newestSnapshotTimestamp = image.newestSnapshotTimestamp();
+    image
+        .bulkRemovals()
+        .forEach(removal -> recordBulkRemoval(removal.range(), removal.timestamp()));
+    for (BeforeImage change : image.beforeImages()) {
+      addChange(
+          change.key(),
+          change.value(),
+          change.commitTimestamp(),
+          change.voteTimestamp(),
+          budget.getTick() - change.ageTicks());
+    }
+  }
+
+  /** Returns the newest unexpired changes whose keys and values fit {@code maxBytes}. */
+  public HistoryImage createImage(long maxBytes) {
+    var beforeImages = new ArrayList<BeforeImage>();
+    long oldestTimestamp = oldestReadableTimestamp;
+    long byteCount = 0;
+    for (Change change : listChangesNewestFirst()) {
+      byteCount += change.key.length + change.previousValue.length;
+      if (byteCount > maxBytes || budget.hasExpired(change.tick)) {
+        oldestTimestamp = Math.max(oldestTimestamp, change.commitTimestamp);
+        break;
+      }
+      beforeImages.add(
+          new BeforeImage(
+              change.key,
+              change.previousValue,
+              change.commitTimestamp,
+              change.voteTimestamp,
+              budget.getTick() - change.tick));
+    }
+    return new HistoryImage(
+        oldestTimestamp,
+        newestSnapshotTimestamp,
+        beforeImages.reversed(),
+        List.copyOf(bulkRemovals));
+  }
+
+  private List<Change> listChangesNewestFirst() {
+    var changes = new ArrayList<Change>();
+    for (Change newest : getChangesAfter(oldestReadableTimestamp).values()) {
+      for (Change change = newest; change != null; change = change.older) {
+        changes.add(change);
+      }
+    }
+    changes.sort(Comparator.comparingLong((Change change) -> change.commitTimestamp).reversed());
+    return changes;
+  }
+
+  /** Records that a barrier has chosen {@code timestamp} for a snapshot. */
+  public void recordGlobalSnapshot(long timestamp) {
+    newestSnapshotTimestamp = Math.max(newestSnapshotTimestamp, timestamp);
+  }
+
+  /** Returns whether a global snapshot is still readable. Any other snapshot can restart. */
+  public boolean coversGlobalSnapshot() {
+    return newestSnapshotTimestamp >= oldestReadableTimestamp;
   }
 
   /** Records a change at {@code timestamp} whose before-images are not known. */
@@ -63,18 +136,26 @@ public final class VersionHistory implements ChangeSource {
     }
   }
 
+  /** An insert of an earlier leader has no recorded vote, and may share its commit timestamp. */
   @Override
   public long findInsertVote(long commitTimestamp) {
-    return insertVotes.findVote(commitTimestamp);
+    return commitTimestamp < startTimestamp
+        ? InsertVotes.UNKNOWN
+        : insertVotes.findVote(commitTimestamp);
   }
 
   public void recordRowChange(
       byte[] key, byte[] previousValue, long commitTimestamp, long voteTimestamp) {
+    addChange(key, previousValue, commitTimestamp, voteTimestamp, budget.getTick());
+  }
+
+  private void addChange(
+      byte[] key, byte[] previousValue, long commitTimestamp, long voteTimestamp, long startTick) {
     newestTimestamp = Math.max(newestTimestamp, commitTimestamp);
     int sizeBytes = key.length + previousValue.length;
     ChangeGroup group = encodedGroups.peekLast();
     if (group == null || group != newestGroup || group.commitTimestamp != commitTimestamp) {
-      group = budget.createGroup(this, commitTimestamp, newestTimestamp, sizeBytes);
+      group = budget.createGroup(this, commitTimestamp, newestTimestamp, startTick, sizeBytes);
       encodedGroups.add(group);
       newestGroup = group;
     }
@@ -89,7 +170,7 @@ public final class VersionHistory implements ChangeSource {
 
   /** Records that {@code range} was removed without before-images. */
   public void recordBulkRemoval(KeySpan range, long timestamp) {
-    bulkRemovals.removeIf(removal -> removal.timestamp <= oldestReadableTimestamp);
+    bulkRemovals.removeIf(removal -> removal.timestamp() <= oldestReadableTimestamp);
     bulkRemovals.add(new BulkRemoval(range, timestamp));
     newestBulkRemovalTimestamp = Math.max(newestBulkRemovalTimestamp, timestamp);
   }
@@ -102,7 +183,7 @@ public final class VersionHistory implements ChangeSource {
     return newestBulkRemovalTimestamp <= timestamp
         ? List.of()
         : bulkRemovals.stream()
-            .filter(removal -> removal.timestamp > timestamp)
+            .filter(removal -> removal.timestamp() > timestamp)
             .map(BulkRemoval::range)
             .toList();
   }

@@ -3,6 +3,7 @@ package io.kindb.partition.state;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.HeldLocks;
+import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Bytes;
@@ -128,4 +129,21 @@ public sealed interface Effect {
   @Tag(22)
   @Since(4)
   record ForgetSpilledCascade(TransactionId cascadeId) implements Effect {}
+
+  /**
+   * Passes the before-images and barriers of a leader that transfers leadership at {@code
+   * timestamp}. They cover exactly the preceding effects, so any later effect invalidates them. The
+   * state does not change.
+   */
+  @Tag(30)
+  @Since(5)
+  record HandOverHistory(
+      long timestamp, HistoryImage history, List<ReplacedRows> preparedRows, Barriers barriers)
+      implements Effect {}
+
+  /** The open barriers of snapshots. No barrier with an id above {@code watermark} has expired. */
+  record Barriers(long watermark, List<ReadTime.OpenBarrier> openBarriers) {}
+
+  /** The stored values of all existing rows that the prepared transaction {@code id} writes. */
+  record ReplacedRows(TransactionId id, List<byte[]> keys, List<byte[]> values) {}
 }

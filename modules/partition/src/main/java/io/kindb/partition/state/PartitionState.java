@@ -209,7 +209,7 @@ public final class PartitionState {
       }
       case Effect.DequeueTombstones dequeue -> spillStore.applyDequeue(dequeue);
       case Effect.ForgetSpilledCascade(TransactionId id) -> spillStore.forgetIfEmpty(id);
-      case Effect.ComputeChecksum _ -> {}
+      case Effect.ComputeChecksum _, Effect.HandOverHistory _ -> {}
     }
   }
 

@@ -96,6 +96,7 @@ public final class CleanupWriter {
     } else {
       proposedKeyCount += cleanup.keys().size();
       cleanup.keys().sort(Bytes.ORDER);
+      recordRemovals(cleanup);
       leadership.proposeLazily(cleanup, () -> finishCleanup(cleanup, applied));
     }
     return applied;
@@ -104,6 +105,10 @@ public final class CleanupWriter {
   private void finishCleanup(Effect.Cleanup cleanup, Promise<Unit> applied) {
     proposedKeyCount -= cleanup.keys().size();
     proposedBytes -= Bytes.sumLengths(cleanup.keys());
+    applied.complete(Unit.VALUE);
+  }
+
+  private void recordRemovals(Effect.Cleanup cleanup) {
     long timestamp = leadership.nextTimestamp();
     for (byte[] entryKey : cleanup.keys()) {
       leadership.recordEntryRemoval(entryKey, timestamp);
@@ -111,6 +116,5 @@ public final class CleanupWriter {
     for (Effect.KeySpan range : cleanup.ranges()) {
       leadership.history.recordBulkRemoval(range, timestamp);
     }
-    applied.complete(Unit.VALUE);
   }
 }

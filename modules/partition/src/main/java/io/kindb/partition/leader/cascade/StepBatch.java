@@ -304,6 +304,7 @@ final class StepBatch {
     }
     long timestamp = leadership.nextTimestamp();
     pending.publish(timestamp);
+    pending.recordCommit(timestamp);
     owner.markDecided();
     if (!CascadePriority.isLarge(firstRequest.width())) {
       for (Write write : pending.getMutation().writes()) {
@@ -318,7 +319,6 @@ final class StepBatch {
         pending.getMutation(),
         firstRequest.tombstoneWidth(),
         () -> {
-          pending.recordCommit(timestamp);
           pending.release();
           reportSteps();
         });

@@ -133,6 +133,7 @@ public final class SubtreeRemover {
     long timestamp = leadership.nextTimestamp();
     var owner = new LockOwner(cascadeId, List.of());
     leadership.pendingWrites.addRanges(ranges, timestamp, owner);
+    ranges.forEach(range -> leadership.history.recordBulkRemoval(range, timestamp));
     Effect effect =
         leadership.hasFeature(ClusterFeature.TIMESTAMPED_SUBTREE_REMOVAL)
             ? new Effect.Mutate(timestamp, Mutation.createEmpty(), cascadeId, ranges)
@@ -140,7 +141,6 @@ public final class SubtreeRemover {
     leadership.propose(
         effect,
         () -> {
-          ranges.forEach(range -> leadership.history.recordBulkRemoval(range, timestamp));
           leadership.pendingWrites.removeRun(timestamp);
           leadership.locks.release(owner);
         });

@@ -94,8 +94,31 @@ public final class Participant {
     deleteBudget = cascades.deleteBudget();
   }
 
-  public void start() {
-    leadership.state.getPrepared().forEach(this::inheritPrepared);
+  /** {@code preparedRows} is the previous leader's {@link #listPreparedRows}, or empty. */
+  public void start(List<Effect.ReplacedRows> preparedRows) {
+    var rowsById = new HashMap<TransactionId, Effect.ReplacedRows>();
+    preparedRows.forEach(rows -> rowsById.put(rows.id(), rows));
+    for (Effect.Prepare prepare : leadership.state.getPrepared()) {
+      inheritPrepared(prepare, rowsById.get(prepare.id()));
+    }
+  }
+
+  /** Returns the before-images of the undecided transactions that fit {@code maxBytes} together. */
+  public List<Effect.ReplacedRows> listPreparedRows(long maxBytes) {
+    var preparedRows = new ArrayList<Effect.ReplacedRows>();
+    long remainingBytes = maxBytes;
+    for (Attempt attempt : attemptsById.values()) {
+      long rowBytes = attempt.pending.getRowBytes();
+      Effect.ReplacedRows rows =
+          attempt.phase == Attempt.Phase.PREPARED && rowBytes <= remainingBytes
+              ? attempt.pending.findReplacedRows(attempt.id)
+              : null;
+      if (rows != null) {
+        preparedRows.add(rows);
+        remainingBytes -= rowBytes;
+      }
+    }
+    return preparedRows;
   }
 
   public void handleTick() {
@@ -344,6 +367,7 @@ public final class Participant {
     if (request.participantIds().length == 1) {
       attempt.pending.publish(timestamp);
       attempt.pending.recordExclusiveWrites(timestamp);
+      attempt.pending.recordCommit(timestamp);
       markDecided(attempt);
       leadership.propose(
           new Effect.Commit(attempt.id, timestamp, mutation),
@@ -429,6 +453,7 @@ public final class Participant {
     leadership.context.runtime().getClock().observeTimestamp(commitTimestamp);
     if (commitTimestamp != PartitionRequest.Resolve.ABORT) {
       attempt.pending.recordExclusiveWrites(commitTimestamp);
+      attempt.pending.recordCommit(commitTimestamp);
     }
     leadership.proposeLazily(
         new Effect.Resolve(attempt.id, commitTimestamp),
@@ -457,7 +482,6 @@ public final class Participant {
     attemptsById.remove(attempt.id);
     context.outcomeHorizon().recordAttempt(attempt.id);
     if (commitTimestamp != PartitionRequest.Resolve.ABORT) {
-      attempt.pending.recordCommit(commitTimestamp);
       List<Tombstone> created = attempt.pending.getMutation().tombstones();
       tombstones.startTombstones(
           created, created.size() * ParticipantLists.getParticipantCount(attempt.participantIds));
@@ -492,7 +516,7 @@ public final class Participant {
   /**
    * Takes over a transaction that an earlier leader prepared. Its gateway may have died with it.
    */
-  private void inheritPrepared(Effect.Prepare prepare) {
+  private void inheritPrepared(Effect.Prepare prepare, Effect.@Nullable ReplacedRows replacedRows) {
     var owner = new LockOwner(prepare.age(), prepare.content().readLocks());
     Attempt attempt =
         addAttempt(
@@ -503,6 +527,9 @@ public final class Participant {
             Network.NO_NODE);
     attempt.rowLockOwner = prepare.age();
     leadership.locks.enqueue(owner, List.of());
+    if (replacedRows != null) {
+      attempt.pending.adoptReplacedRows(replacedRows);
+    }
     attempt.pending.publish(prepare.voteTimestamp());
     attempt.phase = Attempt.Phase.PREPARED;
     attempt.vote.complete(new PartitionResponse.Prepared(prepare.voteTimestamp()));

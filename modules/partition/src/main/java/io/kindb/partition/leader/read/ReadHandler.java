@@ -58,6 +58,10 @@ public final class ReadHandler {
   }
 
   public Promise<PartitionResponse> read(PartitionRequest.Read<?> request) {
+    Promise<Unit> adoption = barriers.findPendingAdoption(request.time());
+    if (adoption != null) {
+      return adoption.then(_ -> read(request));
+    }
     ReadTime.Snapshot time = startRead(request);
     if (time == null) {
       return Promise.of(new PartitionResponse.SnapshotUnavailable());
@@ -77,6 +81,9 @@ public final class ReadHandler {
    */
   @Nullable PartitionResponse readWithoutWaiting(
       NonBlockingReader storage, PartitionRequest.Read<?> request) {
+    if (barriers.findPendingAdoption(request.time()) != null) {
+      return null;
+    }
     ReadTime.Snapshot time = startRead(request);
     if (time == null) {
       return new PartitionResponse.SnapshotUnavailable();
@@ -122,6 +129,7 @@ public final class ReadHandler {
   private ReadTime.@Nullable Snapshot startRead(PartitionRequest.Read<?> request) {
     if (request.time() instanceof ReadTime.CloseBarrier close) {
       leadership.context.runtime().getClock().observeTimestamp(close.timestamp());
+      leadership.history.recordGlobalSnapshot(close.timestamp());
       return barriers.closeBarrier(close.id())
           ? new ReadTime.Snapshot(close.timestamp(), ReadTime.Snapshot.NO_UNCERTAINTY)
           : null;
@@ -142,15 +150,25 @@ public final class ReadHandler {
     return new ReadTime.Snapshot(now, now);
   }
 
+  /** A new pin that is not confirmed is removed, since the gateway never learns its node. */
   public Promise<PartitionResponse> pin(PartitionRequest.Pin request) {
+    int partitionId = leadership.getPartitionId();
+    boolean isRepeated = context.pins().hasPin(request.pinId(), partitionId);
     leadership.context.runtime().getClock().observeTimestamp(request.timestamp());
     return attemptRead(
-        leadership.storage.openReader(),
-        null,
-        request.timestamp(),
-        ReadTime.Snapshot.NO_UNCERTAINTY,
-        false,
-        view -> pinView(request, view));
+            leadership.storage.openReader(),
+            null,
+            request.timestamp(),
+            ReadTime.Snapshot.NO_UNCERTAINTY,
+            false,
+            view -> pinView(request, view))
+        .map(
+            response -> {
+              if (!isRepeated && response instanceof PartitionResponse.NotLeader) {
+                context.pins().removePin(request.pinId(), partitionId);
+              }
+              return response;
+            });
   }
 
   private PartitionResponse pinView(PartitionRequest.Pin request, SnapshotView view) {
