@@ -26,7 +26,9 @@ record RandomValues(RandomGenerator random) {
 
   private Object generateValue(Type type, int depth) {
     if (type instanceof ParameterizedType container) {
-      return ((Class<?>) container.getRawType()).isSealed() ? generateValue(container.getRawType(), depth) : generateContainer(container, depth + 1);
+      return ((Class<?>) container.getRawType()).isSealed()
+          ? generateValue(container.getRawType(), depth)
+          : generateContainer(container, depth + 1);
     }
     Class<?> valueClass = (Class<?>) type;
     if (valueClass.isArray()) {

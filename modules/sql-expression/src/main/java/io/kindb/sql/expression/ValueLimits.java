@@ -63,7 +63,9 @@ final class ValueLimits {
           operand.type().equals(SqlType.JSONB)
               || parent.type().equals(SqlType.JSONB)
               || parent.type().isArray();
-      if (mayBeParsed || operand.createsValue()) {
+      // An untyped value is a field of COPY, which reserves its line. Every stored row must
+      // restore.
+      if ((mayBeParsed && !operand.type().equals(SqlType.UNKNOWN)) || operand.createsValue()) {
         reserveText(text.length(), context);
       }
       if (mayBeParsed) {
