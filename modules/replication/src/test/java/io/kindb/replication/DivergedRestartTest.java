@@ -3,6 +3,7 @@ package io.kindb.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.simulator.runtime.SimulatedNode;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,19 @@ final class DivergedRestartTest {
     cluster.write(0, 0);
 
     assertThat(cluster.getHistory(0).getCommandCount()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedFailure(
+      "a conflict that the leader has compacted before the first contact is not detected")
+  void groupRefusesIfTheHistoriesFirstMeetAfterACheckpoint() {
+    divergeReplicas(/* lostElectionCount= */ 1);
+    restartWithNodes(1, 3);
+    awaitCheckpoint();
+
+    restartWithNodes(1, 2, 3);
+
+    assertThat(reportingNode.installedSnapshotCount).as("installedSnapshotCount").isZero();
   }
 
   @Test
