@@ -49,6 +49,10 @@ The machine was shared, with a load average of about 60 on 32 cores.
 - **A voter whose removal was uncommitted kept following a leader that had stepped down**, because pre-votes go only to the latest voters. A recovery request now ends that too.
 - **15 of 6,000 seeds of `RandomFaultTest` stalled**, and none of the first 240. A leader kept transferring to a suspect that had answered only during transfers, and a repeated override kept postponing the poll.
 - **The first cluster simulation diverged.** Its disk image was from the second before the cached cluster image had version 5, so the rule did not apply. That limit is in the manual.
+- **A founder that had not yet bootstrapped its replica granted a recovery**, and then trusted a replica that did not know of that vote. The logs diverged in 2 of about 33,000 seeds.
+  The window had been judged unreachable. A first boot now grants nothing without a replica.
+- **One rollback while a group grows from two voters to three loses commits** (seed 20711 of `losesNothingWhenRemovedVotersStayAsLearners`). The leader and the new voter commit, the leader is rolled back,
+  and the two old voters recover. That is outside the assumption of an intact old voter, and is not fixed.
 - **Peer marks hid the rule from the simulator.** They discard most rolled-back stores, so the seeds with silent rollbacks ignore them.
 - **The test for absent replicas survived its mutation.** The deposed leader had stepped down before it sent the snapshot. The test now counts the snapshots.
 

@@ -185,6 +185,22 @@ final class RestartRuleTest {
   }
 
   @Test
+  void founderGrantsNoRecoveryBeforeItHasBootstrappedItsReplica() {
+    cluster.getNode(1).machine.crash();
+    startNodes(1);
+    cluster.getNode(1).getHost(1).bootstrapGroup(1, List.of(1, 2, 3), 1);
+    cluster.simulation.runFor(2_000);
+    killNodes(1);
+    List.of(2, 3)
+        .forEach(id -> cluster.getNode(id).getHost(1).bootstrapGroup(1, List.of(1, 2, 3), 1));
+    cluster.write(1, 0);
+    cutPower();
+    startNodes(1, 2, 3);
+
+    assertThat(cluster.awaitLeader(1).getStateMachine(1).getCommandCount()).isOne();
+  }
+
+  @Test
   void soleVoterServesAfterAPowerLoss() {
     cluster.moveGroup(0, List.of(1), 1);
     cluster.awaitConvergence();

@@ -51,7 +51,9 @@ final class SlotTable implements PeerLinks.Listener, SnapshotReceiver.Target {
     GroupSlot slot = slots.get(groupId);
     if (slot != null) {
       slot.handleMessage(sourceNodeId, message);
-    } else {
+    } else if (!(message instanceof RaftMessage.RecoveryRequest
+        && services.node.identity().isFirstBoot())) {
+      // A first boot may still bootstrap a trusted replica, which would not know of its grant.
       services.reportAbsence(sourceNodeId, groupId, message, /* localTerm= */ 0, EntryId.NONE);
     }
   }
