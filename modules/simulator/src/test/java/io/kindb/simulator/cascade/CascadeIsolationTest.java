@@ -59,9 +59,7 @@ class CascadeIsolationTest {
 
   @Test
   void smallerCascadePassesGiantOne() {
-    assertThat(
-            LongStream.rangeClosed(1, 3).mapToDouble(this::measureSlowdown).average().orElseThrow())
-        .isLessThan(3);
+    for (long seed = 1; seed <= 3; seed++) { assertThat(measureSlowdown(seed)).as("seed=%d", seed).isLessThan(3); }
   }
 
   /**
