@@ -31,7 +31,8 @@ Waiters must count too, or a stream of medium deletes starves a giant one. If al
 ## Wrong guesses
 
 - The first design refused a large delete before its conditions were checked. One that RESTRICT refuses would have taken a permit, and kept it for 5 s. The vote now reports conditions first.
-- Both counts first allowed 256 levels. A chain takes one round trip for each, so a deep one waited for 512 before its commit. They now allow 32 and 128.
+- Both counts first allowed 256 levels. A chain takes one round trip for each, so a deep one waited for 512 before its commit. With 32 and 128, a chain of 200 rows took a whole permit, and so waited 3 s after a change of the permits' leader, which `LongCheckTest` noticed.
+  I first blamed the counts' round trips, but fewer levels changed nothing. They now allow 32 and 256; a deeper chain still takes a whole permit.
 - The count first waited 3 s for an election, at every level, to miss fewer rows. `LostBackfillTest` then showed small deletes that did not commit during an outage. It waits 1.5 s, once, as the sample did.
 
 ## Cost

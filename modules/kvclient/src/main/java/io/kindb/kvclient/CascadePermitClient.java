@@ -33,7 +33,7 @@ public final class CascadePermitClient {
   private static final long RETENTION_MILLIS = 5_000;
 
   private static final DescendantCounter.Limits COUNT_LIMITS =
-      new DescendantCounter.Limits(MAX_STEP_COUNT, /* narrowRoundCount= */ 128);
+      new DescendantCounter.Limits(MAX_STEP_COUNT, /* narrowRoundCount= */ 256);
 
   private final Gateway gateway;
   private final TransactionId age;
