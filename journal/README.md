@@ -20,6 +20,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Congestion collapse in a giant cascade](design/cascade-congestion.md)
 - [Schema changes beside running cascades](design/cascade-drain.md)
 - [What a cascaded row costs, and who waits for it](design/cascade-throughput.md)
+- [Catch-up and repair under load](design/catch-up.md)
 - [Forming a cluster and delivering its image](design/cluster-formation.md)
 - [Cascades within one partition](design/colocated-cascades.md)
 - [Partial and expression indexes](design/computed-indexes.md)
@@ -30,6 +31,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Excusing differences from PostgreSQL](design/differential-testing.md)
 - [Reads from the disk](design/disk-reads.md)
 - [Dumping a cluster during a cascade](design/dump.md)
+- [Figures of releases 0.1.0 to 0.3.0](design/earlier-release-figures.md)
 - [Enums](design/enums.md)
 - [Expressions: binding, evaluation and agreement with PostgreSQL](design/expressions.md)
 - [Operations performance in release 0.1.0](design/first-release-operations.md)
@@ -38,17 +40,24 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Statements beside PostgreSQL in release 0.1.0](design/first-release-statements.md)
 - [Format versions](design/format-versions.md)
 - [Running frameworks unmodified](design/frameworks.md)
+- [Nearly full disks](design/full-disks.md)
 - [Constraint checks as commit conditions](design/gateway-checks.md)
 - [Gray failures](design/gray-failures.md)
 - [Collections that grow with client input or with time](design/growing-collections.md)
 - [A handler's exception is not a network fault](design/handler-failures.md)
+- [TLS handshake storms](design/handshake-storms.md)
+- [One health signal](design/health-signal.md)
 - [Comparing row locks with PostgreSQL](design/interleaving-test.md)
 - [Large and slow commits](design/large-commits.md)
+- [Leaders near a majority](design/leader-distance.md)
 - [Confirming leadership for reads](design/leadership-confirmation.md)
+- [A logical plan](design/logical-plan.md)
 - [Long expression evaluations](design/long-evaluations.md)
+- [A tree of memory accounts, and a governor of the real heap](design/memory-accounts.md)
 - [One memory budget for each node](design/memory-budget.md)
 - [The memory tier](design/memory-tier.md)
 - [What the migration interleaving test finds in release 0.2.0](design/migration-interleaving-test.md)
+- [One online backfill, and a table lock for everything else](design/migration-table-locks.md)
 - [Where the traffic mix spends its CPU](design/mix-cpu.md)
 - [What an operator can see](design/monitoring.md)
 - [Databases and schemas](design/namespaces.md)
@@ -57,6 +66,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Witnesses and an overlay on 48 nodes](design/overlay.md)
 - [Refusing statements under overload](design/overload.md)
 - [Fewer packets on 48 nodes](design/packets.md)
+- [One interface for a partition's commits](design/partition-commit-interface.md)
 - [Replicate effects, and keep transaction state out of RocksDB](design/partition-effects.md)
 - [TLS between nodes](design/peer-tls.md)
 - [Placement: a limit for each node, and no repair of a silent zone](design/placement-limits.md)
@@ -67,7 +77,10 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Recorded histories](design/recorded-histories.md)
 - [Reference ids from column stamps; the reverse index as an ordinary index](design/reference-ids.md)
 - [Checkpoints, snapshots and restored disks](design/replica-recovery.md)
+- [A store that cannot prove that it is current does not vote](design/restart-rule.md)
+- [Restarts under load](design/restart-under-load.md)
 - [Telling a restore from a restart](design/restore-detection.md)
+- [A rolling upgrade spans one release](design/retiring-old-versions.md)
 - [Roles](design/roles.md)
 - [Finding leaders, and queueing for contended rows](design/routing-and-contention.md)
 - [Row locks](design/row-locks.md)
@@ -81,6 +94,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Arrays, JSON, enums, indexes, WITH, cursors and COPY beside PostgreSQL](design/sql-feature-timings.md)
 - [The SQL parser](design/sql-parser.md)
 - [Transactional DDL without table locks](design/staged-ddl.md)
+- [The parts of a statement attempt](design/statement-attempt-parts.md)
 - [Wrong results that 100,000 seeds did not find](design/statement-audit.md)
 - [What the simulator's clients write](design/statement-generator.md)
 - [The path of a statement through its gateway](design/statement-path.md)
@@ -88,10 +102,12 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Table rewrites](design/table-rewrites.md)
 - [Why the sustained rate is below the saturated one](design/tail-latency.md)
 - [Thread placement and the young generation](design/thread-placement.md)
+- [TLS by default](design/tls-by-default.md)
 - [Transport and event loops](design/transport.md)
 - [Differences in what PostgreSQL leaves unspecified](design/unspecified-sequence-values.md)
 - [The cost of a replicated entry](design/wal-group-commit.md)
 - [The compiler's warm-up](design/warm-up.md)
+- [One exact count and one weighted permit admit a large delete](design/weighted-cascade-permits.md)
 - [Transactions with thousands of participants](design/wide-transactions.md)
 - [The wire protocol](design/wire-protocol.md)
 - [The cost of a write](design/write-path.md)
@@ -171,6 +187,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A schema change took effect after its advisory lock had passed on](bugs/ddl-outlasts-its-advisory-lock.md)
 - [Continuous DDL starved slow reads by key](bugs/ddl-starved-reads-by-key.md)
 - [With one slow link, unrelated DDL starved certain snapshots](bugs/ddl-starves-slow-snapshots.md)
+- [A decommissioned node exited without draining its clients](bugs/decommission-drops-clients.md)
 - [A decommission failed a running dump](bugs/decommission-fails-dump.md)
 - [One delete of a deep and wide tree exhausted every heap](bugs/deep-cascade-exhausted-every-heap.md)
 - [A delayed commit took effect after its advisory lock had passed on](bugs/delayed-commit-followed-the-next-lock-holder.md)
@@ -193,6 +210,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [DROP DATABASE dropped a database that was in use](bugs/drop-database-ignores-silent-node.md)
 - [The check of a dropped column excluded the replay of fills](bugs/dropped-column-excluded-the-replay.md)
 - [Dropped sequences stayed in a node's cache](bugs/dropped-sequences-stayed-cached.md)
+- [Dump and restore misread their files](bugs/dump-and-restore-misread-their-files.md)
 - [A dump succeeded, but did not restore](bugs/dump-does-not-restore.md)
 - [One failed call ended a dump](bugs/dump-fails-after-one-failed-call.md)
 - [During an upgrade, a dump failed while a cascade ran through a NOT VALID key](bugs/dump-fails-during-upgrade.md)
@@ -207,6 +225,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A duplicate of a backfill task left a stale entry](bugs/duplicate-backfill-left-a-stale-entry.md)
 - [An empty query ended a pipeline without its commit](bugs/empty-query-did-not-commit.md)
 - [The end marker failed on overlayfs](bugs/end-marker-failed-on-overlayfs.md)
+- [The removal of an index entry overtook its insert](bugs/entry-removal-overtook-its-insert.md)
 - [A new enum label failed a locking portal](bugs/enum-label-failed-a-locking-portal.md)
 - [Keys with equal hash codes blocked the event loop](bugs/equal-hash-codes-blocked-the-event-loop.md)
 - [Expressions that no result needs raised errors](bugs/error-from-unneeded-expression.md)
@@ -344,7 +363,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A delete's probe had no answer once its rows exceeded the cache](bugs/probe-cache-overflows.md)
 - [A delete's probe visited a row once for each path to it](bugs/probe-followed-every-path.md)
 - [Queue consumers without SKIP LOCKED starved](bugs/queue-consumers-starved.md)
-- [Queued messages of hundreds of sessions exhaust the heap (open)](bugs/queued-messages-exhaust-the-heap.md)
+- [Queued messages of hundreds of sessions exhaust the heap](bugs/queued-messages-exhaust-the-heap.md)
 - [Rare but valid input was reported as invalid](bugs/rare-input-was-reported-as-invalid.md)
 - [Rare forms of SQL gave another result, or an error other than 0A000](bugs/rare-sql-forms.md)
 - [An upgrade rebuilt an index with an invalid pattern under ANY](bugs/rebuilt-index-had-an-invalid-array-pattern.md)
@@ -445,7 +464,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A slow commit never got its cascade permit](bugs/slow-commit-never-got-its-permit.md)
 - [With slow disks, a connected majority elected no leader](bugs/slow-disks-prevented-elections.md)
 - [A small node refused bulk inserts that it had run safely](bugs/small-node-refuses-indexed-inserts.md)
-- [The state of thousands of small sessions exhausts the heap (open)](bugs/small-sessions-exhaust-the-heap.md)
+- [The state of thousands of small sessions exhausts the heap](bugs/small-sessions-exhaust-the-heap.md)
 - [Snapshots stalled all writes while one node was slow or one partition unavailable](bugs/snapshot-barriers-stall-writes.md)
 - [Under clock skew, a snapshot contained writes that began after it](bugs/snapshot-contains-later-writes.md)
 - [A sort key did not match an item that qualified its columns differently](bugs/sort-key-of-another-spelling.md)

@@ -20,6 +20,6 @@ Rejected without an implementation:
 **Cost.** Three effects and three fields in cluster version 4; a cluster in version 3 has no bound. A cascade that has spilled is acknowledged only when every partition has answered twice.
 While a partition has spilled tombstones, a lookup of an absent row takes one more read of storage, which can block the loop.
 With 64 partitions on a loaded machine, the two deletes took 37 and 24 s, and no node exited. A store of 1,000,000 comments on which 0.2.0 had exited four times finished
-64 s after the upgrade, with at most 126 MiB of live heap in the samples; one with two paths took 56 s and 164 MiB. [Performance](../../docs/performance.md#large-cascades) has the heap of other trees.
+64 s after the upgrade, with at most 126 MiB of live heap in the samples; one with two paths took 56 s and 164 MiB. [Performance](../design/earlier-release-figures.md#large-cascades) has the heap of other trees.
 
 **Test.** `CascadeMemoryTest.tombstonesAreBounded` and `upgradeSpillsTheTombstonesOfTheOldVersion`. Two thirds of the simulator's seeds have a limit of a few tombstones or less.

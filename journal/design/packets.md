@@ -1,7 +1,7 @@
 # Fewer packets on 48 nodes
 
 **Problem.** At 2,000 deletes/s, 48 two-core nodes had a p50 of 60 to 65 ms while each process used half a core. Each pair of nodes exchanges about 100
-messages a second, so nearly every message was a packet. [Performance](../../docs/performance.md#48-machines) has the results, and
+messages a second, so nearly every message was a packet. [Performance](../design/earlier-release-figures.md#48-machines) has the results, and
 [Replication](../../docs/internals/replication.md#pacing) the rules.
 
 ## Counts and floors

@@ -8,7 +8,6 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A cascade does not queue behind a much larger one (I11). The trees are the benchmark's. */
@@ -59,7 +58,9 @@ class CascadeIsolationTest {
 
   @Test
   void smallerCascadePassesGiantOne() {
-    for (long seed = 1; seed <= 3; seed++) { assertThat(measureSlowdown(seed)).as("seed=%d", seed).isLessThan(3); }
+    for (long seed = 1; seed <= 3; seed++) {
+      assertThat(measureSlowdown(seed)).as("seed=%d", seed).isLessThan(3);
+    }
   }
 
   /**
