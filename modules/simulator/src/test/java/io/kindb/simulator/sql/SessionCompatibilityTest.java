@@ -140,6 +140,20 @@ class SessionCompatibilityTest extends TwoSessionTestBase {
   }
 
   @Test
+  void arrayFunctionsKeepTheLowerBoundOfAVector() {
+    client.executeQuery("CREATE TABLE links (a int, b int, PRIMARY KEY (a, b))");
+
+    assertThat(
+            client.executeQuery(
+                """
+                SELECT array_position(indkey, 2), array_position(indkey::int2[], 2), (array_remove(indkey::int[], 0))[1],
+                  array_append(indkey::int[], 5), array_prepend(5, indkey::int[]), ARRAY[5] || indkey::int[]
+                FROM pg_index WHERE indrelid = 'links'::regclass
+                """))
+        .containsExactly(List.of("1", "1", "2", "[0:2]={1,2,5}", "[0:2]={5,1,2}", "{5,1,2}"));
+  }
+
+  @Test
   void laterArrayElementsSortBetweenTheLastTimestampAndInfinity() {
     assertThat(
             client.executeQuery(

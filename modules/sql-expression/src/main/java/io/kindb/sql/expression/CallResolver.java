@@ -93,7 +93,21 @@ public final class CallResolver {
     return new Resolution<>(
         overloads.get(signatures.indexOf(signature)),
         converted,
-        substituteElementType(signature.returnType(), elementType));
+        resolveReturnType(signature.returnType(), elementType, converted));
+  }
+
+  /** A polymorphic array result has the lower bound of the first array in {@code arguments}. */
+  private static SqlType resolveReturnType(
+      SqlType declaredType, SqlType elementType, List<BoundExpression> arguments) {
+    SqlType type = substituteElementType(declaredType, elementType);
+    return declaredType == SqlType.ANY_ARRAY
+            && arguments.stream()
+                .map(BoundExpression::type)
+                .filter(SqlType::isArray)
+                .limit(1)
+                .anyMatch(arrayType -> arrayType.getLowerBound() == 0)
+        ? type.withZeroLowerBound()
+        : type;
   }
 
   private Signature chooseOverload(String name, List<Signature> signatures, List<SqlType> types) {
@@ -124,10 +138,11 @@ public final class CallResolver {
     if (parameterType == SqlType.RECORD && argument.type().isRow()) {
       return argument;
     }
-    if (parameterType == SqlType.ANY_ARRAY
-        && argument.type().getLowerBound() == 0
-        && argument.type().getElementType() == elementType) {
-      return argument;
+    if (parameterType == SqlType.ANY_ARRAY && argument.type().getLowerBound() == 0) {
+      return argument.type().getElementType() == elementType
+          ? argument
+          : coercer.coerce(
+              argument, elementType.getArrayType().withZeroLowerBound(), CastContext.IMPLICIT);
     }
     return coercer.coerce(
         argument, substituteElementType(parameterType, elementType), CastContext.IMPLICIT);
