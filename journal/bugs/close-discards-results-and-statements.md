@@ -7,3 +7,4 @@
 - **The side effect:** A FIN no longer cancels the running statement, and a killed client sends the same FIN. PostgreSQL lets that statement run, with its locks; KinDB had always cancelled it. So after a FIN, the node writes a ParameterStatus every 100 ms. A closed socket answers the first with a reset, and the second fails.
 - **Rejected, not built:** Waiting for the client's FIN after the last write. An idle pooled connection never sends one, so every drain would take its whole timeout. As with PostgreSQL, a client that sends again after the node has closed the socket therefore loses what the node's kernel had not sent.
 - **Tests:** `ConnectionCloseTest`, and `PgServerTest` on a real socket.
+- **A second cause, on epoll only:** After 3,000 pipelined INSERTs of 1.5 kB and a half-close, a client received 2,772 to 3,000 rows, and the last statements sometimes did not run. Netty 4.2.21 deletes a descriptor from epoll when its event mask becomes empty, and the next mask change fails with ENOENT. The tests above use NIO or no socket. `PersistentEpollHandler` replaces the empty mask with EPOLLET; `LoopGroupTest` covers it.

@@ -9,7 +9,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
@@ -71,7 +70,7 @@ final class LoopGroup extends MultiThreadIoEventLoopGroup {
     super(
         loopCount,
         createThreadFactory(started),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        Epoll.isAvailable() ? PersistentEpollHandler.createFactory() : NioIoHandler.newFactory());
     this.started = started;
     for (EventExecutor executor : this) {
       loops.add((Loop) executor);
