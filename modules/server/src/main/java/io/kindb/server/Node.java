@@ -56,6 +56,8 @@ public final class Node implements AutoCloseable {
   private static final long STOP_NOTICE_MILLIS = 300;
 
   private static final long LOCK_ERASURE_TIMEOUT_MILLIS = 5_000;
+  private static final long PIN_RELEASE_TIMEOUT_MILLIS = 10_000;
+  private static final long PIN_POLL_INTERVAL_MILLIS = 100;
 
   private final NodeRuntime runtime;
   private final Storage storage;
@@ -98,7 +100,7 @@ public final class Node implements AutoCloseable {
     }
     control.setPinCheck(
         () ->
-            partitionHosts.stream().anyMatch(PartitionHost::hasPins)
+            hasPins()
                 || gateways.stream().anyMatch(gateway -> gateway.pinCount().get() > 0));
   }
 
@@ -207,6 +209,23 @@ public final class Node implements AutoCloseable {
               }
               return Unit.VALUE;
             });
+  }
+
+  /**
+   * Waits until the readers of the snapshots that this node has pinned have ended, or until a
+   * timeout. A node without leaderships gets no new pin. On loop 0.
+   */
+  public Promise<Unit> awaitPinReleases() {
+    long deadlineMillis = controlLoop.getMonotonicMillis() + PIN_RELEASE_TIMEOUT_MILLIS;
+    return Promise.repeatWhile(
+        () ->
+            hasPins() && controlLoop.getMonotonicMillis() < deadlineMillis
+                ? controlLoop.sleep(PIN_POLL_INTERVAL_MILLIS).map(_ -> true)
+                : Promise.of(false));
+  }
+
+  private boolean hasPins() {
+    return partitionHosts.stream().anyMatch(PartitionHost::hasPins);
   }
 
   /** Closes the log's files. Called after the loops have stopped. */

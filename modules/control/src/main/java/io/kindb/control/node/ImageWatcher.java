@@ -87,7 +87,7 @@ final class ImageWatcher {
         store.getImage().revision(),
         awaitChange,
         servesReads(identity),
-        pinCheck.getAsBoolean(),
+        awaitsPinRelease(),
         store.getImage().catalog().version(),
         replication.hasUnreportedRestore(),
         ClusterFeature.DISK_REPORTS.isActiveIn(store.getTopology().clusterVersion())
@@ -98,6 +98,10 @@ final class ImageWatcher {
   private boolean servesReads(NodeDescriptor identity) {
     Topology topology = store.getTopology();
     Member self = topology.findMemberByStoreId(identity.storeId());
-    return self != null && !decommission.updateProgress(topology, self, pinCheck);
+    return self != null && !decommission.updateProgress(topology, self, this::awaitsPinRelease, loop.getMonotonicMillis());
+  }
+
+  private boolean awaitsPinRelease() {
+    return pinCheck.getAsBoolean() && !decommission.hasPinTimeoutExpired(loop.getMonotonicMillis());
   }
 }

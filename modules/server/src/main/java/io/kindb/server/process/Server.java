@@ -191,7 +191,9 @@ final class Server implements AutoCloseable {
     if (sqlServer != null) {
       sqlServer.close();
     }
+    var pinReleases = LoopFutures.startOperation(runtime.getEventLoop(0), node::awaitPinReleases);
     LoopFutures.startOperation(runtime.getEventLoop(0), node::awaitAdvisoryLockErasures).join();
+    pinReleases.join();
     drained = true;
   }
 

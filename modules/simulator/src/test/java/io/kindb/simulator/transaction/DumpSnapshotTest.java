@@ -57,6 +57,35 @@ class DumpSnapshotTest {
   }
 
   @Test
+  void delaysADecommissionByAtMostAnHour() {
+    startDecommission();
+    cluster.getSimulation().runFor(3_480_000);
+    assertSnapshotIsReadable();
+    cluster.getSimulation().runFor(130_000);
+    assertThat(cluster.isRemoved(3)).isTrue();
+  }
+
+  @Test
+  void delaysAShutdownUntilItEnds() {
+    writer.query("DELETE FROM tasks");
+    cluster.getSimulation().await(cluster.getNode(1).handOverLeaderships());
+    var pinReleases = cluster.getNode(1).awaitPinReleases();
+    cluster.getSimulation().runFor(8_000);
+    assertSnapshotIsReadable();
+    assertThat(pinReleases.isDone()).isFalse();
+    reader.query("COMMIT");
+    cluster.getSimulation().runFor(500);
+    assertThat(pinReleases.isDone()).isTrue();
+  }
+
+  @Test
+  void delaysAShutdownByAtMostTenSeconds() {
+    var pinReleases = cluster.getNode(1).awaitPinReleases();
+    cluster.getSimulation().runFor(10_500);
+    assertThat(pinReleases.isDone()).isTrue();
+  }
+
+  @Test
   void survivesPauseOfALeavingNode() {
     startDecommission();
     cluster.getMachine(3).pause();
