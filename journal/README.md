@@ -90,6 +90,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Sequences](design/sequences.md)
 - [The simulated runtime](design/simulated-runtime.md)
 - [The whole-cluster simulation](design/simulation.md)
+- [Snapshots across a leadership transfer](design/snapshot-handover.md)
 - [The planner and executor](design/sql-executor.md)
 - [Arrays, JSON, enums, indexes, WITH, cursors and COPY beside PostgreSQL](design/sql-feature-timings.md)
 - [The SQL parser](design/sql-parser.md)

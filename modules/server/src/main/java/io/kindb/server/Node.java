@@ -99,9 +99,7 @@ public final class Node implements AutoCloseable {
       engines.add(sql.createEngine(gateway));
     }
     control.setPinCheck(
-        () ->
-            hasPins()
-                || gateways.stream().anyMatch(gateway -> gateway.pinCount().get() > 0));
+        () -> hasPins() || gateways.stream().anyMatch(gateway -> gateway.pinCount().get() > 0));
   }
 
   /**

@@ -98,7 +98,9 @@ final class ImageWatcher {
   private boolean servesReads(NodeDescriptor identity) {
     Topology topology = store.getTopology();
     Member self = topology.findMemberByStoreId(identity.storeId());
-    return self != null && !decommission.updateProgress(topology, self, this::awaitsPinRelease, loop.getMonotonicMillis());
+    return self != null
+        && !decommission.updateProgress(
+            topology, self, this::awaitsPinRelease, loop.getMonotonicMillis());
   }
 
   private boolean awaitsPinRelease() {

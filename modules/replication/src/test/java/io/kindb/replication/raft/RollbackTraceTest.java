@@ -1,6 +1,5 @@
 package io.kindb.replication.raft;
 
-import io.kindb.testing.ExpectedFailure;
 import static io.kindb.replication.raft.ScriptedGroup.INITIAL_DISK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.kindb.replication.raft.RaftMessage.RecoveryRequest;
 import io.kindb.replication.raft.RaftMessage.RecoveryRound;
 import io.kindb.replication.raft.ScriptedGroup.Delivery;
 import io.kindb.replication.raft.ScriptedGroup.DiskImage;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -165,24 +165,25 @@ final class RollbackTraceTest {
   }
 
   @Test
-@ExpectedFailure("the two old voters recover without the third, whose addition a rollback erased")
-void recoveryNeedsAThirdVoterThatOnlyTheRolledBackLeaderKnew() {
-Leader leader = group.getRaft(A).getLeader();
-leader.advanceReconfiguration(new MembershipTarget(1, List.of(A, B), List.of(), A));
-group.replicateCommand(A, B);
-var target = new MembershipTarget(2, List.of(A, B, D), List.of(), A);
-leader.advanceReconfiguration(target);
-group.replicateCommand(A, B, D);
-DiskImage disk = group.copyDisk(A);
-leader.advanceReconfiguration(target);
-group.replicateCommand(A, D);
-group.rollBackNode(A, disk);
+  @ExpectedFailure("the two old voters recover without the third, whose addition a rollback erased")
+  void recoveryNeedsAThirdVoterThatOnlyTheRolledBackLeaderKnew() {
+    Leader leader = group.getRaft(A).getLeader();
+    leader.advanceReconfiguration(new MembershipTarget(1, List.of(A, B), List.of(), A));
+    group.replicateCommand(A, B);
+    var target = new MembershipTarget(2, List.of(A, B, D), List.of(), A);
+    leader.advanceReconfiguration(target);
+    group.replicateCommand(A, B, D);
+    DiskImage disk = group.copyDisk(A);
+    leader.advanceReconfiguration(target);
+    group.replicateCommand(A, D);
+    group.rollBackNode(A, disk);
 
-group.runCampaign(B, A);
+    group.runCampaign(B, A);
 
-group.assertRecovery(D, A, B); }
+    group.assertRecovery(D, A, B);
+  }
 
-private void forgetCommittedEntry() {
+  private void forgetCommittedEntry() {
     DiskImage disk = group.copyDisk(B);
     group.replicateCommand(A, B);
     group.rollBackNode(B, disk);
