@@ -3,6 +3,7 @@ package io.kindb.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.ClusterVersion;
+import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,12 @@ final class RandomFaultTest {
   void losesNothingWhenRemovedVotersStayAsLearners(long seed) {
     DiskFaults faults = seed % 2 == 0 ? DiskFaults.NONE : DiskFaults.ROLLBACKS_OF_ONE_NODE;
     new FaultScenario(seed, ClusterVersion.LATEST, faults).retainLearners().run();
+  }
+
+  @Test
+  @ExpectedFailure("a rolled-back follower confirms the read of a deposed leader")
+  void confirmsNoStaleReadAfterRollbacksInSmallGroups() {
+    losesNothingToSilentRollbacks(7_005_017);
   }
 
   @Test
