@@ -25,6 +25,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Cascades within one partition](design/colocated-cascades.md)
 - [Partial and expression indexes](design/computed-indexes.md)
 - [Rounds under a row lock](design/contended-transactions.md)
+- [What the restart rule, the accounts and the restructuring cost the mix](design/cost-of-the-restructuring.md)
 - [Pending deferred checks run before DDL](design/deferred-checks-before-ddl.md)
 - [Fewer serial rounds in deletes](design/delete-rounds.md)
 - [Design review](design/design-review.md)
