@@ -52,9 +52,9 @@ The machine was shared, with a load average of about 60 on 32 cores.
 - **A founder that had not yet bootstrapped its replica granted a recovery**, and then trusted a replica that did not know of that vote. The logs diverged in 2 of about 33,000 seeds.
   The window had been judged unreachable. A first boot now grants nothing without a replica.
 - **One rollback while a group grows from two voters to three loses commits** (seed 20711 of `losesNothingWhenRemovedVotersStayAsLearners`). The leader and the new voter commit, the leader is rolled back,
-  and the two old voters recover. That is outside the assumption of an intact old voter, and is not fixed.
+  and the two old voters recover. That is outside the assumption of an intact old voter, and was [fixed later](../bugs/third-voter-forgotten.md).
   Requiring both old voters to acknowledge the addition would be safe. It is not enough by itself: if one of them is a suspect, the other two still win ordinary elections and commit nothing, so such a group must choose a recovery election instead.
-- **Of 20,000 further seeds of `losesNothingToSilentRollbacks`, from 7,000,000, four failed** before the founder's fix. Three of them pass with it. Seed 7005017 still confirms a stale read, for a cause that is not isolated.
+- **Of 20,000 further seeds of `losesNothingToSilentRollbacks`, from 7,000,000, four failed** before the founder's fix. Three of them pass with it. Seed 7005017 still confirms a stale read, for the same cause as the growth from two voters.
 - **Peer marks hid the rule from the simulator.** They discard most rolled-back stores, so the seeds with silent rollbacks ignore them.
 - **The test for absent replicas survived its mutation.** The deposed leader had stepped down before it sent the snapshot. The test now counts the snapshots.
 

@@ -3,7 +3,6 @@ package io.kindb.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.simulator.runtime.SimulatedNode;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
@@ -83,8 +82,6 @@ final class DivergedRestartTest {
   }
 
   @Test
-  @ExpectedFailure(
-      "a conflict that the leader has compacted before the first contact is not detected")
   void groupRefusesIfTheHistoriesFirstMeetAfterACheckpoint() {
     divergeReplicas(/* lostElectionCount= */ 1);
     restartWithNodes(1, 3);
@@ -93,6 +90,7 @@ final class DivergedRestartTest {
     restartWithNodes(1, 2, 3);
 
     assertThat(reportingNode.installedSnapshotCount).as("installedSnapshotCount").isZero();
+    assertThat(cluster.findLeader(0)).isNull();
   }
 
   @Test

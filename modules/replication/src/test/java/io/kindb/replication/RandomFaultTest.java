@@ -3,7 +3,6 @@ package io.kindb.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.ClusterVersion;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -57,7 +56,6 @@ final class RandomFaultTest {
   }
 
   @Test
-  @ExpectedFailure("a rolled-back follower confirms the read of a deposed leader")
   void confirmsNoStaleReadAfterRollbacksInSmallGroups() {
     losesNothingToSilentRollbacks(7_005_017);
   }

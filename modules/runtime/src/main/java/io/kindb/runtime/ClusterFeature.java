@@ -29,6 +29,9 @@ public enum ClusterFeature {
   /** Every node has TLS unless its operator disables it, so a node may refuse peers without it. */
   REQUIRED_PEER_TLS(5),
 
+  /** Images and snapshots list the terms of compacted entries, which reveal a divergence. */
+  TERM_HISTORY(5),
+
   /** Cascade steps name their cascade, and the removal of a subtree has a timestamp. */
   TIMESTAMPED_SUBTREE_REMOVAL(5),
 

@@ -13,6 +13,7 @@ import io.kindb.replication.raft.RaftGroup;
 import io.kindb.replication.raft.RaftLog;
 import io.kindb.replication.raft.RaftMessage;
 import io.kindb.replication.snapshot.SnapshotHeader;
+import io.kindb.replication.snapshot.SnapshotRequest.Offer;
 import io.kindb.replication.snapshot.SnapshotSender;
 import io.kindb.replication.store.RecoveredReplica;
 import io.kindb.replication.store.ReplicaImage;
@@ -157,8 +158,9 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   }
 
   @Override
-  public EntryId getCompactedId() {
-    return log.getEntryId(log.getCompactedIndex());
+  public Offer createSnapshotOffer(long transferId) {
+    long index = log.getCompactedIndex();
+    return new Offer(transferId, getGroupId(), log.getEntryId(index), raft.listTermStarts(index));
   }
 
   @Override
@@ -167,7 +169,8 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
         raft.getTerm(),
         log.getEntryId(appliedIndex),
         log.getCommittedConfiguration(),
-        stateMachine.serializeState());
+        stateMachine.serializeState(),
+        raft.listTermStarts(appliedIndex));
   }
 
   @Override
@@ -217,7 +220,8 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
         stateMachine.serializeState(),
         log.getCachedEntries(appliedIndex + 1, Long.MAX_VALUE),
         0,
-        slot.getRecoveryState());
+        slot.getRecoveryState(),
+        raft.listTermStarts(appliedIndex));
   }
 
   Promise<Boolean> reconfigure(MembershipTarget target) {

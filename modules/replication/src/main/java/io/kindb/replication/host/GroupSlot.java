@@ -8,6 +8,7 @@ import io.kindb.replication.raft.RaftMessage;
 import io.kindb.replication.raft.StoreTrust;
 import io.kindb.replication.snapshot.GroupRange;
 import io.kindb.replication.snapshot.SnapshotHeader;
+import io.kindb.replication.snapshot.SnapshotRequest.Offer;
 import io.kindb.replication.store.CheckpointStore;
 import io.kindb.replication.store.GroupJournal;
 import io.kindb.replication.store.RecoveredReplica;
@@ -126,7 +127,15 @@ final class GroupSlot {
     }
   }
 
-  boolean needsSnapshot(EntryId entryId) {
+  boolean acceptOffer(Offer offer) {
+    if (replica != null) {
+      replica.updateRaft(
+          raft -> raft.checkSnapshotHistory(offer.termStarts(), offer.compactedId()));
+    }
+    return needsSnapshot(offer.compactedId());
+  }
+
+  private boolean needsSnapshot(EntryId entryId) {
     return replica == null
         ? isRemoved()
         : !replica.getRaft().isDiverged()
@@ -152,7 +161,8 @@ final class GroupSlot {
             header.state(),
             List.of(),
             fileId,
-            recoveryState);
+            recoveryState,
+            header.termStarts());
     deactivate(image, () -> loadSnapshot(image));
   }
 
@@ -168,7 +178,8 @@ final class GroupSlot {
             null,
             List.of(),
             0,
-            recoveryState);
+            recoveryState,
+            List.of());
     deactivate(image, () -> eraseKeys(image));
   }
 

@@ -7,6 +7,7 @@ import io.kindb.replication.raft.RaftGroup;
 import io.kindb.replication.raft.RaftMessage;
 import io.kindb.replication.snapshot.SnapshotHeader;
 import io.kindb.replication.snapshot.SnapshotReceiver;
+import io.kindb.replication.snapshot.SnapshotRequest.Offer;
 import io.kindb.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
@@ -70,12 +71,12 @@ final class SlotTable implements PeerLinks.Listener, SnapshotReceiver.Target {
   }
 
   @Override
-  public boolean needsSnapshot(int groupId, EntryId entryId) {
-    GroupSlot slot = slots.get(groupId);
+  public boolean needsSnapshot(Offer offer) {
+    GroupSlot slot = slots.get(offer.groupId());
     return !services.isStopped
         && services.snapshotLoader.getPendingCount()
             < services.node.options().maxConcurrentSnapshots()
-        && (slot == null || slot.needsSnapshot(entryId));
+        && (slot == null || slot.acceptOffer(offer));
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.kindb.replication.raft.RaftMessage.AppendAccepted;
 import io.kindb.replication.raft.RaftMessage.AppendStored;
 import io.kindb.replication.raft.RaftMessage.Diverged;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,21 +49,42 @@ final class DivergenceGuard {
     if (conflict == null) {
       return true;
     }
+    reportDivergence(
+        "nodeId=%d %s in term=%d".formatted(sourceNodeId, conflict, message.term()),
+        /* isDetectedLocally= */ !(message instanceof Diverged));
+    return false;
+  }
+
+  /**
+   * Returns whether the committed entries can be a prefix of a log with {@code termStarts} up to
+   * {@code compactedId}, whose snapshot would replace them. Otherwise the replica has diverged.
+   */
+  boolean admitSnapshot(List<EntryId> termStarts, EntryId compactedId) {
+    long index = Math.min(log.getCommitIndex(), compactedId.index());
+    List<EntryId> earlierStarts = termStarts.stream().filter(id -> id.index() <= index).toList();
+    if (!state.isDiverged
+        && !earlierStarts.isEmpty()
+        && log.contradictsCommittedEntry(earlierStarts.getLast().term(), index)) {
+      reportDivergence(
+          "a snapshot includes " + new EntryId(earlierStarts.getLast().term(), index),
+          /* isDetectedLocally= */ true);
+    }
+    return !state.isDiverged;
+  }
+
+  private void reportDivergence(String conflict, boolean isDetectedLocally) {
     LOGGER.error(
-        "the replicas of groupId={} have diverged, and this one takes no further part: nodeId={} {}"
-            + " in term={}, while this log has commitId={} and lastId={}",
+        "the replicas of groupId={} have diverged, and this one takes no further part: {},"
+            + " while this log has commitId={} and lastId={}",
         state.groupId,
-        sourceNodeId,
         conflict,
-        message.term(),
         log.getEntryId(log.getCommitIndex()),
         log.getLastEntryId());
     state.isDiverged = true;
-    if (!(message instanceof Diverged)) {
+    if (isDetectedLocally) {
       state.context.persistDivergence();
     }
     log.listMembers().stream().filter(id -> id != state.localNodeId).forEach(this::sendNotice);
-    return false;
   }
 
   private @Nullable String findConflict(int sourceNodeId, RaftMessage message, boolean isLeader) {

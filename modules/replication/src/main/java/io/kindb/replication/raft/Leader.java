@@ -215,6 +215,7 @@ public final class Leader {
       flush();
     }
     peer.sendEntries();
+    advanceCommitIndex();
   }
 
   boolean hasAvailableQuorum() {
@@ -243,6 +244,9 @@ public final class Leader {
       servingIndex = log.getLastIndex();
     }
     continueTransfer();
+    if (isServing() && members.isAdditionBlocked()) {
+      interruptService();
+    }
     if (!members.local.isVoter) {
       transferLeadershipToAny(log.getLatestConfiguration().voters());
     }
@@ -263,6 +267,9 @@ public final class Leader {
 
   private void advanceCommitIndex() {
     long index = members.computeQuorumValue(member -> member.acknowledgedIndex);
+    if (log.hasUncommittedConfiguration()) {
+      index = Math.min(index, members.computeCommitLimit());
+    }
     if (index > members.local.acknowledgedIndex && state.context.isDiskBacklogged()) {
       // Slows the clients down, which bounds the memory that waits for the local disk.
       index = members.local.acknowledgedIndex;

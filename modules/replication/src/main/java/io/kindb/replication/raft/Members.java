@@ -128,6 +128,38 @@ final class Members {
     return best;
   }
 
+  /**
+   * Returns the greatest index that may commit while the addition of a voter is uncommitted: the
+   * one that a majority of the previous voters has stored (I4). A quorum of three may include only
+   * one of two previous voters, and after its rollback the two would recover without the third.
+   *
+   * <p>A suspect's copy counts, because a recovery needs the suspect's vote too.
+   */
+  long computeCommitLimit() {
+    if (!isAddingVoter()) {
+      return Long.MAX_VALUE;
+    }
+    Configuration previous = state.log.getPreviousConfiguration();
+    return previous.voters().stream()
+        .mapToLong(this::getStoredIndex)
+        .filter(index -> previous.hasQuorum(nodeId -> getStoredIndex(nodeId) >= index))
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns whether {@link #computeCommitLimit} waits for an unreachable voter. */
+  boolean isAdditionBlocked() {
+    return isAddingVoter() && !state.log.getPreviousConfiguration().hasQuorum(state::isReachable);
+  }
+
+  private boolean isAddingVoter() {
+    return state.log.getPreviousConfiguration().voters().size() < configuration.voters().size();
+  }
+
+  private long getStoredIndex(int nodeId) {
+    return nodeId == local.nodeId ? local.acknowledgedIndex : getMember(nodeId).matchIndex;
+  }
+
   private long selectQuorumValue(ToLongFunction<MemberProgress> value, long candidate, long best) {
     if (candidate <= best) {
       return best;

@@ -22,6 +22,7 @@ import io.kindb.replication.raft.RaftMessage.StaleTerm;
 import io.kindb.replication.raft.RaftMessage.TimeoutNow;
 import io.kindb.replication.raft.RaftMessage.VoteGranted;
 import io.kindb.replication.raft.RaftMessage.VoteRequest;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Network;
 import java.util.Collection;
 import java.util.List;
@@ -224,6 +225,20 @@ public final class RaftGroup {
     } else {
       handleInAnyTerm(sourceNodeId, message);
     }
+  }
+
+  /** Compares the committed entries with the history of an offered snapshot. */
+  public void checkSnapshotHistory(List<EntryId> termStarts, EntryId compactedId) {
+    if (!divergenceGuard.admitSnapshot(termStarts, compactedId)) {
+      abandonLeader();
+    }
+  }
+
+  /** Returns the terms up to {@code index} that an image or a snapshot carries. */
+  public List<EntryId> listTermStarts(long index) {
+    return ClusterFeature.TERM_HISTORY.isActiveIn(state.context.getClusterVersion())
+        ? log.listTermStarts(index)
+        : List.of();
   }
 
   /** Ends the replica's part in the group. No event may follow. */

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * The in-memory index of one group's log.
@@ -24,9 +25,10 @@ public final class RaftLog {
   public static final long NO_POSITION = -1;
 
   private static final int MIN_CAPACITY = 4;
+  private static final int MAX_COMPACTED_TERM_COUNT = 64;
   private static final int MAX_UNEVICTED_BYTES = 64 << 10;
 
-  // Entries of one term form a run. The first run includes compactedIndex.
+  // Entries of one term form a run. The first runs may end before compactedIndex.
   private final LongArrayList runStartIndexes = new LongArrayList(1);
   private final LongArrayList runTerms = new LongArrayList(1);
 
@@ -50,12 +52,19 @@ public final class RaftLog {
 
   /** Creates an empty log that follows the committed entry {@code base}. */
   public RaftLog(EntryId base, Configuration configuration) {
+    this(base, configuration, List.of());
+  }
+
+  /** {@code termStarts} is the result of {@link #listTermStarts} for the index of {@code base}. */
+  public RaftLog(EntryId base, Configuration configuration, List<EntryId> termStarts) {
     compactedIndex = base.index();
     commitIndex = base.index();
     lastIndex = base.index();
     lastTerm = base.term();
-    runStartIndexes.add(lastIndex);
-    runTerms.add(lastTerm);
+    for (EntryId start : termStarts.isEmpty() ? List.of(base) : termStarts) {
+      runStartIndexes.add(start.index());
+      runTerms.add(start.term());
+    }
     committedConfiguration = configuration;
     latestConfiguration = configuration;
   }
@@ -90,6 +99,12 @@ public final class RaftLog {
     return latestConfiguration;
   }
 
+  /** Returns the configuration before the latest one, or the latest one if that is committed. */
+  Configuration getPreviousConfiguration() {
+    int count = uncommittedConfigurations.size();
+    return count > 1 ? uncommittedConfigurations.get(count - 2) : committedConfiguration;
+  }
+
   /** Returns the members of the committed and of the latest configuration. */
   public SortedSet<Integer> listMembers() {
     var nodeIds = new TreeSet<>(committedConfiguration.voters());
@@ -107,11 +122,23 @@ public final class RaftLog {
       throw new AssertionError(
           "index=%d is outside [%d, %d]".formatted(index, compactedIndex, lastIndex));
     }
+    return runTerms.getLong(findRun(index));
+  }
+
+  /** Returns the first known entry of each recent term up to {@code index}, compacted or not. */
+  List<EntryId> listTermStarts(long index) {
+    int runCount = findRun(index) + 1;
+    return IntStream.range(Math.max(0, runCount - MAX_COMPACTED_TERM_COUNT), runCount)
+        .mapToObj(run -> new EntryId(runTerms.getLong(run), runStartIndexes.getLong(run)))
+        .toList();
+  }
+
+  private int findRun(long index) {
     int run = runTerms.size() - 1;
     while (runStartIndexes.getLong(run) > index) {
       run--;
     }
-    return runTerms.getLong(run);
+    return run;
   }
 
   public EntryId getEntryId(long index) {
@@ -129,9 +156,9 @@ public final class RaftLog {
 
   /** Returns whether a log with this entry cannot hold the committed entries of this one. */
   boolean contradictsCommittedEntry(long term, long index) {
-    return index < compactedIndex
-        ? term > getTerm(compactedIndex)
-        : index <= commitIndex && term != getTerm(index);
+    return index < runStartIndexes.getLong(0)
+        ? term > runTerms.getLong(0)
+        : index <= commitIndex && term != runTerms.getLong(findRun(index));
   }
 
   /**
@@ -269,10 +296,9 @@ public final class RaftLog {
     walPositions = Arrays.copyOfRange(walPositions, firstOffset, endOffset + MIN_CAPACITY);
     cachedEntries = Arrays.copyOf(cachedEntries, cachedCount + MIN_CAPACITY);
     compactedIndex = newCompactedIndex;
-    while (runTerms.size() > 1 && runStartIndexes.getLong(1) <= compactedIndex) {
-      runStartIndexes.removeLong(0);
-      runTerms.removeLong(0);
-    }
+    int excessRunCount = Math.max(0, findRun(compactedIndex) + 1 - MAX_COMPACTED_TERM_COUNT);
+    runStartIndexes.removeElements(0, excessRunCount);
+    runTerms.removeElements(0, excessRunCount);
   }
 
   /** Forgets the committed entries whose WAL position is below {@code position}. */

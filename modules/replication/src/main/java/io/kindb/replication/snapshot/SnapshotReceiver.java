@@ -1,6 +1,5 @@
 package io.kindb.replication.snapshot;
 
-import io.kindb.replication.raft.EntryId;
 import io.kindb.replication.snapshot.SnapshotRequest.Chunk;
 import io.kindb.replication.snapshot.SnapshotRequest.Finish;
 import io.kindb.replication.snapshot.SnapshotRequest.Offer;
@@ -16,8 +15,8 @@ import java.util.Map;
 public final class SnapshotReceiver {
   /** The loop's replicas. */
   public interface Target {
-    /** Returns whether the group lacks {@code entryId} here and could install a snapshot now. */
-    boolean needsSnapshot(int groupId, EntryId entryId);
+    /** Returns whether the group needs the offered snapshot, and could install it now. */
+    boolean needsSnapshot(Offer offer);
 
     /** Takes over the complete, durable file and returns true, or declines the snapshot. */
     boolean installSnapshot(int groupId, SnapshotHeader header, long fileId);
@@ -55,7 +54,7 @@ public final class SnapshotReceiver {
 
   /** A new offer for a group replaces the previous transfer, whose sender may be gone. */
   private boolean acceptOffer(Offer offer) {
-    if (!target.needsSnapshot(offer.groupId(), offer.compactedId())) {
+    if (!target.needsSnapshot(offer)) {
       return false;
     }
     for (Transfer transfer : List.copyOf(transfers.values())) {

@@ -5,6 +5,7 @@ import io.kindb.runtime.Service;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import io.kindb.runtime.codec.RecordCodec;
+import java.util.List;
 
 /** The steps of one transfer, in order. The response is false if the transfer is not to go on. */
 public sealed interface SnapshotRequest {
@@ -17,7 +18,9 @@ public sealed interface SnapshotRequest {
 
   /** A recipient that has {@code compactedId} can catch up from the sender's log, and declines. */
   @Tag(1)
-  record Offer(long transferId, int groupId, EntryId compactedId) implements SnapshotRequest {}
+  record Offer(
+      long transferId, int groupId, EntryId compactedId, @Since(5) List<EntryId> termStarts)
+      implements SnapshotRequest {}
 
   /** {@code bytes} is a chunk in the format of {@link SnapshotChunks}, or a fragment of one. */
   @Tag(2)

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.raft.CatchUp;
-import io.kindb.replication.raft.EntryId;
 import io.kindb.replication.snapshot.SnapshotRequest.Chunk;
 import io.kindb.replication.snapshot.SnapshotRequest.Finish;
 import io.kindb.replication.snapshot.SnapshotRequest.Offer;
@@ -26,7 +25,7 @@ public final class SnapshotSender {
   public interface Source {
     int getGroupId();
 
-    EntryId getCompactedId();
+    Offer createSnapshotOffer(long transferId);
 
     /** Describes the state that the loop's storage session shows at this moment. */
     SnapshotHeader createSnapshotHeader();
@@ -105,8 +104,7 @@ public final class SnapshotSender {
     }
 
     Promise<Boolean> run() {
-      var offer = new Offer(transferId, source.getGroupId(), source.getCompactedId());
-      return call(offer, OFFER_TIMEOUT_MILLIS)
+      return call(source.createSnapshotOffer(transferId), OFFER_TIMEOUT_MILLIS)
           .then(isOpen -> isOpen ? sendState() : Promise.of(false));
     }
 

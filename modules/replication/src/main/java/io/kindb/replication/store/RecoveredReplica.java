@@ -31,7 +31,7 @@ public final class RecoveredReplica {
     term = image.term();
     votedForNodeId = image.votedForNodeId();
     recoveryState = image.recoveryState();
-    log = new RaftLog(image.appliedId(), image.configuration());
+    log = new RaftLog(image.appliedId(), image.configuration(), image.termStarts());
     for (LogEntry entry : image.unappliedEntries()) {
       log.putEntry(log.getLastIndex() + 1, entry, RaftLog.NO_POSITION);
     }

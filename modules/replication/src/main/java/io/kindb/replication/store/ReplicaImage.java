@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param unappliedEntries the entries after {@code appliedId}, so that they pin no WAL segment
  * @param snapshotFileId in phase INSTALLING, the file that holds the group's storage keys
  * @param recoveryState null unless the restart rule has given the group one
+ * @param termStarts the first entry of each recent term up to {@code appliedId}
  */
 public record ReplicaImage(
     Phase phase,
@@ -30,7 +31,8 @@ public record ReplicaImage(
     byte @Nullable [] state,
     List<LogEntry> unappliedEntries,
     long snapshotFileId,
-    @Since(5) @Nullable RecoveryState recoveryState) {
+    @Since(5) @Nullable RecoveryState recoveryState,
+    @Since(5) List<EntryId> termStarts) {
   private static final SealedCodec<ReplicaImage> FORMAT = new SealedCodec<>(ReplicaImage.class, 5);
 
   /** Release 0.3.0 reads only this format, and a node may return to it during an upgrade. */
@@ -66,7 +68,8 @@ public record ReplicaImage(
         null,
         List.of(),
         0,
-        recoveryState);
+        recoveryState,
+        List.of());
   }
 
   static ReplicaImage decode(byte[] bytes) {
@@ -74,7 +77,7 @@ public record ReplicaImage(
   }
 
   byte[] encode() {
-    return (recoveryState == null ? FIRST_FORMAT : FORMAT).encode(this);
+    return (recoveryState == null && termStarts.isEmpty() ? FIRST_FORMAT : FORMAT).encode(this);
   }
 
   public ReplicaImage withPhase(Phase newPhase) {
@@ -88,6 +91,7 @@ public record ReplicaImage(
         state,
         unappliedEntries,
         snapshotFileId,
-        recoveryState);
+        recoveryState,
+        termStarts);
   }
 }

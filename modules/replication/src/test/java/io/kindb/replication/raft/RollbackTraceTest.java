@@ -10,7 +10,6 @@ import io.kindb.replication.raft.RaftMessage.RecoveryRequest;
 import io.kindb.replication.raft.RaftMessage.RecoveryRound;
 import io.kindb.replication.raft.ScriptedGroup.Delivery;
 import io.kindb.replication.raft.ScriptedGroup.DiskImage;
-import io.kindb.testing.ExpectedFailure;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -165,7 +164,6 @@ final class RollbackTraceTest {
   }
 
   @Test
-  @ExpectedFailure("the two old voters recover without the third, whose addition a rollback erased")
   void recoveryNeedsAThirdVoterThatOnlyTheRolledBackLeaderKnew() {
     Leader leader = group.getRaft(A).getLeader();
     leader.advanceReconfiguration(new MembershipTarget(1, List.of(A, B), List.of(), A));
@@ -181,6 +179,20 @@ final class RollbackTraceTest {
     group.runCampaign(B, A);
 
     group.assertRecovery(D, A, B);
+  }
+
+  @Test
+  void thirdVoterIsAddedWhileAnOldVoterIsSuspect() {
+    Leader leader = group.getRaft(A).getLeader();
+    leader.advanceReconfiguration(new MembershipTarget(1, List.of(A, B), List.of(), A));
+    group.replicateCommand(A, B);
+    var target = new MembershipTarget(2, List.of(A, B, D), List.of(), A);
+    leader.advanceReconfiguration(target);
+    group.replicateCommand(A, B, D);
+    leader.advanceReconfiguration(target);
+    group.rebootNode(B);
+
+    group.assertRecovery(A, D, B);
   }
 
   private void forgetCommittedEntry() {
