@@ -25,6 +25,7 @@ import picocli.CommandLine.Option;
       RecoverCommand.class,
       CheckCommand.class,
       CheckRestartCommand.class,
+      ImportCommand.class,
       DumpCommand.class,
       RestoreCommand.class
     })

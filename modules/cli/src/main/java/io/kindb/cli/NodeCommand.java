@@ -1,6 +1,7 @@
 package io.kindb.cli;
 
 import io.kindb.cli.client.CommandException;
+import io.kindb.cli.importer.ImportService;
 import io.kindb.control.ControlOptions;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.server.process.CpuAffinity;
@@ -148,7 +149,8 @@ final class NodeCommand extends Subcommand {
             selectThreadPlacement(),
             credentials,
             new NodeTls(selectTlsMode(advertisedAddress, listenAddress), findTlsFiles()),
-            Duration.ofSeconds(warmUpSeconds)));
+            Duration.ofSeconds(warmUpSeconds)),
+        ImportService::start);
   }
 
   private ThreadPlacement selectThreadPlacement() {

@@ -6,6 +6,9 @@ package io.kindb.runtime;
  * order.
  */
 public enum ClusterFeature {
+  /** An import or a restore can lock its database. */
+  DATABASE_LOCKS(5),
+
   /** Heartbeats report free space, and the image has the disk state of each member. */
   DISK_REPORTS(5),
 

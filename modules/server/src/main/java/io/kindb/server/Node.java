@@ -23,6 +23,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.ddl.BoundIndex;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.storage.Storage;
+import io.kindb.transaction.database.ClusterDatabase;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,6 +139,14 @@ public final class Node implements AutoCloseable {
 
   public ClusterView getClusterView() {
     return control.getClusterView();
+  }
+
+  public long getClusterId() {
+    return control.getClusterId();
+  }
+
+  public ClusterDatabase getDatabase(EventLoop loop) {
+    return engines.get(loop.getIndex()).database();
   }
 
   public PartitionHost getPartitionHost(EventLoop loop) {

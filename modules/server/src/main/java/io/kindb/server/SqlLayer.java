@@ -99,7 +99,8 @@ final class SqlLayer {
             new DdlExecutor(
                 schemaChanger,
                 FUNCTIONS,
-                sequence -> SequenceGenerator.readCounter(gateway, sequence)),
+                sequence -> SequenceGenerator.readCounter(gateway, sequence),
+                gateway.clusterVersion()),
             this::getSessionDefaults,
             monitor,
             collector::listSessions,

@@ -30,7 +30,9 @@ public class PostgresServer implements BeforeAllCallback, AfterAllCallback {
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = socket.getLocalPort();
     }
-    runPeerScript("start --standbys 0 --shared-buffers 64MB --set fsync=off --port " + port);
+    runPeerScript(
+        "start --standbys 0 --shared-buffers 64MB --set fsync=off --set wal_level=logical --port "
+            + port);
   }
 
   @Override

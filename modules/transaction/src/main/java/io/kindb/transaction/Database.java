@@ -1,6 +1,7 @@
 package io.kindb.transaction;
 
 import io.kindb.catalog.Sequence;
+import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.advisory.AdvisoryKey;
 import io.kindb.kvclient.advisory.AdvisoryLocks;
 import io.kindb.runtime.Promise;
@@ -11,6 +12,10 @@ import java.util.List;
 public interface Database {
   /** Runs {@code body} as a transaction of its own, and yields its result once it has committed. */
   <T> Promise<T> executeAutocommit(StatementSettings settings, StatementBody<T> body);
+
+  /** Yields a bulk insert once it has its memory. {@code token} must hold the database's lock. */
+  Promise<BulkInsert> beginBulkInsert(
+      TableSchema table, String token, long chunkId, Runnable cancellationCheck);
 
   /** Starts a transaction block. It holds nothing in the cluster until it reads. */
   Transaction beginTransaction(IsolationLevel isolationLevel);

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.sql.SQLException;
 
 /** Repeats work that failed with 40001, which guarantees that it changed nothing. */
-final class Retries {
-  interface Attempt<T> {
+public final class Retries {
+  public interface Attempt<T> {
     T runAttempt() throws SQLException, IOException, InterruptedException;
   }
 
@@ -15,7 +15,7 @@ final class Retries {
 
   private Retries() {}
 
-  static <T> T runWithRetries(Attempt<T> attempt)
+  public static <T> T runWithRetries(Attempt<T> attempt)
       throws SQLException, IOException, InterruptedException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {

@@ -34,6 +34,23 @@ public final class SqlConnections {
     if (rootCertificateFile != null) {
       properties.setProperty("sslrootcert", rootCertificateFile.toString());
     }
+    return connect(address, databaseName, password, properties);
+  }
+
+  /**
+   * For a node, which has no authority to verify its peers by. It never sends {@code password}
+   * itself.
+   */
+  public static Connection connectToPeer(NodeAddress address, String databaseName, String password)
+      throws SQLException {
+    var properties = new Properties();
+    properties.setProperty("requireAuth", password.isEmpty() ? "none" : "scram-sha-256");
+    return connect(address, databaseName, password, properties);
+  }
+
+  private static Connection connect(
+      NodeAddress address, String databaseName, String password, Properties properties)
+      throws SQLException {
     properties.setProperty("user", "kindb");
     properties.setProperty("password", password);
     properties.setProperty("loginTimeout", "10");

@@ -140,6 +140,10 @@ public final class ControlNode {
     return PlacementWarnings.listWarnings(getTopology());
   }
 
+  public long getClusterId() {
+    return store.getImage().clusterId();
+  }
+
   Topology getTopology() {
     return store.getTopology();
   }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,17 +32,23 @@ public final class NodeProcess {
 
   private final ServerOptions options;
   private final DataDirectory directory;
+  private final Function<NodeService.Context, NodeService> serviceStarter;
   private final QueuedOutputStream log = new QueuedOutputStream(System.err);
   private final CompletableFuture<Unit> shutdownRequest = new CompletableFuture<>();
   private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
 
-  private NodeProcess(ServerOptions options, DataDirectory directory) {
+  private NodeProcess(
+      ServerOptions options,
+      DataDirectory directory,
+      Function<NodeService.Context, NodeService> serviceStarter) {
+    this.serviceStarter = serviceStarter;
     this.options = options;
     this.directory = directory;
   }
 
   /** Blocks until the node has stopped. */
-  public static void run(ServerOptions options) {
+  public static void run(
+      ServerOptions options, Function<NodeService.Context, NodeService> serviceStarter) {
     options.checkExposure();
     if (isRemoved(options.dataDirectory())) {
       throw new UsageException(
@@ -50,7 +57,7 @@ public final class NodeProcess {
               + " was removed from its cluster; use an empty directory to join again");
     }
     try (DataDirectory directory = DataDirectory.open(options.dataDirectory())) {
-      new NodeProcess(options, directory).runUntilStopped();
+      new NodeProcess(options, directory, serviceStarter).runUntilStopped();
     }
   }
 
@@ -130,8 +137,10 @@ public final class NodeProcess {
       server.runWarmUp(end::isDone);
       if (!end.isDone()) {
         server.acceptSessions();
+        NodeService service = serviceStarter.apply(server.createServiceContext());
+        end.join();
+        service.stop();
       }
-      end.join();
       if (!exit.isDone()) {
         server.drain();
         CompletableFuture.anyOf(exit, shutdownRequest).join();

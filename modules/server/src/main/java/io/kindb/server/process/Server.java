@@ -168,6 +168,11 @@ final class Server implements AutoCloseable {
     LOGGER.info("nodeId={} accepts SQL", runtime.getNetwork().getLocalNodeId());
   }
 
+  NodeService.Context createServiceContext() {
+    return new NodeService.Context(
+        options, node, runtime.getNetwork().getLocalNodeId(), runtime.getEventLoop(0));
+  }
+
   CompletableFuture<Node.Exit> getExit() {
     return exit;
   }

@@ -51,6 +51,13 @@ public sealed interface DdlCommand {
 
   record DropSchemas(List<String> names, boolean ifExists, boolean cascade) implements DdlCommand {}
 
+  /**
+   * {@code ALTER DATABASE name SET kindb.lock = token, hidden | readable}, or with a null {@code
+   * token}, {@code RESET kindb.lock}.
+   */
+  record LockDatabase(String name, @Nullable String token, boolean allowsReads)
+      implements DdlCommand {}
+
   /** CREATE or DROP of a database. */
   sealed interface DatabaseCommand extends DdlCommand {
     record Create(String name, @Nullable String owner) implements DatabaseCommand {}

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Converts CREATE and DROP of databases and schemas. */
+/** Converts CREATE and DROP of databases and schemas, and the lock of a database. */
 final class NamespaceConverter extends TokenReader {
   /** The values of the options of CREATE DATABASE that describe every KinDB database. */
   private static final Map<String, String> PATTERNS_BY_OPTION =
@@ -30,6 +30,9 @@ final class NamespaceConverter extends TokenReader {
   /** Returns null if {@code tokens} are those of another kind of statement. */
   static @Nullable DdlStatement convertStatement(List<SqlToken> tokens) {
     var prefix = new NamespaceConverter(tokens.subList(0, Math.min(2, tokens.size())));
+    if (prefix.acceptWord("alter")) {
+      return prefix.acceptWord("database") ? new NamespaceConverter(tokens).readLock() : null;
+    }
     return prefix.acceptWord("create", "drop") && prefix.acceptWord("database", "schema")
         ? new NamespaceConverter(tokens).readStatement()
         : null;
@@ -50,6 +53,32 @@ final class NamespaceConverter extends TokenReader {
           new DdlCommand.DropSchemas(
               readNames(), conditional, !acceptWord("restrict") && acceptWord("cascade"));
     }
+    return finishStatement(command);
+  }
+
+  /** Returns null for any other ALTER DATABASE. */
+  private @Nullable DdlStatement readLock() {
+    tokenIndex = 2;
+    String name = readName();
+    boolean sets = isWord("set");
+    if (!(acceptWord("set", "reset")
+        && acceptWord("kindb")
+        && acceptWord(".")
+        && acceptWord("lock"))) {
+      return null;
+    }
+    if (!sets) {
+      return finishStatement(new DdlCommand.LockDatabase(name, null, false));
+    }
+    acceptWord("=", "to");
+    String token = readName();
+    if (token.isEmpty() || !acceptWord(",") || !isWord("hidden", "readable")) {
+      throw createUnsupportedError();
+    }
+    return finishStatement(new DdlCommand.LockDatabase(name, token, readName().equals("readable")));
+  }
+
+  private DdlStatement finishStatement(DdlCommand command) {
     if (hasNext()) {
       throw createUnsupportedError();
     }

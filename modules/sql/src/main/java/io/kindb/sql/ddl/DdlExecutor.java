@@ -1,6 +1,7 @@
 package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
@@ -9,6 +10,8 @@ import io.kindb.control.SchemaChange;
 import io.kindb.control.SchemaChanger;
 import io.kindb.control.StagedChanges;
 import io.kindb.partition.protocol.SequenceCounter;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlCommand;
@@ -28,6 +31,7 @@ import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.role.DatabaseAccess;
 import io.kindb.sql.role.Privileges;
 import io.kindb.sql.type.PostgresList;
 import io.kindb.transaction.Database;
@@ -42,12 +46,15 @@ import java.util.function.Function;
 public final class DdlExecutor {
   private final SchemaChanger schemaChanger;
   private final FunctionRegistry functions;
+  private final ClusterVersion clusterVersion;
   private final Function<Sequence, Promise<SequenceCounter>> counterReader;
 
   public DdlExecutor(
       SchemaChanger schemaChanger,
       FunctionRegistry functions,
-      Function<Sequence, Promise<SequenceCounter>> counterReader) {
+      Function<Sequence, Promise<SequenceCounter>> counterReader,
+      ClusterVersion clusterVersion) {
+    this.clusterVersion = clusterVersion;
     this.counterReader = counterReader;
     this.schemaChanger = schemaChanger;
     this.functions = functions;
@@ -149,6 +156,7 @@ public final class DdlExecutor {
       case DdlCommand.DropSchemas _ -> "DROP SCHEMA";
       case DdlCommand.DatabaseCommand.Create _ -> "CREATE DATABASE";
       case DdlCommand.DatabaseCommand.Remove _ -> "DROP DATABASE";
+      case DdlCommand.LockDatabase _ -> "ALTER DATABASE";
       case Rename rename -> "ALTER " + rename.kind();
       case SetOwner setOwner -> "ALTER " + setOwner.kind();
       case SetSchemaOwner _ -> "ALTER SCHEMA";
@@ -173,6 +181,14 @@ public final class DdlExecutor {
     if (!(command instanceof RoleCommand)) {
       checkPrivilege(command, new Privileges(draft.getBase(), context.getRoleId()));
     }
+    if (!(command instanceof RoleCommand || command instanceof DdlCommand.DatabaseCommand)) {
+      DatabaseAccess.create(
+              draft.getBase(),
+              draft.getScope().databaseId(),
+              context.getRoleId(),
+              context.findSetting(DatabaseLock.TOKEN_SETTING))
+          .checkSchemaChange();
+    }
     switch (command) {
       case RoleCommand role -> roles.bindCommand(role);
       case CreateTable create -> new TableCommands(draft, expressions).createTable(create);
@@ -184,6 +200,10 @@ public final class DdlExecutor {
       case DdlCommand.DropSchemas drop -> namespaces.dropSchemas(drop);
       case DdlCommand.DatabaseCommand.Create create -> namespaces.createDatabase(create);
       case DdlCommand.DatabaseCommand.Remove drop -> namespaces.dropDatabase(drop);
+      case DdlCommand.LockDatabase lock -> {
+        checkFeature(ClusterFeature.DATABASE_LOCKS, "an import");
+        namespaces.lockDatabase(lock);
+      }
       case Rename rename -> new RenameCommands(draft).renameRelation(rename);
       case SetOwner setOwner -> checkOwner(setOwner, draft, roles);
       case SetSchemaOwner setOwner -> namespaces.checkSchemaOwner(setOwner);
@@ -220,11 +240,19 @@ public final class DdlExecutor {
     }
   }
 
+  private void checkFeature(ClusterFeature feature, String subject) {
+    if (!clusterVersion.isActive(feature)) {
+      throw SqlException.createUnsupported(subject + " before the cluster's upgrade is finished");
+    }
+  }
+
   private static void checkPrivilege(DdlCommand command, Privileges privileges) {
     privileges.checkPrivilege(
-        command instanceof DdlCommand.LockTable
-            ? Role.Privilege.WRITE_DATA
-            : Role.Privilege.OWN_SCHEMA,
+        switch (command) {
+          case DdlCommand.LockTable _ -> Role.Privilege.WRITE_DATA;
+          case DdlCommand.LockDatabase _ -> Role.Privilege.SUPERUSER;
+          default -> Role.Privilege.OWN_SCHEMA;
+        },
         getCommandTag(command));
   }
 

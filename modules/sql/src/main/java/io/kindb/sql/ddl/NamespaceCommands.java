@@ -2,6 +2,7 @@ package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.DatabaseEntry;
+import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.NamespaceEntry;
 import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.SqlException;
@@ -10,6 +11,7 @@ import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.QualifiedName;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -44,6 +46,11 @@ record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, Role
     if (DatabaseEntry.BUILT_IN.contains(database)) {
       throw SqlException.createUnsupported("dropping the built-in database " + database.name());
     }
+    if (DatabaseLock.findLock(draft.getBase(), database.id()).isPresent()) {
+      throw new SqlException(
+              SqlState.OBJECT_IN_USE, "database \"%s\" is being loaded".formatted(database.name()))
+          .withField(SqlException.Field.HINT, "Run 'kindb import abort' first.");
+    }
     Catalog contents = draft.getBase().selectDatabase(database.id());
     contents.tables().forEach(table -> draft.removeTable(table.id()));
     draft.removeForeignKeys(Set.copyOf(contents.foreignKeys())::contains);
@@ -51,6 +58,35 @@ record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, Role
     contents.listEnumTypes().forEach(type -> draft.removeObject(type.id()));
     contents.streamObjects(NamespaceEntry.class).forEach(entry -> draft.removeObject(entry.id()));
     draft.removeObject(database.id());
+  }
+
+  /** A new lock needs a database without tables, so unchecked writes reach no existing one. */
+  void lockDatabase(DdlCommand.LockDatabase command) {
+    draft.checkDatabaseWritable();
+    int databaseId = draft.getScope().databaseId();
+    if (draft
+        .getBase()
+        .findDatabase(command.name())
+        .filter(entry -> entry.id() == databaseId)
+        .isEmpty()) {
+      throw SqlException.createUnsupported("locking another database than the session's");
+    }
+    Optional<Integer> lockId =
+        DatabaseLock.findLock(draft.getBase(), databaseId).map(DatabaseLock::id);
+    if (command.token() == null) {
+      lockId.ifPresent(draft::removeObject);
+    } else if (lockId.isEmpty() && !draft.getCatalog().tables().isEmpty()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "database \"%s\" already has tables".formatted(command.name()));
+    } else {
+      draft.putObject(
+          new DatabaseLock(
+              lockId.orElseGet(draft::allocateId),
+              databaseId,
+              command.token(),
+              command.allowsReads()));
+    }
   }
 
   void createSchema(DdlCommand.CreateSchema command) {

@@ -1,7 +1,10 @@
 package io.kindb.sql.execution;
 
 import io.kindb.catalog.Column;
+import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.SqlException;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.sql.copy.CopyFormat;
 import io.kindb.sql.copy.RowDecoder;
 import io.kindb.sql.expression.BoundCast;
@@ -10,7 +13,10 @@ import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
+import io.kindb.transaction.RowWrites;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,14 +41,69 @@ public record CopyFrom(
    */
   public static final String OVERSIZED_ROWS_SETTING = "kindb.copy_oversized_rows";
 
+  /**
+   * With an integer as its value, a COPY is the {@link BulkInsert} of the chunk with that id. That
+   * needs the lock of the database.
+   */
+  public static final String BULK_CHUNK_SETTING = "kindb.copy_bulk_chunk";
+
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     // Rows that are read during a table lock could not commit after its block.
     frame.getRowWrites().checkWritable(constraints.table());
-    return RowSource.defer(frame.disableRetry().map(_ -> beginCopy(frame)));
+    String chunkId = frame.findSetting(BULK_CHUNK_SETTING);
+    RowWrites writes = frame.getRowWrites();
+    return RowSource.defer(
+        frame
+            .disableRetry()
+            .then(
+                _ ->
+                    chunkId == null || chunkId.isEmpty()
+                        ? Promise.of(
+                            beginCopy(
+                                frame,
+                                writes::awaitWriteMemory,
+                                (values, limitsRowSize) ->
+                                    writes.insertRow(constraints.table(), values, limitsRowSize)))
+                        : beginBulkCopy(frame, chunkId)));
   }
 
-  private RowSource beginCopy(Frame frame) {
+  private interface RowSink {
+    void addRow(@Nullable Object[] values, boolean limitsRowSize);
+  }
+
+  /** The rows count as older than the NOT VALID checks, as they are in their source. */
+  private Promise<RowSource> beginBulkCopy(Frame frame, String chunkId) {
+    var validated =
+        new RowConstraints(
+            constraints.table(),
+            constraints.checks().stream().filter(check -> check.constraint().validated()).toList());
+    StatementExecution execution = frame.getExecution();
+    return execution
+        .getServices()
+        .database()
+        .beginBulkInsert(
+            constraints.table(),
+            Objects.requireNonNullElse(frame.findSetting(DatabaseLock.TOKEN_SETTING), ""),
+            (Long) TypeCodec.of(SqlType.BIGINT).parseText(chunkId, frame.getTimeZone()),
+            execution::checkRunning)
+        .map(
+            insert -> {
+              execution.setBulkInsert(insert);
+              RowSource rows =
+                  new CopyFrom(format, columns, fieldValues, columnValues, validated)
+                      .beginCopy(frame, insert::awaitCapacity, insert::addRow);
+              return () ->
+                  rows.readBatch()
+                      .then(
+                          batch ->
+                              batch.isEmpty()
+                                  ? insert.flushRows().map(_ -> batch)
+                                  : Promise.of(batch));
+            });
+  }
+
+  private RowSource beginCopy(Frame frame, Supplier<Promise<Unit>> capacityWait, RowSink sink) {
     CopyInput input = frame.getExecution().getInvocation().copyInput();
     input.beginCopyIn(columns.size(), format.binary());
     var decoder = RowDecoder.create(format, constraints.table().getTable().name(), columns);
@@ -57,13 +118,12 @@ public record CopyFrom(
                 : IntStream.range(0, columns.size()).mapToObj(this::bindDumpedField).toList());
     return lines.mapBatches(
         batch ->
-            frame
-                .getRowWrites()
-                .awaitWriteMemory()
+            capacityWait
+                .get()
                 .then(
                     _ ->
                         frame.evaluateRows(
-                            batch, line -> insertLine(frame, decoder, line, limitsRowSize))));
+                            batch, line -> insertLine(frame, decoder, line, sink, limitsRowSize))));
   }
 
   private BoundExpression bindDumpedField(int index) {
@@ -78,11 +138,15 @@ public record CopyFrom(
   }
 
   private @Nullable Object[] insertLine(
-      Frame frame, RowDecoder decoder, @Nullable Object[] line, boolean limitsRowSize) {
+      Frame frame,
+      RowDecoder decoder,
+      @Nullable Object[] line,
+      RowSink sink,
+      boolean limitsRowSize) {
     try {
       @Nullable Object[] values =
           constraints.validateRow(frame, frame.evaluateAll(columnValues, line));
-      frame.getRowWrites().insertRow(constraints.table(), values, limitsRowSize);
+      sink.addRow(values, limitsRowSize);
       return values;
     } catch (SqlException exception) {
       throw decoder.addLineContext(exception, (RowDecoder.Line) line[columns.size()]);

@@ -9,6 +9,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.expression.CandidateCache;
 import io.kindb.sql.expression.LongCall;
+import io.kindb.transaction.BulkInsert;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +36,7 @@ public final class StatementExecution {
   private @Nullable MemoryAccount catalogRowMemory;
   private @Nullable MemoryAccount expressionMemory;
   private @Nullable CandidateCache candidateCache;
+  private @Nullable BulkInsert bulkInsert;
   private Promise<Unit> lastLongCall = Promise.done();
   private @Nullable OperatorProfile profile;
   private @Nullable LockRows demandedOperator;
@@ -118,6 +120,17 @@ public final class StatementExecution {
     closeAccount(scanMemory);
     closeAccount(catalogRowMemory);
     closeAccount(expressionMemory);
+    if (bulkInsert != null) {
+      bulkInsert.close();
+    }
+  }
+
+  /** Closes {@code insert} when the statement has ended. */
+  void setBulkInsert(BulkInsert insert) {
+    bulkInsert = insert;
+    if (closed) {
+      insert.close();
+    }
   }
 
   private static void closeAccount(@Nullable MemoryAccount account) {

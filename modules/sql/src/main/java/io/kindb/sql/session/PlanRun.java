@@ -179,7 +179,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   Promise<Unit> runPlan(RowAccess rows, @Nullable ColumnBackfill backfill) {
     ResolvedPlan resolved = getResolver().resolvePlan(state.getNameScope(), rows::getSchema);
     Plan plan = resolved.cached.plan();
-    state.checkReadable();
+    state.checkReadable(plan);
     if (plan.command() == Command.EXPLAIN_WRITE_PLAN) {
       state.checkWritePrivilege(plan.command().getOperationName());
     }

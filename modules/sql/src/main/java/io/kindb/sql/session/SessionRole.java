@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.sql.role.DatabaseAccess;
 import io.kindb.sql.role.Privileges;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,9 @@ final class SessionRole {
   private final int roleId;
   private long catalogVersion;
   private @Nullable Privileges privileges;
+  private long accessVersion;
+  private @Nullable String accessToken;
+  private @Nullable DatabaseAccess access;
 
   SessionRole(SchemaRegistry schemas, int roleId) {
     this.schemas = schemas;
@@ -35,6 +40,18 @@ final class SessionRole {
       privileges = new Privileges(catalog, roleId);
     }
     return privileges;
+  }
+
+  DatabaseAccess getAccess(int databaseId, @Nullable String token) {
+    if (access == null
+        || accessVersion != schemas.getLatestVersion()
+        || !Objects.equals(token, accessToken)) {
+      Catalog catalog = getCatalog();
+      accessVersion = catalog.version();
+      accessToken = token;
+      access = DatabaseAccess.create(catalog, databaseId, roleId, token);
+    }
+    return access;
   }
 
   /** Applies to another role than this one. Only a superuser may signal a superuser's session. */

@@ -16,6 +16,8 @@ import io.kindb.sql.execution.SessionContext;
 import io.kindb.sql.execution.SessionInputs;
 import io.kindb.sql.execution.SessionLocks;
 import io.kindb.sql.execution.SessionSequences;
+import io.kindb.sql.plan.Plan;
+import io.kindb.sql.role.DatabaseAccess;
 import io.kindb.sql.type.OutputStyle;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.Database;
@@ -290,14 +292,23 @@ final class SessionState implements SessionContext {
   public void checkWritable(String operation) {
     checkReadWriteMode(operation);
     checkWritePrivilege(operation);
+    getAccess().checkWrite();
+  }
+
+  private DatabaseAccess getAccess() {
+    return role.getAccess(databaseEntry.id(), settings.getCurrent().findLockToken());
   }
 
   void checkWritePrivilege(String operation) {
     role.getPrivileges().checkPrivilege(Role.Privilege.WRITE_DATA, operation);
   }
 
-  /** Throws 42501 if the session's role has been dropped, or may no longer read. */
-  void checkReadable() {
+  /**
+   * Throws 42501 if the session's role has been dropped, or may no longer read, and the error of a
+   * {@link DatabaseLock} that covers a table of {@code plan}.
+   */
+  void checkReadable(Plan plan) {
+    getAccess().checkTables(plan.tables(), plan.command().isWrite());
     role.getPrivileges().checkPrivilege(Role.Privilege.READ_DATA, "database " + getDatabaseName());
   }
 

@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -31,6 +32,7 @@ final class Settings {
   private final long deadlockTimeoutMillis;
   private final long slowStatementMillis;
   private final OutputStyle outputStyle;
+  private final @Nullable String lockToken;
   private final ConnectionSettings connectionSettings;
 
   private Settings(EnumMap<Setting, String> changedValues, SortedMap<String, String> customValues) {
@@ -42,6 +44,7 @@ final class Settings {
             + estimateBytes(customValues.keySet())
             + estimateBytes(customValues.values());
     connectionSettings = ConnectionSettings.extractFrom(this);
+    lockToken = customValues.get(DatabaseLock.TOKEN_SETTING);
     cascadeWaitMillis = SettingParsers.parseOptionalDurationMillis(getValue(Setting.CASCADE_WAIT));
     minCatalogVersion = Long.parseLong(getValue(Setting.MIN_CATALOG_VERSION));
     statementTimeoutMillis =
@@ -150,5 +153,9 @@ final class Settings {
 
   OutputStyle getOutputStyle() {
     return outputStyle;
+  }
+
+  @Nullable String findLockToken() {
+    return lockToken;
   }
 }

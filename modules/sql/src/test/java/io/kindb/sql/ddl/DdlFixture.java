@@ -12,6 +12,7 @@ import io.kindb.control.SchemaChange;
 import io.kindb.control.SchemaChanger;
 import io.kindb.control.StagedChanges;
 import io.kindb.partition.protocol.SequenceCounter;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlStatement;
@@ -48,7 +49,8 @@ public final class DdlFixture implements SchemaChanger {
       new DdlExecutor(
               this,
               FUNCTIONS,
-              sequence -> Promise.of(new SequenceCounter(sequence.start(), false, 0)))
+              sequence -> Promise.of(new SequenceCounter(sequence.start(), false, 0)),
+              ClusterVersion.createFixed(ClusterVersion.LATEST))
           .execute(
               (DdlStatement) statement,
               getContext(),

@@ -1,5 +1,6 @@
 package io.kindb.transaction.audit;
 
+import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
@@ -84,6 +85,13 @@ public final class Auditor {
     Iterator<TableSchema> tables =
         schema.getTables().stream()
             .filter(table -> schema.findByNameOf(table.getTable()) == table)
+            // A bulk load writes a row and its entries separately.
+            .filter(
+                table ->
+                    DatabaseLock.findLock(
+                            schema.getCatalog(), table.getTable().namespace().databaseId())
+                        .map(DatabaseLock::allowsReads)
+                        .orElse(true))
             .iterator();
     return scope
         .keys()

@@ -39,7 +39,8 @@ public final class ConstraintErrors {
   }
 
   /** {@code index} is null for the primary key. */
-  SqlException createDuplicateKey(TableSchema tableSchema, @Nullable IndexSchema index, Row row) {
+  public SqlException createDuplicateKey(
+      TableSchema tableSchema, @Nullable IndexSchema index, Row row) {
     Table table = tableSchema.getTable();
     String name = index == null ? table.primaryKeyName() : index.getIndex().name();
     RowErrors errors = createRowErrors(table, row.values());

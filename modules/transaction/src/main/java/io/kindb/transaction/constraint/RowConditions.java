@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  * What a commit requires and writes for one row, whether it comes from the buffer or an {@link
  * InsertPlan}.
  */
-final class RowConditions {
+public final class RowConditions {
   private RowConditions() {}
 
   /** Returns the prefix in {@code index} that no row but {@code row} may have, or null. */
-  static byte @Nullable [] computeUniqueKey(IndexSchema index, Row row) {
+  public static byte @Nullable [] computeUniqueKey(IndexSchema index, Row row) {
     return index.isUnique() && index.getIndex().state().isWritable()
         ? Edges.computeUniqueKey(index.getKeyCodec(), row.values())
         : null;
@@ -138,7 +138,7 @@ final class RowConditions {
    * An index that is delete-only loses the old entry and gets no new one. A UNIQUE entry is removed
    * by the commit itself, since it would refuse the next writer of its key.
    */
-  private static void addEntryWrites(
+  public static void addEntryWrites(
       CommitRequest request,
       TableSchema table,
       byte[] rowKey,

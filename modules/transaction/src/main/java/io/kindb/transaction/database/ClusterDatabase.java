@@ -1,24 +1,30 @@
 package io.kindb.transaction.database;
 
 import io.kindb.catalog.Sequence;
+import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.advisory.AdvisoryKey;
 import io.kindb.kvclient.advisory.AdvisoryLocks;
 import io.kindb.kvclient.sequence.SequenceGenerator;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.BulkInsert;
 import io.kindb.transaction.CommitGuard;
 import io.kindb.transaction.Database;
 import io.kindb.transaction.IsolationLevel;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
+import io.kindb.transaction.bulk.BulkLoader;
+import io.kindb.transaction.bulk.EditApplier;
+import io.kindb.transaction.constraint.ConstraintErrors;
 import io.kindb.transaction.execution.CompletionMode;
 import io.kindb.transaction.execution.LoopResources;
 import io.kindb.transaction.execution.NodeResources;
 import io.kindb.transaction.execution.StatementRun;
 import io.kindb.transaction.execution.TransactionState;
 import io.kindb.transaction.migration.WriterDrain;
+import java.time.ZoneOffset;
 import java.util.List;
 
 /** Runs transactions on the cluster's partitions. One event loop owns each instance. */
@@ -26,11 +32,13 @@ public final class ClusterDatabase implements Database {
   private final LoopResources resources;
   private final SequenceGenerator sequences;
   private final AdvisoryLocks advisoryLocks;
+  private final ConstraintErrors errors;
 
   public ClusterDatabase(Gateway gateway, NodeResources resources) {
     this.resources = new LoopResources(gateway, resources);
     sequences = new SequenceGenerator(gateway, resources.getSequenceCache());
     advisoryLocks = new AdvisoryLocks(gateway);
+    errors = resources.createErrors(ZoneOffset.UTC);
     WriterDrain.serveRequests(gateway, this.resources.openBlocks());
   }
 
@@ -54,6 +62,16 @@ public final class ClusterDatabase implements Database {
   /** See {@link AdvisoryLocks#awaitErasures}. */
   public Promise<Boolean> awaitAdvisoryLockErasures(long timeoutMillis) {
     return advisoryLocks.awaitErasures(timeoutMillis);
+  }
+
+  @Override
+  public Promise<BulkInsert> beginBulkInsert(
+      TableSchema table, String token, long chunkId, Runnable cancellationCheck) {
+    return BulkLoader.start(resources.gateway(), errors, table, token, chunkId, cancellationCheck);
+  }
+
+  public EditApplier createEditApplier(String token) {
+    return new EditApplier(resources.gateway(), errors, token);
   }
 
   @Override

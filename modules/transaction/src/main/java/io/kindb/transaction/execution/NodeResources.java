@@ -14,7 +14,7 @@ public final class NodeResources {
     this.evaluator = evaluator;
   }
 
-  ConstraintErrors createErrors(ZoneId timeZone) {
+  public ConstraintErrors createErrors(ZoneId timeZone) {
     return new ConstraintErrors(evaluator.withTimeZone(timeZone));
   }
 

@@ -18,7 +18,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** Scans the stored rows of a table, without the transaction's buffered changes. */
-final class TableScan {
+public final class TableScan {
   private TableScan() {}
 
   static Promise<Long> countRows(KeyReader keys, int tableId) {
@@ -26,7 +26,7 @@ final class TableScan {
   }
 
   /** Passes each row to {@code visitor}, and yields the row count. */
-  static Promise<Long> visitRows(KeyReader keys, TableSchema table, Consumer<Row> visitor) {
+  public static Promise<Long> visitRows(KeyReader keys, TableSchema table, Consumer<Row> visitor) {
     return visitPages(keys, table.getId(), page -> visitItems(keys, table, page, visitor));
   }
 

@@ -1,0 +1,290 @@
+package io.kindb.cli.importer;
+
+import io.kindb.catalog.DatabaseLock;
+import io.kindb.sql.parser.Identifiers;
+import io.kindb.sql.parser.SqlFormatter;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An import's durable state, and the requests of its commands, in {@link
+ * DatabaseLock#CONTROL_SCHEMA}.
+ */
+record ControlTables(SqlSession session) implements AutoCloseable {
+  static final String POSITION_TABLE_NAME = "applied_position";
+
+  private static final String DEFINITIONS =
+      """
+      CREATE SCHEMA kindb_import;
+      CREATE TABLE kindb_import.settings (id int PRIMARY KEY, url bytea, slot_name text, job_count int, cluster_id bigint, final_warning text);
+      CREATE TABLE kindb_import.status (id int PRIMARY KEY, phase text, detail text, error text, lag_ms bigint, heartbeat timestamptz);
+      CREATE TABLE kindb_import.source_tables (source_oid bigint PRIMARY KEY, snapshot_lsn bigint);
+      CREATE TABLE kindb_import.source_facts (fact text);
+      CREATE TABLE kindb_import.applied_position (lsn bigint, change_count bigint, PRIMARY KEY (lsn, change_count));
+      CREATE TABLE kindb_import.requests (id bigint, action text, succeeded boolean, reply text, queue int DEFAULT 1, PRIMARY KEY (queue, id))""";
+
+  /** An older heartbeat adds to the lag, because the import has no running node. */
+  private static final long MAX_HEARTBEAT_AGE_MILLIS = 2_000;
+
+  /**
+   * @param jobCount 0 for the default
+   * @param clusterId that of the first node which ran the import, or 0
+   */
+  record ImportSettings(SourceSlot slot, int jobCount, long clusterId) {}
+
+  /**
+   * The transactions that committed below {@code lsn} are applied, and the first {@code
+   * changeCount} changes of the one that committed at {@code lsn}.
+   */
+  record Position(long lsn, long changeCount) {}
+
+  enum Action {
+    VERIFY,
+    FINISH,
+    ABORT
+  }
+
+  record Request(long id, Action action) {}
+
+  record Reply(boolean succeeded, String text) {}
+
+  static ControlTables open(Connection connection, String token) throws SQLException {
+    return new ControlTables(SqlSession.open(connection, formatTokenSetting(token)));
+  }
+
+  static String formatTokenSetting(String token) {
+    return "SET TimeZone = 'UTC'; SET %s = %s"
+        .formatted(DatabaseLock.TOKEN_SETTING, SqlFormatter.quoteString(token));
+  }
+
+  /**
+   * Gives the lock, which this session must hold unless there is none, to this session's new {@code
+   * token}.
+   */
+  void replaceLock(String token, boolean allowsReads) throws SQLException {
+    session.execute(
+        "ALTER DATABASE %s SET kindb.lock = %s, %s"
+            .formatted(
+                quoteDatabaseName(),
+                SqlFormatter.quoteString(token),
+                allowsReads ? "readable" : "hidden"));
+    session.execute(formatTokenSetting(token));
+  }
+
+  /** Atomically runs {@code statements}, drops these tables and unlocks the database. */
+  void removeLock(List<String> statements) throws SQLException {
+    session.execute("BEGIN; DROP SCHEMA kindb_import CASCADE");
+    for (String statement : statements) {
+      session.execute(statement);
+    }
+    session.execute("ALTER DATABASE %s RESET kindb.lock; COMMIT".formatted(quoteDatabaseName()));
+  }
+
+  private String quoteDatabaseName() throws SQLException {
+    return Identifiers.quoteIdentifier(
+        session.queryStrings("SELECT current_database()").getFirst());
+  }
+
+  void createTables() throws SQLException {
+    session.execute(DEFINITIONS);
+  }
+
+  void insertImport(SourceSlot slot, int jobCount, Set<Long> tableOids, Set<String> facts)
+      throws SQLException {
+    session.updateRows("INSERT INTO kindb_import.settings VALUES (1, NULL, ?, 0, 0)", slot.name());
+    session.updateRows(
+        "INSERT INTO kindb_import.status VALUES (1, 'COPYING', '', NULL, NULL, now())");
+    session.updateRows(
+        "INSERT INTO kindb_import.source_tables SELECT unnest(?), 0",
+        session.connection().createArrayOf("int8", tableOids.toArray()));
+    for (String fact : facts) {
+      session.updateRows("INSERT INTO kindb_import.source_facts VALUES (?)", fact);
+    }
+    resumeImport(slot.url(), jobCount);
+  }
+
+  void resumeImport(SourceUrl url, int jobCount) throws SQLException {
+    session.updateRows(
+        "UPDATE kindb_import.settings SET url = ?, job_count = ? WHERE id = 1",
+        url.getTextWithPassword().getBytes(StandardCharsets.UTF_8),
+        jobCount);
+    setError(null);
+  }
+
+  ImportSettings readSettings() throws SQLException {
+    return session
+        .queryRows(
+            "SELECT url, slot_name, job_count, cluster_id FROM kindb_import.settings WHERE id = 1",
+            row ->
+                new ImportSettings(
+                    new SourceSlot(
+                        new SourceUrl(new String(row.getBytes(1), StandardCharsets.UTF_8)),
+                        row.getString(2)),
+                    row.getInt(3),
+                    row.getLong(4)))
+        .getFirst();
+  }
+
+  void claimImport(long clusterId) throws SQLException {
+    session.updateRows(
+        "UPDATE kindb_import.settings SET cluster_id = ? WHERE id = 1 AND cluster_id = 0",
+        clusterId);
+  }
+
+  ImportStatus readStatus() throws SQLException {
+    try {
+      return session
+          .queryRows(
+              "SELECT phase, lag_ms, detail, error, heartbeat, now() FROM kindb_import.status WHERE id = 1",
+              ControlTables::mapStatus)
+          .getFirst();
+    } catch (SQLException exception) {
+      if (List.of("42P01", "3F000").contains(SqlSession.getSqlState(exception))) {
+        return ImportStatus.NONE;
+      }
+      throw exception;
+    }
+  }
+
+  private static ImportStatus mapStatus(ResultSet row) throws SQLException {
+    long ageMillis =
+        Duration.between(
+                row.getObject(5, OffsetDateTime.class), row.getObject(6, OffsetDateTime.class))
+            .toMillis();
+    boolean isStale = ageMillis > MAX_HEARTBEAT_AGE_MILLIS;
+    return new ImportStatus(
+        ImportStatus.Phase.valueOf(row.getString(1)),
+        row.getObject(2) == null ? null : row.getLong(2) + (isStale ? ageMillis : 0),
+        isStale ? "no node is working on it" : row.getString(3),
+        row.getString(4));
+  }
+
+  String readHeartbeat() throws SQLException {
+    return session
+        .queryStrings("SELECT heartbeat::text FROM kindb_import.status WHERE id = 1")
+        .getFirst();
+  }
+
+  void recordHeartbeat(@Nullable Long lagMillis, String detail) throws SQLException {
+    session.updateRows(
+        "UPDATE kindb_import.status SET lag_ms = ?, detail = ?, heartbeat = now() WHERE id = 1",
+        lagMillis,
+        detail);
+  }
+
+  void setPhase(ImportStatus.Phase phase) throws SQLException {
+    session.updateRows(
+        "UPDATE kindb_import.status SET phase = ?, detail = '', error = NULL WHERE id = 1",
+        phase.name());
+  }
+
+  /**
+   * An error also answers the open requests, so that none takes effect after a later resumption.
+   */
+  void setError(@Nullable String error) throws SQLException {
+    if (error != null) {
+      session.updateRows(
+          "UPDATE kindb_import.requests SET succeeded = false, reply = ? WHERE queue = 1 AND succeeded IS NULL AND action <> 'ABORT'",
+          error);
+    }
+    session.updateRows("UPDATE kindb_import.status SET error = ? WHERE id = 1", error);
+  }
+
+  Set<String> readFacts() throws SQLException {
+    return new TreeSet<>(session.queryStrings("SELECT fact FROM kindb_import.source_facts"));
+  }
+
+  /** Returns, for the source's OID of each table, the LSN of its complete copy, or 0. */
+  Map<Long, Long> readSnapshotLsns() throws SQLException {
+    return session
+        .queryRows(
+            "SELECT source_oid, snapshot_lsn FROM kindb_import.source_tables",
+            row -> Map.entry(row.getLong(1), row.getLong(2)))
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  void setSnapshotLsn(SourceTable table, long lsn) throws SQLException {
+    session.updateRows(
+        "UPDATE kindb_import.source_tables SET snapshot_lsn = ? WHERE source_oid = ?",
+        lsn,
+        table.oid());
+  }
+
+  Optional<Position> findPosition() throws SQLException {
+    return session
+        .queryRows(
+            "SELECT lsn, change_count FROM kindb_import.applied_position",
+            row -> new Position(row.getLong(1), row.getLong(2)))
+        .stream()
+        .findFirst();
+  }
+
+  void insertPosition(long lsn) throws SQLException {
+    session.updateRows(
+        "INSERT INTO kindb_import.applied_position VALUES (?, 0) ON CONFLICT DO NOTHING", lsn);
+  }
+
+  void insertRequest(Request request) throws SQLException {
+    session.updateRows(
+        "INSERT INTO kindb_import.requests VALUES (?, ?) ON CONFLICT DO NOTHING",
+        request.id,
+        request.action.name());
+  }
+
+  List<Request> listOpenRequests() throws SQLException {
+    return session.queryRows(
+        "SELECT id, action FROM kindb_import.requests WHERE queue = 1 AND succeeded IS NULL",
+        row -> new Request(row.getLong(1), Action.valueOf(row.getString(2))));
+  }
+
+  void setReply(Request request, Reply reply) throws SQLException {
+    session.updateRows(
+        "UPDATE kindb_import.requests SET succeeded = ?, reply = ? WHERE queue = 1 AND id = ?",
+        reply.succeeded,
+        reply.text,
+        request.id);
+  }
+
+  /** Must commit together with the lock's change to {@link DatabaseLock#CONTROL_TOKEN}. */
+  void recordHandover(String warning) throws SQLException {
+    session.updateRows("UPDATE kindb_import.settings SET final_warning = ? WHERE id = 1", warning);
+  }
+
+  /**
+   * Returns the nodes' last warning, or "", once they have left the rest of the work to a command.
+   */
+  Optional<String> findHandover() throws SQLException {
+    return session
+        .queryStrings(
+            "SELECT final_warning FROM kindb_import.settings WHERE id = 1 AND final_warning IS NOT NULL")
+        .stream()
+        .findFirst();
+  }
+
+  Optional<Reply> findReply(Request request) throws SQLException {
+    return session
+        .queryRows(
+            "SELECT succeeded, reply FROM kindb_import.requests WHERE queue = 1 AND id = ? AND succeeded IS NOT NULL",
+            row -> new Reply(row.getBoolean(1), row.getString(2)),
+            request.id)
+        .stream()
+        .findFirst();
+  }
+
+  @Override
+  public void close() throws SQLException {
+    session.close();
+  }
+}

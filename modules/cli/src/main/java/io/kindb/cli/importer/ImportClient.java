@@ -1,0 +1,239 @@
+package io.kindb.cli.importer;
+
+import io.kindb.catalog.DatabaseLock;
+import io.kindb.cli.backup.Retries;
+import io.kindb.cli.client.CommandException;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+
+/**
+ * The commands' side of an import. Each command can be interrupted, and run again through any node.
+ */
+public final class ImportClient implements AutoCloseable {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+
+  private final ControlTables control;
+  private final Consumer<String> log;
+  private long nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
+
+  public ImportClient(Connection connection, Consumer<String> log) throws SQLException {
+    control = ControlTables.open(connection, DatabaseLock.CONTROL_TOKEN);
+    this.log = log;
+  }
+
+  public ImportStatus getStatus() throws SQLException, IOException, InterruptedException {
+    return Retries.runWithRetries(control::readStatus);
+  }
+
+  /**
+   * Creates the import or resumes it, and returns when it follows.
+   *
+   * @param jobCount 0 for the default
+   */
+  public void startImport(SourceUrl url, int jobCount, boolean skipsUnsupported)
+      throws SQLException, IOException, InterruptedException {
+    if (getStatus().phase() == ImportStatus.Phase.NONE) {
+      createImport(url, readSchema(url), jobCount, skipsUnsupported);
+    } else {
+      checkSameSource(url);
+      control.resumeImport(url, jobCount);
+    }
+    for (ImportStatus status = getStatus();
+        status.phase() != ImportStatus.Phase.FOLLOWING
+            || status.lagMillis() == null
+            || status.error() != null;
+        status = pollStatus()) {
+      checkRunning(status);
+    }
+  }
+
+  private static SourceSchema readSchema(SourceUrl url) {
+    try (SqlSession source = url.openSession()) {
+      SourceSlot.checkPrerequisites(url, source);
+      return SourceSchema.readSchema(source);
+    } catch (SQLException exception) {
+      throw createSourceError(exception);
+    }
+  }
+
+  private void checkSameSource(SourceUrl url) throws SQLException {
+    Set<String> facts = control.readFacts();
+    var slot = new SourceSlot(url, control.readSettings().slot().name());
+    boolean hasSlot = control.findPosition().isPresent();
+    try (SqlSession source = url.openSession()) {
+      if (hasSlot && slot.findConfirmedLsn(source).isEmpty()) {
+        throw new CommandException(
+            "the database has an import whose slot %s is not in this source. Run 'kindb import abort' first",
+            slot.name());
+      }
+      SourceSchema.readSchema(source).checkUnchanged(facts);
+    } catch (SQLException exception) {
+      throw createSourceError(exception);
+    }
+  }
+
+  private static CommandException createSourceError(SQLException exception) {
+    return new CommandException("cannot read the source: %s", exception.getMessage());
+  }
+
+  /** One transaction creates everything, so a refusal or a crash leaves nothing. */
+  private void createImport(
+      SourceUrl url, SourceSchema schema, int jobCount, boolean skipsUnsupported)
+      throws SQLException {
+    log.accept("Checking the definitions of %,d tables".formatted(schema.tables().size()));
+    SqlSession session = control.session();
+    session.execute(ControlTables.formatTokenSetting(""));
+    if (session.queryLong(
+                """
+        SELECT (SELECT count(*) FROM pg_type WHERE typtype = 'e') + (SELECT count(*) FROM pg_class WHERE relkind IN ('r', 'S'))""")
+            > 0
+        || !listSchemas().equals(List.of("public"))) {
+      throw new CommandException(
+          "an import needs an empty database. Create one, and pass --database");
+    }
+    session.execute("BEGIN");
+    control.replaceLock(ImportRun.UNOWNED_TOKEN, /* allowsReads= */ false);
+    control.createTables();
+    var creator = new SchemaCreator(session);
+    creator.createSchema(schema);
+    List<String> problems = creator.listProblems();
+    if (!problems.isEmpty() && !skipsUnsupported) {
+      session.execute("ROLLBACK");
+      throw new CommandException(
+          "nothing was imported, because of %d problems in the source's schema. Correct them there, or pass --skip-unsupported:%n  %s",
+          problems.size(), String.join(System.lineSeparator() + "  ", problems));
+    }
+    problems.forEach(problem -> log.accept("Skipped: " + problem));
+    // Writes are checked against the published catalog, which has no lock yet.
+    session.execute(ControlTables.formatTokenSetting(""));
+    control.insertImport(
+        new SourceSlot(url, "kindb_import_%016x".formatted(ThreadLocalRandom.current().nextLong())),
+        jobCount,
+        creator.getTableOids(),
+        schema.listFacts());
+    session.execute("COMMIT");
+    session.execute(ControlTables.formatTokenSetting(DatabaseLock.CONTROL_TOKEN));
+  }
+
+  /** Returns the summary, or throws if the tables differ. */
+  public String verifyImport() throws SQLException, IOException, InterruptedException {
+    ControlTables.Request request = sendRequest(ControlTables.Action.VERIFY);
+    while (true) {
+      checkRunning(pollStatus());
+      Optional<String> reply = findReply(request);
+      if (reply.isPresent()) {
+        return reply.get();
+      }
+    }
+  }
+
+  public void finishImport() throws SQLException, IOException, InterruptedException {
+    if (awaitHandover(ControlTables.Action.FINISH) != ImportStatus.Phase.DRAINED) {
+      throw new CommandException(
+          "the import is being aborted. Run 'kindb import abort' to remove its copy");
+    }
+    control.removeLock(List.of());
+  }
+
+  public void abortImport() throws SQLException, IOException, InterruptedException {
+    awaitHandover(ControlTables.Action.ABORT);
+    control.removeLock(
+        List.of(
+            "DROP SCHEMA %s CASCADE".formatted(String.join(", ", listSchemas())),
+            "CREATE SCHEMA public"));
+  }
+
+  private List<String> listSchemas() throws SQLException {
+    return control
+        .session()
+        .queryStrings(
+            "SELECT quote_ident(nspname) FROM pg_namespace WHERE nspname NOT IN ('pg_catalog', 'information_schema', 'kindb', ?)",
+            DatabaseLock.CONTROL_SCHEMA);
+  }
+
+  /** Returns the final phase, once the nodes have stopped working on the import. */
+  private ImportStatus.Phase awaitHandover(ControlTables.Action action)
+      throws SQLException, IOException, InterruptedException {
+    ControlTables.Request request = sendRequest(action);
+    while (true) {
+      Optional<String> warning = Retries.runWithRetries(control::findHandover);
+      if (warning.isPresent()) {
+        warning.filter(text -> !text.isEmpty()).ifPresent(log);
+        return getStatus().phase();
+      }
+      ImportStatus status = pollStatus();
+      if (action == ControlTables.Action.FINISH && !status.phase().isFinal()) {
+        checkRunning(status);
+        findReply(request);
+      }
+    }
+  }
+
+  private ControlTables.Request sendRequest(ControlTables.Action action)
+      throws SQLException, IOException, InterruptedException {
+    ImportStatus status = getStatus();
+    if (status.phase() == ImportStatus.Phase.NONE
+        || (action != ControlTables.Action.ABORT && !status.phase().isFinal())) {
+      checkRunning(status);
+      if (status.phase() != ImportStatus.Phase.FOLLOWING) {
+        throw new CommandException(
+            "the import does not follow its source yet; it is %s", status.formatLine());
+      }
+    }
+    var request = new ControlTables.Request(ThreadLocalRandom.current().nextLong(), action);
+    return Retries.runWithRetries(
+        () -> {
+          control.insertRequest(request);
+          return request;
+        });
+  }
+
+  /** Throws if the request has failed. */
+  private Optional<String> findReply(ControlTables.Request request)
+      throws SQLException, IOException, InterruptedException {
+    Optional<ControlTables.Reply> reply = Retries.runWithRetries(() -> control.findReply(request));
+    if (reply.isPresent() && !reply.get().succeeded()) {
+      throw new CommandException("%s", reply.get().text());
+    }
+    return reply.map(ControlTables.Reply::text);
+  }
+
+  private static void checkRunning(ImportStatus status) {
+    if (status.phase() == ImportStatus.Phase.NONE) {
+      throw new CommandException("the database has no import");
+    }
+    if (status.error() != null) {
+      throw new CommandException(
+          "the import has stopped: %s%nThe source keeps its WAL until you run 'kindb import abort', or remove the cause and run 'kindb import start' again.",
+          status.error());
+    }
+    if (status.phase().isFinal()) {
+      throw new CommandException(
+          "the import is %s. Complete that with 'kindb import %s'",
+          status.getStateName(), status.phase() == ImportStatus.Phase.DRAINED ? "finish" : "abort");
+    }
+  }
+
+  private ImportStatus pollStatus() throws SQLException, IOException, InterruptedException {
+    Thread.sleep(POLL_INTERVAL);
+    ImportStatus status = getStatus();
+    if (System.nanoTime() - nextProgressNanos >= 0) {
+      nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
+      log.accept(status.formatLine());
+    }
+    return status;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    control.close();
+  }
+}

@@ -1,0 +1,113 @@
+package io.kindb.cli.importer;
+
+import io.kindb.catalog.DatabaseLock;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Creates a {@link SourceSchema} in an open transaction block, and lists what KinDB cannot take.
+ */
+final class SchemaCreator {
+  private final SqlSession target;
+  private final List<String> problems = new ArrayList<>();
+  private final Map<String, Boolean> supportByType = new HashMap<>();
+  private final Set<Long> tableOids = new TreeSet<>();
+
+  SchemaCreator(SqlSession target) {
+    this.target = target;
+  }
+
+  /** Returns what was omitted or replaced. */
+  List<String> listProblems() {
+    return problems;
+  }
+
+  /** Returns the source's OIDs of the tables that were created. */
+  Set<Long> getTableOids() {
+    return tableOids;
+  }
+
+  void createSchema(SourceSchema schema) throws SQLException {
+    schema.foreignObjects().forEach(name -> problems.add(name + " is not supported"));
+    for (String sql : schema.definitionsBeforeTables()) {
+      createObject(sql);
+    }
+    for (SourceTable table : schema.tables()) {
+      createTable(table);
+    }
+    for (SourceSchema.TableDefinition definition : schema.definitionsAfterTables()) {
+      if (tableOids.contains(definition.tableOid())) {
+        createObject(definition.sql());
+      }
+    }
+    // Such a table was created only to find its other problems.
+    for (SourceTable table : schema.tables()) {
+      if (table.problem() != null) {
+        problems.add("table %s cannot be followed: %s".formatted(table.sqlName(), table.problem()));
+        if (tableOids.remove(table.oid())) {
+          target.execute("DROP TABLE %s CASCADE".formatted(table.sqlName()));
+        }
+      }
+    }
+  }
+
+  private void createTable(SourceTable table) throws SQLException {
+    var types = new HashMap<SourceTable.SourceColumn, String>();
+    for (SourceTable.SourceColumn column : table.columns()) {
+      if (!isSupported(column.type())) {
+        String type = isSupported(column.baseType()) ? column.baseType() : "text";
+        types.put(column, type);
+        problems.add(
+            "type %s of column %s.%s is not supported, but %s can hold its values"
+                .formatted(column.type(), table.sqlName(), column.sqlName(), type));
+      }
+    }
+    if (createObject(table.formatCreation(column -> types.getOrDefault(column, column.type())))) {
+      tableOids.add(table.oid());
+    }
+  }
+
+  private boolean isSupported(String type) throws SQLException {
+    Boolean supported = supportByType.get(type);
+    if (supported == null) {
+      supported =
+          tryStatement(
+                  "CREATE TABLE %s.type_probe (value %s); ROLLBACK TO definition"
+                      .formatted(DatabaseLock.CONTROL_SCHEMA, type))
+              .isEmpty();
+      supportByType.put(type, supported);
+    }
+    return supported;
+  }
+
+  private boolean createObject(String sql) throws SQLException {
+    Optional<String> error = tryStatement(sql);
+    error.ifPresent(message -> problems.add(message + ", in: " + sql));
+    return error.isEmpty();
+  }
+
+  /** Returns the message of the statement's error, if it has one. */
+  private Optional<String> tryStatement(String sql) throws SQLException {
+    try {
+      target.execute("SAVEPOINT definition");
+      target.execute(sql);
+      target.execute("RELEASE definition");
+      return Optional.empty();
+    } catch (SQLException exception) {
+      if (SqlSession.isTransient(exception)) {
+        throw exception;
+      }
+      target.execute("ROLLBACK TO definition; RELEASE definition");
+      return String.valueOf(exception.getMessage())
+          .replaceFirst("^ERROR: ", "")
+          .lines()
+          .findFirst();
+    }
+  }
+}

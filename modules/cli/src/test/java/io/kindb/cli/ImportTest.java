@@ -1,0 +1,396 @@
+package io.kindb.cli;
+
+import static io.kindb.cli.TestCluster.waitUntil;
+import static io.kindb.cli.TestQueries.assertEqualTables;
+import static io.kindb.cli.TestQueries.assertSqlState;
+import static io.kindb.cli.TestQueries.execute;
+import static io.kindb.cli.TestQueries.queryLines;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kindb.cli.client.SqlConnections;
+import io.kindb.testing.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Imports from a real PostgreSQL into real nodes. Each test has a database of its own in both. */
+@Timeout(300)
+class ImportTest {
+  private static final String PASSWORD = "s3cret-of-the-source";
+  private static final List<String> TRACKER_TABLES =
+      List.of("workspaces", "users", "tasks", "\"Audit Log\".events", "labels", "samples");
+  private static final String TRACKER =
+      """
+      CREATE TYPE status AS ENUM ('open', 'it''s done');
+      CREATE SCHEMA "Audit Log";
+      CREATE TABLE workspaces (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, slug text NOT NULL UNIQUE);
+      CREATE TABLE users (id serial PRIMARY KEY, obsolete int, email varchar(40));
+      ALTER TABLE users DROP obsolete;
+      CREATE UNIQUE INDEX ON users (lower(email)) WHERE email IS NOT NULL;
+      CREATE TABLE tasks (
+        id bigserial PRIMARY KEY, workspace_id bigint NOT NULL REFERENCES workspaces ON DELETE CASCADE,
+        assignee_id int REFERENCES users ON DELETE SET NULL, status status DEFAULT 'open', body text, position int CHECK (position >= 0));
+      CREATE INDEX ON tasks (workspace_id);
+      CREATE INDEX ON tasks (position, status);
+      ALTER TABLE tasks ALTER body SET STORAGE EXTERNAL;
+      CREATE TABLE "Audit Log".events (kind text, payload jsonb);
+      ALTER TABLE "Audit Log".events REPLICA IDENTITY FULL;
+      CREATE TABLE labels (name text NOT NULL UNIQUE, slug text REFERENCES workspaces (slug) ON UPDATE CASCADE ON DELETE CASCADE);
+      ALTER TABLE labels REPLICA IDENTITY USING INDEX labels_name_key;
+      CREATE TABLE samples (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), a numeric(8, 2) DEFAULT 1.5, b float8 DEFAULT random(),
+        c timestamptz DEFAULT now(), d interval DEFAULT '1 day 2 s', e bytea DEFAULT '\\x00ff', f text[] DEFAULT '{"a b",NULL,é}',
+        g char(3) DEFAULT 'x', h boolean DEFAULT true, i json DEFAULT '{"b":  1}');
+      INSERT INTO workspaces (slug) SELECT 'w' || i FROM generate_series(1, 20) i;
+      INSERT INTO users (email) SELECT 'U' || i FROM generate_series(1, 100) i;
+      INSERT INTO tasks (workspace_id, assignee_id, body, position)
+        SELECT CASE WHEN i <= 25000 THEN 1 ELSE 2 + i % 19 END, 1 + i % 100, E'a\\tb\\n' || i, i FROM generate_series(1, 30000) i;
+      UPDATE tasks SET body = repeat('x', 100000) WHERE id > 29900;
+      ALTER TABLE tasks ADD CONSTRAINT not_first CHECK (position <> 1) NOT VALID;
+      INSERT INTO "Audit Log".events SELECT 'k' || i % 3, '{"a": 1}' FROM generate_series(1, 30) i;
+      INSERT INTO labels SELECT 'l' || i, 'w' || i FROM generate_series(1, 20) i;
+      INSERT INTO samples DEFAULT VALUES""";
+  private static final String TRAFFIC =
+      """
+      INSERT INTO tasks (workspace_id, position) VALUES (2, 7);
+      UPDATE tasks SET position = position + 1, status = 'it''s done' WHERE id = 25001;
+      INSERT INTO "Audit Log".events VALUES ('same', NULL), ('same', NULL);
+      DELETE FROM "Audit Log".events WHERE ctid = (SELECT min(ctid) FROM "Audit Log".events WHERE kind = 'same');
+      INSERT INTO samples DEFAULT VALUES""";
+
+  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+  private static int databaseCount;
+
+  private final String databaseName = "import" + ++databaseCount;
+  private Connection source;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = new TestCluster(directory);
+    cluster.start();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.stop();
+    try (Stream<Path> files = Files.list(directory)) {
+      assertThat(files.filter(file -> file.toString().endsWith(".log")))
+          .hasSize(3)
+          .allSatisfy(log -> assertThat(log).content().doesNotContain(PASSWORD, "internal error"));
+    }
+  }
+
+  @BeforeEach
+  void createDatabases() throws SQLException {
+    cluster.execute("CREATE DATABASE " + databaseName);
+    try (Connection connection = DriverManager.getConnection(POSTGRES.getJdbcUrl())) {
+      execute(connection, "CREATE DATABASE " + databaseName);
+    }
+    source = connectToSource();
+  }
+
+  @AfterEach
+  void checkSourceIsClean() throws Exception {
+    try (Connection connection = source) {
+      assertThat(
+              queryLines(
+                  connection,
+                  "SELECT slot_name FROM pg_replication_slots WHERE database = current_database() UNION SELECT pubname FROM pg_publication"))
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void followsEveryKindOfChangeThroughTheLossOfItsNode() throws Exception {
+    execute(source, TRACKER);
+    var stopsTraffic = new AtomicBoolean();
+    var traffic =
+        new FutureTask<>(
+            () -> {
+              try (Connection connection = connectToSource()) {
+                while (!stopsTraffic.get()) {
+                  execute(connection, TRAFFIC);
+                  Thread.sleep(20);
+                }
+              }
+              return true;
+            });
+    Thread.ofVirtual().start(traffic);
+    assertSuccess(startImport());
+    assertThat(getStatus().get("state").asText()).isEqualTo("following");
+    try (Connection target = connectToTarget(0)) {
+      assertThat(queryLines(target, "SELECT count(*) FROM users")).containsExactly("100");
+      for (String sql :
+          List.of(
+              "DELETE FROM users",
+              "SELECT nextval('users_id_seq')",
+              "DROP TABLE samples",
+              "SELECT * FROM users FOR UPDATE",
+              "EXPLAIN ANALYZE DELETE FROM users")) {
+        assertSqlState(target, sql, "25006");
+      }
+      assertSqlState(target, "TABLE kindb_import.settings", "42501");
+      assertThat(
+              queryLines(
+                      target,
+                      "SELECT statement FROM kindb.schema_changes UNION ALL SELECT query FROM pg_stat_activity")
+                  .toString())
+          .doesNotContain(PASSWORD);
+    }
+    for (String sql :
+        List.of(
+            "UPDATE tasks SET id = id + 1000000 WHERE id BETWEEN 29901 AND 30000",
+            "UPDATE workspaces SET slug = 'free' WHERE id = 3; UPDATE workspaces SET slug = 'w3' WHERE id = 4; UPDATE workspaces SET slug = 'w4' WHERE id = 3",
+            "UPDATE labels SET name = name || '!' WHERE slug > 'w5'",
+            "UPDATE \"Audit Log\".events SET payload = '[]' WHERE kind = 'k1'",
+            "DELETE FROM users WHERE id = 5; INSERT INTO users VALUES (5, 'u5')",
+            "DELETE FROM workspaces WHERE id = 1")) {
+      execute(source, sql);
+    }
+    int ownerIndex = killOwner();
+    assertThat(assertSuccess(runImportCommand((ownerIndex + 1) % 3, "verify")))
+        .contains("of 6 tables are equal");
+    cluster.runClusterCommand("start-node", "--node", ownerIndex);
+    assertFailure(runImportCommand(0, "finish"), "still being written");
+    stopsTraffic.set(true);
+    traffic.get();
+    execute(source, "BEGIN; DELETE FROM labels WHERE name = 'l2'");
+    assertFailure(runImportCommand(0, "finish"), "an open transaction has written public.labels");
+    execute(source, "COMMIT");
+
+    assertSuccess(runImportCommand(1, "finish"));
+
+    assertThat(getStatus().get("state").asText()).isEqualTo("none");
+    try (Connection target = connectToTarget(2)) {
+      for (Connection connection : List.of(source, target)) {
+        execute(
+            connection,
+            "INSERT INTO workspaces (slug) VALUES ('new'); INSERT INTO tasks (workspace_id) VALUES (21); DELETE FROM workspaces WHERE id = 3");
+        assertSqlState(connection, "INSERT INTO users (email) VALUES ('u7')", "23505");
+      }
+      assertEqualTables(target, source, TRACKER_TABLES);
+      assertThat(queryLines(target, "SELECT conname FROM pg_constraint WHERE NOT convalidated"))
+          .containsExactly("not_first");
+    }
+    cluster.assertClean();
+  }
+
+  @Test
+  void resumesAnInterruptedCopyFromANewSnapshot() throws Exception {
+    execute(source, TRACKER);
+    execute(
+        source,
+        """
+        CREATE TABLE estimates (task_id bigint REFERENCES tasks ON DELETE CASCADE, hours int[]);
+        ALTER TABLE estimates REPLICA IDENTITY FULL;
+        INSERT INTO estimates SELECT id, '{1}' FROM tasks;
+        INSERT INTO estimates VALUES (1, '{{1},{2}}')""");
+    assertFailure(startImport("--jobs", "1"), "estimates", "hours");
+    execute(
+        source,
+        "DELETE FROM estimates WHERE task_id = 1; DELETE FROM workspaces WHERE id = 7;" + TRAFFIC);
+
+    assertSuccess(startImport());
+
+    assertSuccess(runImportCommand(0, "finish"));
+    try (Connection target = connectToTarget(0)) {
+      assertEqualTables(target, source, TRACKER_TABLES);
+      assertEqualTables(target, source, List.of("estimates"));
+    }
+    cluster.assertClean();
+  }
+
+  @Test
+  void listsAllProblemsOfTheSchemaBeforeItChangesAnything() throws Exception {
+    execute(
+        source,
+        """
+        CREATE DOMAIN quantity AS int;
+        CREATE TABLE hosts (id int PRIMARY KEY, address inet, n quantity, tags text[], twice int GENERATED ALWAYS AS (2 * id) STORED);
+        CREATE INDEX hosts_tags ON hosts USING gin (tags);
+        CREATE TABLE keyless (host_id int REFERENCES hosts);
+        CREATE VIEW all_hosts AS TABLE hosts;
+        CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE TRIGGER keep_row BEFORE INSERT ON hosts FOR EACH ROW EXECUTE FUNCTION keep_row();
+        INSERT INTO hosts VALUES (1, '192.0.2.1', 3, '{a}')""");
+    assertFailure(
+        startImport(),
+        "8 problems",
+        "type inet",
+        "hosts_tags",
+        "public.keyless cannot be followed",
+        "view public.all_hosts",
+        "trigger keep_row",
+        "generated column twice");
+    assertTargetIsEmpty();
+
+    assertSuccess(startImport("--skip-unsupported"));
+    execute(source, "INSERT INTO hosts VALUES (2, '192.0.2.2', 4, NULL); DELETE FROM keyless");
+    assertSuccess(runImportCommand(0, "verify"));
+    assertSuccess(runImportCommand(0, "finish"));
+
+    try (Connection target = connectToTarget(0)) {
+      assertThat(queryLines(target, "SELECT address, n + 1 FROM hosts"))
+          .containsExactly("192.0.2.1\t4", "192.0.2.2\t5");
+    }
+    assertFailure(startImport("--skip-unsupported"), "needs an empty database");
+  }
+
+  @Test
+  void stopsAtDdlAndResumesIfThatIsUndone() throws Exception {
+    execute(
+        source,
+        "CREATE TABLE items (id int PRIMARY KEY, price int); INSERT INTO items VALUES (1, 5)");
+    assertSuccess(startImport());
+    execute(source, "CREATE INDEX items_price ON items (price)");
+    waitUntil(() -> getStatus().get("state").asText().equals("failed"));
+    assertThat(getStatus().get("error").asText()).contains("now: CREATE INDEX items_price");
+    execute(source, "INSERT INTO items VALUES (2, 6); DROP INDEX items_price");
+    assertSuccess(startImport());
+    assertThat(assertSuccess(runImportCommand(0, "verify"))).contains("All 2 rows");
+
+    execute(source, "ALTER TABLE items ALTER price TYPE int USING price * 100");
+
+    assertFailure(runImportCommand(0, "finish"), "public.items has relfilenode");
+    assertSuccess(runImportCommand(0, "abort"));
+    assertTargetIsEmpty();
+  }
+
+  @Test
+  void verifyFindsADifferentValue() throws Exception {
+    execute(
+        source,
+        "CREATE TABLE items (id int PRIMARY KEY, price int); INSERT INTO items VALUES (1, 5)");
+    assertSuccess(startImport());
+    String publication = queryLines(source, "SELECT pubname FROM pg_publication").getFirst();
+    execute(source, "ALTER PUBLICATION %s SET (publish = 'insert')".formatted(publication));
+    execute(source, "UPDATE items SET price = 6");
+
+    assertFailure(runImportCommand(0, "verify"), "public.items: 1 rows with checksum");
+    assertFailure(runImportCommand(0, "finish"), "was altered or dropped");
+    assertSuccess(runImportCommand(0, "abort"));
+  }
+
+  @Test
+  void keepsTablesHiddenIfTheSourceHasAnOrphan() throws Exception {
+    execute(
+        source,
+        """
+        CREATE TABLE parents (id int PRIMARY KEY);
+        CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents);
+        SET session_replication_role = replica;
+        INSERT INTO children VALUES (1, 7)""");
+
+    assertFailure(startImport(), "children_parent_id_fkey", "(parent_id)=(7)");
+
+    try (Connection target = connectToTarget(1)) {
+      assertSqlState(target, "TABLE children", "55000");
+    }
+    assertSuccess(runImportCommand(0, "abort"));
+    assertTargetIsEmpty();
+  }
+
+  @Test
+  void refusesABulkCopyWithoutTheLockAndAMalformedUrl() throws Exception {
+    try (Connection target = connectToTarget(0)) {
+      execute(target, "CREATE TABLE items (id int PRIMARY KEY); SET kindb.copy_bulk_chunk = 1");
+      assertSqlState(target, "COPY items FROM STDIN", "55006");
+      assertSqlState(
+          target,
+          "ALTER DATABASE %s SET kindb.lock = 'mine', hidden".formatted(databaseName),
+          "55000");
+    }
+    assertFailure(
+        runImportCommand(
+            0, "start", "--from", "postgresql://kindb:" + PASSWORD + "@" + POSTGRES.getHost()),
+        "--from must be");
+  }
+
+  /** Kills the node that runs the import, and returns its index. */
+  private int killOwner() throws Exception {
+    for (int index = 0; ; index++) {
+      JsonNode node = cluster.getNodeStatus(index);
+      if (Files.readString(directory.resolve("node" + index + ".log"))
+          .contains("running the import into database " + databaseName + "\n")) {
+        ProcessHandle process = ProcessHandle.of(node.get("pid").asLong()).orElseThrow();
+        process.destroyForcibly();
+        process.onExit().join();
+        return index;
+      }
+    }
+  }
+
+  private void assertTargetIsEmpty() throws Exception {
+    try (Connection target = connectToTarget(0)) {
+      assertThat(queryLines(target, "SELECT relname FROM pg_class WHERE relkind = 'r'")).isEmpty();
+      execute(target, "CREATE TABLE writable (id int); DROP TABLE writable");
+    }
+  }
+
+  private JsonNode getStatus() throws IOException {
+    return new ObjectMapper().readTree(assertSuccess(runImportCommand(0, "status", "--json")));
+  }
+
+  private TestCluster.Result startImport(String... options) {
+    String url =
+        "postgresql://kindb:%s@%s/%s".formatted(PASSWORD, POSTGRES.getHost(), databaseName);
+    return runImportCommand(
+        0,
+        "start",
+        Stream.concat(Stream.of("--from", url), Stream.of(options)).toArray(String[]::new));
+  }
+
+  private TestCluster.Result runImportCommand(int nodeIndex, String name, String... options) {
+    TestCluster.Result result =
+        TestCluster.runCommand(
+            Stream.concat(
+                    Stream.of(
+                        "import",
+                        name,
+                        "--host",
+                        cluster.getAddress(nodeIndex),
+                        "--database",
+                        databaseName),
+                    Stream.of(options))
+                .toArray());
+    assertThat(result.output()).doesNotContain(PASSWORD);
+    return result;
+  }
+
+  private static String assertSuccess(TestCluster.Result result) {
+    assertThat(result.exitStatus()).as(result.output()).isZero();
+    return result.output();
+  }
+
+  private static void assertFailure(TestCluster.Result result, String... expectedTexts) {
+    assertThat(result.output()).contains(expectedTexts);
+    assertThat(result.exitStatus()).isOne();
+  }
+
+  private Connection connectToSource() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://%s/%s?user=kindb".formatted(POSTGRES.getHost(), databaseName));
+  }
+
+  private Connection connectToTarget(int nodeIndex) throws SQLException {
+    return SqlConnections.connectToPeer(cluster.getAddress(nodeIndex), databaseName, "");
+  }
+}

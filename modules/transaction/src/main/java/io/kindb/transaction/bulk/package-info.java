@@ -1,0 +1,2 @@
+/** Writes to the tables of a locked database, without foreign-key checks and actions. */
+package io.kindb.transaction.bulk;
