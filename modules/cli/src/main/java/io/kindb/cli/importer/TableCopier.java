@@ -158,8 +158,8 @@ final class TableCopier {
         Collections.min(
             nodes,
             Comparator.<TargetNode, Boolean>comparing(other -> other.usableNanos - nowNanos > 0)
-                .thenComparing(other -> other.chunkCount.get())
-                .thenComparing(other -> other.usableNanos - nowNanos));
+                .thenComparingInt(other -> other.chunkCount.get())
+                .thenComparingLong(other -> other.usableNanos - nowNanos));
     node.chunkCount.incrementAndGet();
     return node;
   }
