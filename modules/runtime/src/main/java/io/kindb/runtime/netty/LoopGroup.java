@@ -62,14 +62,14 @@ final class LoopGroup extends MultiThreadIoEventLoopGroup {
   private final CompletableFuture<Unit> started;
   private final List<Loop> loops = new ArrayList<>();
 
-  LoopGroup(int loopCount) {
-    this(loopCount, new CompletableFuture<>());
+  LoopGroup(String threadName, int loopCount) {
+    this(threadName, loopCount, new CompletableFuture<>());
   }
 
-  private LoopGroup(int loopCount, CompletableFuture<Unit> started) {
+  private LoopGroup(String threadName, int loopCount, CompletableFuture<Unit> started) {
     super(
         loopCount,
-        createThreadFactory(started),
+        createThreadFactory(threadName, started),
         Epoll.isAvailable() ? PersistentEpollHandler.createFactory() : NioIoHandler.newFactory());
     this.started = started;
     for (EventExecutor executor : this) {
@@ -113,8 +113,9 @@ final class LoopGroup extends MultiThreadIoEventLoopGroup {
     return new Loop(this, executor, handlerFactory);
   }
 
-  private static ThreadFactory createThreadFactory(CompletableFuture<Unit> started) {
-    var threadFactory = new DefaultThreadFactory("loop", /* daemon= */ true);
+  private static ThreadFactory createThreadFactory(
+      String threadName, CompletableFuture<Unit> started) {
+    var threadFactory = new DefaultThreadFactory(threadName, /* daemon= */ true);
     return body ->
         threadFactory.newThread(
             () -> {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyRuntime implements NodeContext, AutoCloseable {
   private static final int MAX_WORKER_COUNT = 32;
+  private static final int LOOPS_PER_IO_THREAD = 3;
 
   private final @Nullable Disk disk;
   private final Consumer<Throwable> fatalErrorHandler;
@@ -36,6 +37,7 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   private final MemoryBudget memoryBudget;
   private final ClusterVersion clusterVersion = new ClusterVersion(ClusterVersion.LATEST);
   private final LoopGroup group;
+  private final LoopGroup ioGroup;
   private final TcpTransport transport;
   private final List<EventLoop> loops;
 
@@ -58,7 +60,8 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
             ? new ClientClock()
             : new BoundedHybridClock(
                 disk, NettyRuntime::readWallClockMicros, this::executeOnWorker);
-    this.group = new LoopGroup(options.loopCount());
+    this.group = new LoopGroup("loop", options.loopCount());
+    this.ioGroup = new LoopGroup("io", Math.ceilDiv(options.loopCount(), LOOPS_PER_IO_THREAD));
     this.transport = new TcpTransport(this, group, options);
     var createdLoops = new ArrayList<EventLoop>();
     for (int index = 0; index < options.loopCount(); index++) {
@@ -74,6 +77,7 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
 
   /** Starts the loops. */
   public void start() {
+    ioGroup.start();
     group.start();
   }
 
@@ -84,6 +88,11 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
 
   public EventLoopGroup getEventLoopGroup() {
     return group;
+  }
+
+  /** Returns the thread that makes system calls for the loop {@code loopIndex}. */
+  public io.netty.channel.EventLoop getIoExecutor(int loopIndex) {
+    return ioGroup.getLoop(loopIndex / LOOPS_PER_IO_THREAD);
   }
 
   public Class<? extends ServerChannel> getServerChannelClass() {
@@ -134,6 +143,7 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   @Override
   public void close() {
     group.stop();
+    ioGroup.stop();
     transport.getTls().close();
     workers.close();
   }

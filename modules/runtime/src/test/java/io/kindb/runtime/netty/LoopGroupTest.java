@@ -22,7 +22,7 @@ class LoopGroupTest {
 
   @Test
   void sendsALargeResponseAfterAHalfClose() throws IOException {
-    var group = new LoopGroup(1);
+    var group = new LoopGroup("loop", 1);
     group.start();
     try (var socket = new Socket()) {
       Channel listener =
