@@ -33,6 +33,9 @@ public final class Interval {
   enum Counter {
     /** Requests that were sent during the interval, whenever they were scheduled. */
     SENT_REQUESTS,
+    /** The deletes among {@link #SENT_REQUESTS}. */
+    SENT_DELETES,
+    /** The rows of {@link #SENT_DELETES}. */
     DELETED_ROWS,
     /** Deletes that were acknowledged before their cascade was complete. */
     BACKGROUND_CASCADES,
@@ -74,6 +77,14 @@ public final class Interval {
     recordElapsedTime(latenciesByType[type.ordinal()], type.getLabel(), scheduledNanos);
   }
 
+  /**
+   * Counts the time for which the request has been queued as its latency, which is a lower bound.
+   */
+  void recordUnsentRequest(RequestType type, long scheduledNanos) {
+    addToCounter(Counter.UNSENT_REQUESTS, 1);
+    latenciesByType[type.ordinal()].recordValue(measureElapsedMicros(scheduledNanos));
+  }
+
   void recordCascadeCompletion(long scheduledNanos) {
     recordElapsedTime(cascadeTimes, "cascade", scheduledNanos);
   }
@@ -85,9 +96,13 @@ public final class Interval {
   }
 
   private void recordElapsedTime(Histogram histogram, String label, long startNanos) {
-    long micros = Math.clamp((System.nanoTime() - startNanos) / 1000, 0, MAX_LATENCY_MICROS);
+    long micros = measureElapsedMicros(startNanos);
     histogram.recordValue(micros);
     timeline.recordLatency(label, startNanos, micros);
+  }
+
+  private static long measureElapsedMicros(long startNanos) {
+    return Math.clamp((System.nanoTime() - startNanos) / 1000, 0, MAX_LATENCY_MICROS);
   }
 
   /** Summarizes the interval. Its traffic must have been closed. */
@@ -96,20 +111,19 @@ public final class Interval {
     double seconds = (last.timeNanos() - start.timeNanos()) / 1e9;
     var latencies = new LinkedHashMap<String, LatencySummary>();
     Histogram all = createHistogram();
-    long deleteCount = 0;
+
     for (RequestType type : RequestType.values()) {
       Histogram histogram = latenciesByType[type.ordinal()];
       latencies.put(type.getLabel(), LatencySummary.summarizeMicros(histogram));
       all.add(histogram);
-      deleteCount += type.isDelete() ? histogram.getTotalCount() : 0;
     }
     long requestCount = getCount(Counter.SENT_REQUESTS);
-    double deleteFraction = (double) deleteCount / Math.max(1, all.getTotalCount());
+    long deleteCount = getCount(Counter.SENT_DELETES);
     return new MixReport(
         seconds,
         offeredRate,
         requestCount / seconds,
-        requestCount / seconds * deleteFraction,
+        deleteCount / seconds,
         (double) getCount(Counter.DELETED_ROWS) / Math.max(1, deleteCount),
         LatencySummary.summarizeMicros(all),
         latencies,

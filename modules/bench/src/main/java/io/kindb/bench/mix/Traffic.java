@@ -64,11 +64,16 @@ public final class Traffic implements AutoCloseable {
       }
       Interval current = interval;
       Interval target = current.findContaining(scheduledNanos);
+      RequestType type = worker.chooseRequestType();
       if (stop != null && nowNanos - stop > DRAIN_TIMEOUT_NANOS) {
-        target.addToCounter(Interval.Counter.UNSENT_REQUESTS, 1);
+        target.recordUnsentRequest(type, scheduledNanos);
       } else {
-        current.addToCounter(Interval.Counter.SENT_REQUESTS, stop == null ? 1 : 0);
-        worker.runRequest(scheduledNanos, target, monitor);
+        int deletedRowCount = worker.runRequest(type, scheduledNanos, target, monitor);
+        if (stop == null) {
+          current.addToCounter(Interval.Counter.SENT_REQUESTS, 1);
+          current.addToCounter(Interval.Counter.SENT_DELETES, type.isDelete() ? 1 : 0);
+          current.addToCounter(Interval.Counter.DELETED_ROWS, deletedRowCount);
+        }
         worker.failBackIfDue();
       }
     }

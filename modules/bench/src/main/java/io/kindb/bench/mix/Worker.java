@@ -53,14 +53,23 @@ final class Worker {
     return schedule.claimNextTime(random);
   }
 
-  /** Runs one request. A request that fails stays active in the model, which allows any outcome. */
-  void runRequest(long scheduledNanos, Interval interval, CascadeMonitor monitor) {
-    RequestType type = RequestType.chooseType(random);
+  RequestType chooseRequestType() {
+    return RequestType.chooseType(random);
+  }
+
+  /**
+   * Runs one request that was scheduled in {@code interval}. A request that fails stays active in
+   * the model, which allows any outcome.
+   *
+   * @return the number of rows that it has deleted
+   */
+  int runRequest(RequestType type, long scheduledNanos, Interval interval, CascadeMonitor monitor) {
     Request request = planner.beginRequest(type);
     if (request == null) {
       interval.addToCounter(Interval.Counter.UNPLANNED_REQUESTS, 1);
-      return;
+      return 0;
     }
+    int deletedRowCount = 0;
     long initialRetryCount = session.getRetryCount();
     long initialUnknownCount = session.getUnknownOutcomeCount();
     long initialShutdownErrorCount = session.getShutdownErrorCount();
@@ -74,9 +83,8 @@ final class Worker {
         case Operation.Write write -> {
           WriteOutcome outcome = executor.executeWrite(request.getKey(), write);
           interval.recordResponse(type, scheduledNanos);
-          int deletedRowCount = request.getWorkspace().finishWrite(request, write, outcome);
+          deletedRowCount = request.getWorkspace().finishWrite(request, write, outcome);
           if (deletedRowCount > 0) {
-            interval.addToCounter(Interval.Counter.DELETED_ROWS, deletedRowCount);
             trackCascade(request, outcome, scheduledNanos, interval, monitor);
           }
         }
@@ -94,6 +102,7 @@ final class Worker {
     interval.addToCounter(
         Interval.Counter.SHUTDOWN_ERRORS,
         session.getShutdownErrorCount() - initialShutdownErrorCount);
+    return deletedRowCount;
   }
 
   private void trackCascade(

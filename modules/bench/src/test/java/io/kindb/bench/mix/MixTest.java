@@ -81,6 +81,19 @@ class MixTest {
     }
   }
 
+  @Test
+  void intervalThatSendsOnlyTheBacklogOfTheWarmupReportsItsRateAndItsQueueing() throws Exception {
+    POSTGRES.loadDataset(Layout.SCATTERED, false);
+    try (var mix = new Mix(POSTGRES.getDatabase(), SETTINGS)) {
+      MixReport report = mix.measureRate(2_000_000, Duration.ofMillis(500), Duration.ofSeconds(1));
+
+      assertThat(report.events().unsentRequests()).isEqualTo(report.allRequests().count());
+      assertThat(report.allRequests().p50Ms()).isGreaterThan(1_000);
+      assertThat(report.deletesPerSecond()).isPositive().isLessThan(report.requestsPerSecond());
+      assertThat(report.rowsPerDelete()).isPositive();
+    }
+  }
+
   private static void runUntil(Mix mix, BooleanSupplier condition) throws Exception {
     try (Traffic _ = mix.startTraffic(3000)) {
       while (!condition.getAsBoolean()) {
