@@ -27,8 +27,9 @@ The signal is now the mean of 14 probes, each limited to 40 ms.
 | The node is fast only while it has no work | The problem ends at half the threshold at which it begins. Leaderships return in 40 steps, each only below that lower threshold. Each recurrence doubles the recovery time |
 | A load balancer removes every node | `/ready` fails only if most peers are not degraded |
 
-A node whose own clients overload it also counts as slow. That is intended, since its leaderships are the only work that it can pass on.
-A single hot partition can therefore degrade its replicas' nodes one after another, until no voter ranks higher.
+At first a node whose own clients overloaded it also counted as slow. That was wrong: the one node that served a bulk load or a saturating client failed `/ready` and shed its leaderships,
+and a hot partition degraded its replicas' nodes in turn. Each probe now reads its thread's CPU time. If the loop has run for a third of the time since the previous probe, the wait is its own work.
+That still keeps it from taking leaderships back, as uncompiled code should, but is no problem. The price: a node that keeps more than a third of its CPU time is not detected.
 
 Catching up is part of the signal, but moves no leadership: one replica that waits for a snapshot would otherwise empty a node.
 The frame pacer ignores the queue of an avoided peer. It takes the mean over all frames, so one peer of twelve at 20 ms would have added 10 ms to the cost of every frame. That is computed, not measured.
@@ -45,5 +46,5 @@ With one of nine nodes starved, the slowest request of the other nodes' clients 
 ([three runs each](../../docs/performance.md#failures-and-restarts)). No restart is involved, so the warm-up has no part in this. The goal of 1.5 s is missed: in one traced run, the node
 reported its problem after 1.0 s and led nothing after 1.5 s, and the slowest requests were lists.
 
-Two weaknesses remain, each seen in one run on three nodes. A node that stayed starved had 23 leaderships 30 s after the fault began, and reported its problem; probably it had counted as recovered once.
-And a node that served all clients reported a slow loop during a bulk load and at saturation, so its `/ready` failed. The effect on relays is tested only in the simulator.
+One weakness remains, seen in one run on three nodes. A node that stayed starved had 23 leaderships 30 s after the fault began, and reported its problem; probably it had counted as recovered once.
+The effect on relays is tested only in the simulator.

@@ -72,17 +72,17 @@ public record HealthView(
 
   /** Returns whether this node may ask for further leaderships now. */
   public boolean canServeMore() {
-    return local.phase() == NodePhase.RUNNING && !isLoopBusy();
+    return local.phase() == NodePhase.RUNNING && !isLoopBusy(local.loopDelayMicros());
   }
 
-  /** Returns whether the loop delay shows that this node cannot serve more work now. */
-  public boolean isLoopBusy() {
-    return isLoopDelayAbove(BUSY_LOOP_DELAY_MICROS, BUSY_LOOP_PEER_RATIO);
+  /** Returns whether {@code delayMicros} shows that this node cannot serve more work now. */
+  public boolean isLoopBusy(long delayMicros) {
+    return isLoopDelayAbove(delayMicros, BUSY_LOOP_DELAY_MICROS, BUSY_LOOP_PEER_RATIO);
   }
 
-  /** Returns whether the loop delay shows that this node cannot serve the work that it has. */
-  public boolean isLoopOverloaded() {
-    return isLoopDelayAbove(SLOW_LOOP_DELAY_MICROS, SLOW_LOOP_PEER_RATIO);
+  /** Returns whether {@code delayMicros} shows that this node cannot serve the work that it has. */
+  public boolean isLoopOverloaded(long delayMicros) {
+    return isLoopDelayAbove(delayMicros, SLOW_LOOP_DELAY_MICROS, SLOW_LOOP_PEER_RATIO);
   }
 
   /**
@@ -121,8 +121,7 @@ public record HealthView(
   }
 
   /** The comparison with the peers keeps a load that slows all nodes from degrading any. */
-  private boolean isLoopDelayAbove(long minDelayMicros, int peerRatio) {
-    long delayMicros = local.loopDelayMicros();
+  private boolean isLoopDelayAbove(long delayMicros, long minDelayMicros, int peerRatio) {
     return delayMicros >= minDelayMicros
         && areMostPeersHealthy(peer -> delayMicros >= peerRatio * peer.loopDelayMicros());
   }

@@ -37,6 +37,9 @@ public interface EventLoop {
   /** Returns a monotonic time for timeouts and statistics. No safety property may depend on it. */
   long getMonotonicNanos();
 
+  /** Returns the CPU time that this loop has used. */
+  long getCpuTimeNanos();
+
   /** Returns this loop's generator, which is cryptographic except in the simulator. */
   RandomGenerator getRandom();
 

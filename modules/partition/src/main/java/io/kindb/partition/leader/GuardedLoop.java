@@ -62,6 +62,11 @@ record GuardedLoop(EventLoop loop, Consumer<RuntimeException> failureHandler) im
   }
 
   @Override
+  public long getCpuTimeNanos() {
+    return loop.getCpuTimeNanos();
+  }
+
+  @Override
   public long getMonotonicNanos() {
     return loop.getMonotonicNanos();
   }

@@ -232,7 +232,9 @@ public final class LoopHost implements ReplicaHost {
     }
     services.links.setReplicaProblems(new ReplicaProblems(hasLaggingReplica, hasDivergedReplica));
     loop.schedule(
-        health.isLoopBusy() ? BUSY_HEALTH_CHECK_INTERVAL_MILLIS : HEALTH_CHECK_INTERVAL_MILLIS,
+        health.isLoopBusy(health.local().loopDelayMicros())
+            ? BUSY_HEALTH_CHECK_INTERVAL_MILLIS
+            : HEALTH_CHECK_INTERVAL_MILLIS,
         this::checkHealth);
   }
 

@@ -87,7 +87,7 @@ final class HealthMonitor {
 
   /** {@code timerDelayMillis} is the time by which the event loop ran this tick late. */
   void countTick(
-      long tick, long timerDelayMillis, long loopDelayMicros, SortedMap<Integer, PeerState> peers) {
+      long tick, long timerDelayMillis, LoopDelay loopDelay, SortedMap<Integer, PeerState> peers) {
     stalledTickBits = (stalledTickBits << 1) | (2 * timerDelayMillis >= intervalMillis ? 1 : 0);
     lateLinkCount = 0;
     var steadyNodeIds = new ArrayList<Integer>();
@@ -130,11 +130,12 @@ final class HealthMonitor {
             /* hasSlowLoop= */ false,
             phase,
             replicaProblems.hasLaggingReplica(),
-            arePeersComparable ? loopDelayMicros : 0,
+            arePeersComparable ? loopDelay.totalMicros() : 0,
             arePeersComparable ? measureRoundTrips(peers) : new TreeMap<>());
     List<Integer> missingNodeIds = listMissingNodeIds(peers);
     slowLoopDetector.updateState(
         runtime.getEventLoop(0).getMonotonicMillis(),
+        arePeersComparable ? loopDelay.starvedMicros() : 0,
         new HealthView(localNodeId, measured, healthByNodeId, missingNodeIds, replicaProblems));
     NodeHealth local = measured.withSlowLoop(slowLoopDetector.isSlow());
     NodeHealth reported = local.withLinkedNodeIds(steadyNodeIds);

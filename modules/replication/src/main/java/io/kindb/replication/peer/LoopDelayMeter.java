@@ -1,6 +1,7 @@
 package io.kindb.replication.peer;
 
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The mean delay of one event loop's last samples. A median would miss a starved loop, which often
@@ -12,18 +13,35 @@ final class LoopDelayMeter {
   /** Limits the effect of a single pause or long task. */
   private static final long MAX_SAMPLE_NANOS = 40_000_000;
 
+  /** A loop that runs for at least this fraction of the time is delayed by its own work. */
+  private static final double MIN_SATURATED_CPU_SHARE = 1.0 / 3;
+
   private final long[] samplesNanos = new long[SAMPLE_COUNT];
+  private final long[] starvedSamplesNanos = new long[SAMPLE_COUNT];
   private int nextIndex;
-  private volatile long meanNanos;
+  private long previousTimeNanos;
+  private long previousCpuTimeNanos;
+  private volatile LoopDelay meanDelay = LoopDelay.NONE;
 
   /** Thread-safe. */
-  long getMeanNanos() {
-    return meanNanos;
+  LoopDelay getMeanDelay() {
+    return meanDelay;
   }
 
-  void recordDelay(long delayNanos) {
+  void recordDelay(long delayNanos, long nowNanos, long cpuTimeNanos) {
+    boolean isSaturated =
+        cpuTimeNanos - previousCpuTimeNanos
+            >= MIN_SATURATED_CPU_SHARE * (nowNanos - previousTimeNanos);
+    previousTimeNanos = nowNanos;
+    previousCpuTimeNanos = cpuTimeNanos;
     samplesNanos[nextIndex] = Math.clamp(delayNanos, 0, MAX_SAMPLE_NANOS);
+    starvedSamplesNanos[nextIndex] = isSaturated ? 0 : samplesNanos[nextIndex];
     nextIndex = (nextIndex + 1) % SAMPLE_COUNT;
-    meanNanos = Arrays.stream(samplesNanos).sum() / SAMPLE_COUNT;
+    meanDelay =
+        new LoopDelay(computeMeanMicros(samplesNanos), computeMeanMicros(starvedSamplesNanos));
+  }
+
+  private static long computeMeanMicros(long[] valuesNanos) {
+    return TimeUnit.NANOSECONDS.toMicros(Arrays.stream(valuesNanos).sum() / SAMPLE_COUNT);
   }
 }

@@ -2,7 +2,6 @@ package io.kindb.replication.peer;
 
 import io.kindb.runtime.EventLoop;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** Measures the delay of each event loop, and detects one that runs no tasks. Runs on loop 0. */
@@ -24,9 +23,10 @@ final class LoopWatchdog {
   }
 
   /** Returns the mean delay of the slowest loop. */
-  long getLoopDelayMicros() {
-    return TimeUnit.NANOSECONDS.toMicros(
-        delayMeters.stream().mapToLong(LoopDelayMeter::getMeanNanos).max().orElseThrow());
+  LoopDelay getLoopDelay() {
+    return delayMeters.stream()
+        .map(LoopDelayMeter::getMeanDelay)
+        .reduce(LoopDelay.NONE, LoopDelay::mergeMaximum);
   }
 
   /**
@@ -43,9 +43,11 @@ final class LoopWatchdog {
         loop.execute(
             () -> {
               waitTicks.set(loop.getIndex(), 0);
-              long delayNanos =
-                  loop.getIndex() == 0 ? timerDelayNanos : loop.getMonotonicNanos() - startNanos;
-              delayMeters.get(loop.getIndex()).recordDelay(delayNanos);
+              long nowNanos = loop.getMonotonicNanos();
+              long delayNanos = loop.getIndex() == 0 ? timerDelayNanos : nowNanos - startNanos;
+              delayMeters
+                  .get(loop.getIndex())
+                  .recordDelay(delayNanos, nowNanos, loop.getCpuTimeNanos());
             });
       } else if (tickCount >= timeoutTicks) {
         stalledIndex = loop.getIndex();

@@ -183,7 +183,7 @@ public final class PeerMonitor {
     healthMonitor.countTick(
         ++tickCount,
         TimeUnit.NANOSECONDS.toMillis(timerDelayNanos),
-        watchdog.getLoopDelayMicros(),
+        watchdog.getLoopDelay(),
         peers);
     publishPeerPreferences();
     for (int nodeId : List.copyOf(peers.keySet())) {

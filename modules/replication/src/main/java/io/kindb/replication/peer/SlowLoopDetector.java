@@ -3,7 +3,10 @@ package io.kindb.replication.peer;
 import io.kindb.replication.HealthView;
 import io.kindb.replication.NodePhase;
 
-/** Turns the loop delay into the problem "slow event loop", which begins fast and ends slowly. */
+/**
+ * Turns the delay of a starved loop into the problem "slow event loop", which begins fast and ends
+ * slowly. A saturated loop is not slow: its work would saturate any other node too.
+ */
 final class SlowLoopDetector {
   /** Covers the time that peers need to report a load that has begun on all nodes at once. */
   private static final long CONFIRMATION_MILLIS = 300;
@@ -26,10 +29,11 @@ final class SlowLoopDetector {
   }
 
   /** The loop must not be overloaded in the first {@code view}. */
-  void updateState(long nowMillis, HealthView view) {
+  void updateState(long nowMillis, long starvedDelayMicros, HealthView view) {
     // The warm-up loads the processors on purpose.
-    boolean isOverloaded = view.isLoopOverloaded() && view.local().phase() != NodePhase.WARMING_UP;
-    if (isSlow ? view.isLoopBusy() : !isOverloaded) {
+    boolean isOverloaded =
+        view.isLoopOverloaded(starvedDelayMicros) && view.local().phase() != NodePhase.WARMING_UP;
+    if (isSlow ? view.isLoopBusy(starvedDelayMicros) : !isOverloaded) {
       lastAgreementMillis = nowMillis;
     } else if (nowMillis - lastAgreementMillis >= (isSlow ? recoveryMillis : CONFIRMATION_MILLIS)) {
       isSlow = !isSlow;

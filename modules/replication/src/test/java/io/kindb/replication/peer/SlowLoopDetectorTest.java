@@ -42,7 +42,7 @@ class SlowLoopDetectorTest {
     long startMillis = nowMillis;
     for (boolean wasSlow = detector.isSlow(); detector.isSlow() == wasSlow; ) {
       nowMillis += TICK_MILLIS;
-      detector.updateState(nowMillis, view);
+      detector.updateState(nowMillis, loopDelayMicros, view);
     }
     return nowMillis - startMillis;
   }

@@ -5,6 +5,8 @@ import static io.kindb.runtime.Invariants.checkInvariant;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.core.AbstractEventLoop;
 import io.netty.util.concurrent.Future;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -12,6 +14,8 @@ import java.util.random.RandomGenerator;
 
 /** An event loop whose turn is one iteration of a Netty loop. */
 final class NettyLoop extends AbstractEventLoop implements LoopGroup.IterationListener {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private final NettyRuntime runtime;
   private final LoopGroup group;
   private final LoopGroup.Loop executor;
@@ -58,6 +62,11 @@ final class NettyLoop extends AbstractEventLoop implements LoopGroup.IterationLi
           execute(() -> outcome.forwardTo(result));
         });
     return result;
+  }
+
+  @Override
+  public long getCpuTimeNanos() {
+    return THREADS.getCurrentThreadCpuTime();
   }
 
   @Override

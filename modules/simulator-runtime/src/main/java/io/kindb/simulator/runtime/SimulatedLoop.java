@@ -25,6 +25,7 @@ final class SimulatedLoop extends AbstractEventLoop {
   private final Messenger messenger;
   private long chargedUntilNanos;
   private long busyUntilNanos;
+  private long cpuTimeNanos;
   private boolean iterationPending;
   private boolean stalled;
 
@@ -67,6 +68,11 @@ final class SimulatedLoop extends AbstractEventLoop {
   @Override
   public void reportDefect(String activity, RuntimeException defect) {
     simulation.getDefectListener().accept(activity, defect);
+  }
+
+  @Override
+  public long getCpuTimeNanos() {
+    return cpuTimeNanos;
   }
 
   @Override
@@ -127,7 +133,10 @@ final class SimulatedLoop extends AbstractEventLoop {
         });
     iterationPending = false;
     busyUntilNanos =
-        getMonotonicNanos() + getRandom().nextLong(MIN_ITERATION_NANOS, MAX_ITERATION_NANOS);
+        getMonotonicNanos()
+            + getRandom().nextLong(MIN_ITERATION_NANOS, MAX_ITERATION_NANOS)
+            + process.getNode().getIterationCostNanos();
+    cpuTimeNanos += busyUntilNanos - simulation.getNowNanos();
     if (hasQueuedWork()) {
       requestIteration();
     }

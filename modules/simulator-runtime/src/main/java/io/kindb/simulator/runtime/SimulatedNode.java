@@ -55,6 +55,7 @@ public final class SimulatedNode {
   private long maxBlockingLatencyMicros = 1_000;
   private int storageMissPercent;
   private long maxCpuWaitMicros;
+  private long iterationCostMicros;
   private @Nullable SimulatedProcess process;
 
   SimulatedNode(Simulation simulation, int index, int loopCount, SplittableRandom random) {
@@ -188,6 +189,11 @@ public final class SimulatedNode {
     maxCpuWaitMicros = waitMicros;
   }
 
+  /** Makes each iteration of an event loop use {@code costMicros} more CPU time. */
+  public void setIterationCostMicros(long costMicros) {
+    iterationCostMicros = costMicros;
+  }
+
   /** Sets the share of keys that must be loaded from the disk unless the memory tier has them. */
   public void setStorageMissPercent(int percent) {
     storageMissPercent = percent;
@@ -229,6 +235,10 @@ public final class SimulatedNode {
 
   long getWallClockMicros() {
     return START_EPOCH_MICROS + simulation.getNowNanos() / 1_000 + clockOffsetMicros;
+  }
+
+  long getIterationCostNanos() {
+    return 1_000 * iterationCostMicros;
   }
 
   boolean isCpuStarved() {

@@ -71,6 +71,16 @@ class HealthSignalTest {
   }
 
   @Test
+  void saturatedNodeKeepsItsLeadershipsAndClients() {
+    cluster.getMachine(NODE_INDEX).setIterationCostMicros(STARVED_WAIT_MICROS);
+
+    for (int second = 0; second < 10; second++) {
+      simulation.runFor(1_000);
+      assertThatLeadersAreBalanced();
+    }
+  }
+
+  @Test
   void secondSlowNodeDoesNotPassEverythingToTheLastOne() {
     cluster.getMachine(1).setMaxCpuWaitMicros(STARVED_WAIT_MICROS);
     simulation.runFor(3_000);
