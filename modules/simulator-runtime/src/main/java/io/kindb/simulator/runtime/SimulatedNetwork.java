@@ -19,10 +19,11 @@ public final class SimulatedNetwork {
   private final RandomGenerator random;
   private final List<BitSet> blockedDestinationsBySource = new ArrayList<>();
   private NetworkConditions conditions = NetworkConditions.RELIABLE;
-  private final Map<Integer, Long> idleTimeNanosByNodeIndex = new HashMap<>();
+  private final Map<Integer, FrameProcessor> processorsByNodeIndex = new HashMap<>();
   private final Map<Integer, Double> retransmissionProbabilitiesByNodeIndex = new HashMap<>();
   private final Map<Integer, Long> distanceNanosByNodeIndex = new HashMap<>();
   private long frameCostNanos;
+  private long contentionDelayNanos;
   private long nanosPerByte;
   private long frameCount;
 
@@ -38,6 +39,14 @@ public final class SimulatedNetwork {
   /** Makes each node send and receive one frame at a time, each in {@code costMicros}. */
   public void setFrameCostMicros(long costMicros) {
     frameCostNanos = 1_000 * costMicros;
+  }
+
+  /**
+   * Adds a random delay at each end of a frame, whose mean is {@code delayMicros} while frames take
+   * half of that node's time, and grows as in a queue.
+   */
+  public void setContentionDelayMicros(long delayMicros) {
+    contentionDelayNanos = 1_000 * delayMicros;
   }
 
   /** Limits the bandwidth of each connection. */
@@ -113,7 +122,11 @@ public final class SimulatedNetwork {
     Runnable delivery = reception;
     long queueDelayNanos = 0;
     if (frameCostNanos > 0) {
-      queueDelayNanos = enqueueFrame(source) - simulation.getNowNanos();
+      queueDelayNanos =
+          enqueueFrame(source)
+              - simulation.getNowNanos()
+              + drawContentionNanos(source)
+              + drawContentionNanos(destination);
       delivery = () -> simulation.scheduleAt(enqueueFrame(destination), reception);
     }
     while (drawOutcome(
@@ -147,11 +160,16 @@ public final class SimulatedNetwork {
 
   /** Returns the time at which {@code node} has processed one more frame. */
   private long enqueueFrame(SimulatedNode node) {
-    long startNanos =
-        Math.max(
-            simulation.getNowNanos(), idleTimeNanosByNodeIndex.getOrDefault(node.getIndex(), 0L));
-    idleTimeNanosByNodeIndex.put(node.getIndex(), startNanos + frameCostNanos);
-    return startNanos + frameCostNanos;
+    return getProcessor(node).enqueueFrame(simulation.getNowNanos(), frameCostNanos);
+  }
+
+  private long drawContentionNanos(SimulatedNode node) {
+    double meanNanos = contentionDelayNanos * getProcessor(node).getContentionFactor();
+    return meanNanos == 0 ? 0 : (long) (meanNanos * random.nextExponential());
+  }
+
+  private FrameProcessor getProcessor(SimulatedNode node) {
+    return processorsByNodeIndex.computeIfAbsent(node.getIndex(), _ -> new FrameProcessor());
   }
 
   private boolean isBlocked(SimulatedNode source, SimulatedNode destination) {

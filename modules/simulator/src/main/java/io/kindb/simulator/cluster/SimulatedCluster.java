@@ -114,6 +114,16 @@ public final class SimulatedCluster {
     return startInVersion(seed, nodeCount, partitionCount, ClusterVersion.LATEST);
   }
 
+  /** Returns a cluster whose nodes all have {@code loopCount} event loops. */
+  public static SimulatedCluster startWithLoops(
+      long seed, int nodeCount, int partitionCount, int loopCount) {
+    var cluster =
+        new SimulatedCluster(new Simulation(seed), nodeCount, loopCount, CascadeThresholds.DEFAULT);
+    cluster.machines.forEach(machine -> machine.setLoopCount(loopCount));
+    return startAndInitialize(
+        cluster, new AdminRequest.Initialize(partitionCount, REPLICA_COUNT, nodeCount));
+  }
+
   /**
    * As {@link #startWithOneLoop}, with nodes that support no version above {@code clusterVersion}.
    */
@@ -136,7 +146,12 @@ public final class SimulatedCluster {
     int nodeCount = request.minimumNodeCount();
     var cluster = new SimulatedCluster(new Simulation(seed), nodeCount, maxLoopCount, thresholds);
     cluster.machines.forEach(machine -> machine.setMaxClusterVersion(clusterVersion));
-    IntStream.range(0, nodeCount).forEach(cluster::startNode);
+    return startAndInitialize(cluster, request);
+  }
+
+  private static SimulatedCluster startAndInitialize(
+      SimulatedCluster cluster, AdminRequest.Initialize request) {
+    IntStream.range(0, request.minimumNodeCount()).forEach(cluster::startNode);
     AdminResponse response = cluster.simulation.await(cluster.callAdmin(request));
     checkInvariant(response instanceof AdminResponse.Initialized, "init answered %s", response);
     cluster.waitUntilReady();

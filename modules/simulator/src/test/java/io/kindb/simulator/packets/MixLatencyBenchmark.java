@@ -1,0 +1,47 @@
+package io.kindb.simulator.packets;
+
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.runtime.NetworkConditions;
+import io.kindb.simulator.runtime.SimulatedNetwork;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/**
+ * Prints the frames and the simulated latency of the mix on 48 nodes. The arguments are {@code
+ * ordinary} or {@code tunnelled}, the event loops of a node, and rates in requests per millisecond.
+ */
+final class MixLatencyBenchmark {
+  private static final int WARMUP_MILLIS = 1_200;
+  private static final int DURATION_MILLIS = 500;
+
+  private MixLatencyBenchmark() {}
+
+  static void main(String[] arguments) {
+    var cluster = SimulatedCluster.startWithLoops(1, 48, 4_096, Integer.parseInt(arguments[1]));
+    var tables = new TrackerTables(cluster.connect(0), new SplittableRandom(1));
+    SimulatedNetwork network = cluster.getSimulation().getNetwork();
+    switch (arguments[0]) {
+      case "ordinary" -> configureOrdinaryNetwork(network);
+      case "tunnelled" -> configureTunnelledNetwork(network);
+      default -> throw new IllegalArgumentException("unknown network=" + arguments[0]);
+    }
+    cluster.getSimulation().runFor(40_000);
+    var traffic = new MixTraffic(cluster, tables);
+    for (String rate : Arrays.copyOfRange(arguments, 2, arguments.length)) {
+      traffic.run(Integer.parseInt(rate), WARMUP_MILLIS);
+      System.out.println(rate + ": " + traffic.run(Integer.parseInt(rate), DURATION_MILLIS));
+    }
+  }
+
+  static void configureOrdinaryNetwork(SimulatedNetwork network) {
+    network.setConditions(new NetworkConditions(100, 500, 0, 0, 0, 0));
+    network.setFrameCostMicros(5);
+  }
+
+  /** See journal/design/pacing-controller.md for the calibration. */
+  private static void configureTunnelledNetwork(SimulatedNetwork network) {
+    network.setConditions(new NetworkConditions(500, 1_700, 0, 0, 0, 0));
+    network.setFrameCostMicros(33);
+    network.setContentionDelayMicros(450);
+  }
+}
