@@ -23,6 +23,9 @@ public record DatabaseLock(int id, int databaseId, String token, boolean allowsR
   /** Gives access to {@link #CONTROL_SCHEMA} alone, whoever holds the lock. */
   public static final String CONTROL_TOKEN = "control";
 
+  /** Starts the tokens of the locks that the nodes' imports hold. */
+  public static final String IMPORT_TOKEN_PREFIX = "import/";
+
   public static Optional<DatabaseLock> findLock(Catalog catalog, int databaseId) {
     return catalog
         .streamObjects(DatabaseLock.class)
@@ -52,7 +55,11 @@ public record DatabaseLock(int id, int databaseId, String token, boolean allowsR
             allowsReads
                 ? "the database is read-only until its import is finished"
                 : "the database's tables are unavailable while they are being loaded")
-        .withField(SqlException.Field.HINT, "See 'kindb import status'.");
+        .withField(
+            SqlException.Field.HINT,
+            allowsReads
+                ? "See 'kindb import status'."
+                : "See 'kindb import status'. If a 'kindb restore' was interrupted, repeat it.");
   }
 
   @Override

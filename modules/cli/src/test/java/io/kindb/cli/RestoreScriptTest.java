@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.cli.backup.Restore;
+import io.kindb.cli.client.SqlConnections;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores scripts that are not plain dumps: with transactions, or in another layout. */
@@ -44,6 +47,74 @@ class RestoreScriptTest {
         DROP SCHEMA IF EXISTS archive CASCADE; DROP TABLE IF EXISTS tasks;
         CREATE TABLE tasks (id int); INSERT INTO tasks VALUES (100)
         """);
+  }
+
+  @Test
+  void dumpIntoAnEmptyDatabaseCreatesItsKeysFirstAndRemovesAnInterruptedRestore() throws Exception {
+    cluster.execute("CREATE DATABASE bulk");
+    assertThatThrownBy(
+            () ->
+                restoreDump(
+                    "bulk",
+                    "1\t2\ta\n2\t\\N\tb",
+                    line -> {
+                      if (line.contains("VALIDATE")) {
+                        throw new IllegalStateException("interrupted");
+                      }
+                    }))
+        .hasMessage("interrupted");
+    try (Connection connection = SqlConnections.connectToPeer(cluster.getAddress(1), "bulk", "")) {
+      TestQueries.assertSqlState(connection, "TABLE nodes", "55000");
+      var log = new ArrayList<String>();
+
+      restoreDump("bulk", "1\t3\ta\n3\t\\N\tb", log::add);
+
+      assertThat(String.join("\n", log))
+          .containsSubsequence(
+              "interrupted restore", "FOREIGN KEY", "COPY", "VALIDATE", "Restored 2 rows");
+      assertThat(TestQueries.queryLines(connection, "SELECT id FROM nodes WHERE name = 'b'"))
+          .containsExactly("3");
+      assertThat(
+              TestQueries.queryLines(
+                  connection, "SELECT conname FROM pg_constraint WHERE NOT convalidated"))
+          .isEmpty();
+    }
+    cluster.assertClean();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"nodes_pkey, 1 1 b", "nodes_name_key, 2 1 a", "nodes_parent_fkey, 2 9 b"})
+  void dumpThatViolatesAKeyStopsAtThatKeyWithItsRows(String constraintName, String secondRow)
+      throws Exception {
+    cluster.execute("CREATE DATABASE " + constraintName);
+
+    assertThatThrownBy(
+            () -> restoreDump(constraintName, "1\t1\ta\n" + secondRow.replace(' ', '\t'), _ -> {}))
+        .hasMessageContaining(constraintName);
+
+    try (Connection connection =
+        SqlConnections.connectToPeer(cluster.getAddress(1), constraintName, "")) {
+      assertThat(TestQueries.queryLines(connection, "TABLE nodes")).hasSize(2);
+    }
+  }
+
+  private static void restoreDump(String databaseName, String rows, Consumer<String> log)
+      throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("dump.sql"),
+            """
+      CREATE TABLE public.nodes (id int NOT NULL, parent int, name text);
+      COPY public.nodes (id, parent, name) FROM stdin;
+      %s
+      \\.
+      ALTER TABLE ONLY public.nodes ADD CONSTRAINT nodes_pkey PRIMARY KEY (id);
+      ALTER TABLE ONLY public.nodes ADD CONSTRAINT nodes_name_key UNIQUE (name);
+      ALTER TABLE ONLY public.nodes ADD CONSTRAINT nodes_parent_fkey FOREIGN KEY (parent) REFERENCES public.nodes (id);
+      """
+                .formatted(rows));
+    Restore.runScript(
+        () -> SqlConnections.connectToPeer(cluster.getAddress(0), databaseName, ""), file, 2, log);
   }
 
   @Test

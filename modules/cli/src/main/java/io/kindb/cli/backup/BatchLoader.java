@@ -1,6 +1,8 @@
 package io.kindb.cli.backup;
 
 import io.kindb.cli.client.CommandException;
+import io.kindb.cli.client.SqlSession;
+import io.kindb.sql.execution.CopyFrom;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -41,9 +43,11 @@ final class BatchLoader implements AutoCloseable {
 
   private final List<Connection> connections = new ArrayList<>();
   private final BlockingQueue<Connection> idleConnections;
+  private final boolean isBulk;
   private final AtomicReference<@Nullable CommandException> failure = new AtomicReference<>();
 
-  BatchLoader(ConnectionSource source, int connectionCount) throws SQLException {
+  BatchLoader(ConnectionSource source, int connectionCount, boolean isBulk) throws SQLException {
+    this.isBulk = isBulk;
     for (int index = 0; index < connectionCount; index++) {
       connections.add(source.openConnection());
     }
@@ -85,6 +89,10 @@ final class BatchLoader implements AutoCloseable {
 
   private void loadBatch(Connection connection, Batch batch) {
     try {
+      if (isBulk) {
+        new SqlSession(connection)
+            .execute("SET %s = %d".formatted(CopyFrom.BULK_CHUNK_SETTING, batch.firstLineNumber()));
+      }
       Retries.runWithRetries(() -> batch.copyRows(connection));
     } catch (SQLException | IOException | InterruptedException | RuntimeException exception) {
       failure.compareAndSet(

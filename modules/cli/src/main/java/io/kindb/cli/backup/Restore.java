@@ -1,6 +1,8 @@
 package io.kindb.cli.backup;
 
 import io.kindb.cli.client.CommandException;
+import io.kindb.cli.client.LockSession;
+import io.kindb.cli.client.SqlSession;
 import io.kindb.sql.ddl.DumpMarkers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,8 +12,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
@@ -26,6 +30,10 @@ public final class Restore {
 
   private static final int MAX_BATCH_CHARACTER_COUNT = 1 << 20;
   private static final int MAX_BATCH_FIELD_COUNT = 100_000;
+
+  /** A bulk batch is no transaction, and should have many rows for each partition. */
+  private static final int BULK_BATCH_FACTOR = 16;
+
   private static final Pattern SET_CONFIG_CALL = Pattern.compile("(?i)\\bset_config\\b");
 
   /** Encloses a definition of release 0.2.0 in a dump of 0.3.0. The setting has no effect. */
@@ -42,6 +50,7 @@ public final class Restore {
   private final Connection connection;
   private final BatchLoader loader;
   private final Progress progress;
+  private final @Nullable BulkPlan bulkPlan;
   private final List<String> omittedDefinitions = new ArrayList<>();
   private boolean hasOlderRules;
   private long rowCount;
@@ -54,7 +63,12 @@ public final class Restore {
   private final List<String> pendingSettingStatements = new ArrayList<>();
 
   private Restore(
-      ScriptReader script, Connection connection, BatchLoader loader, Progress progress) {
+      ScriptReader script,
+      Connection connection,
+      BatchLoader loader,
+      Progress progress,
+      @Nullable BulkPlan bulkPlan) {
+    this.bulkPlan = bulkPlan;
     this.script = script;
     this.connection = connection;
     this.loader = loader;
@@ -65,24 +79,72 @@ public final class Restore {
       ConnectionSource target, Path file, int jobCount, Consumer<String> log)
       throws SQLException, IOException, InterruptedException {
     var progress = new Progress(log);
-    try (var script = new ScriptReader(() -> Files.newInputStream(file))) {
-      SupportCheck.checkScript(target, script, progress);
+    BulkPlan plan = checkFile(target, file, progress);
+    try (var lock = new RestoreLock(target.openConnection())) {
+      if (lock.awaitPredecessor(progress)) {
+        // The locked database has refused every definition of the first check.
+        checkFile(target, file, progress);
+      }
+      if (plan.isApplicable() && lock.tryAcquire()) {
+        ConnectionSource holder =
+            () ->
+                SqlSession.open(
+                        target.openConnection(), LockSession.formatTokenSetting(lock.getToken()))
+                    .connection();
+        try {
+          String summary = runFile(holder, file, jobCount, progress, plan);
+          lock.getLock().publishAndUnlock();
+          progress.printStep("%s", summary);
+          return;
+        } catch (CommandException exception) {
+          // A user repairs a dump from its failing line on, so all that precedes that line must
+          // exist.
+          progress.printStep(
+              "Repeating the restore in the dump's order, because %s",
+              String.valueOf(exception.getMessage()));
+          lock.getLock().discardAndUnlock();
+        }
+      }
+      lock.awaitPredecessor(progress);
     }
-    try (var script = new ScriptReader(() -> Files.newInputStream(file));
-        Connection connection = target.openConnection();
-        var loader = new BatchLoader(target, jobCount)) {
-      new Restore(script, connection, loader, progress).runStatements();
+    progress.printStep("%s", runFile(target, file, jobCount, progress, null));
+  }
+
+  private static BulkPlan checkFile(ConnectionSource target, Path file, Progress progress)
+      throws SQLException, IOException, InterruptedException {
+    try (var script = new ScriptReader(() -> Files.newInputStream(file))) {
+      return SupportCheck.checkScript(target, script, progress);
     }
   }
 
-  private void runStatements() throws IOException, InterruptedException, SQLException {
+  /** Returns the summary. */
+  private static String runFile(
+      ConnectionSource target,
+      Path file,
+      int jobCount,
+      Progress progress,
+      @Nullable BulkPlan bulkPlan)
+      throws SQLException, IOException, InterruptedException {
+    try (var script = new ScriptReader(() -> Files.newInputStream(file));
+        Connection connection = target.openConnection();
+        var loader = new BatchLoader(target, jobCount, bulkPlan != null)) {
+      return new Restore(script, connection, loader, progress, bulkPlan).runStatements();
+    }
+  }
+
+  private String runStatements() throws IOException, InterruptedException, SQLException {
+    boolean hasLoadedRows = false;
     for (String sql = script.readStatement(); sql != null; sql = script.readStatement()) {
-      progress.printStep("%s", sql.lines().findFirst().orElse(""));
-      try {
-        runStatement(DumpFormat.revealLocalClause(sql));
-      } catch (SQLException exception) {
-        handleFailure(sql, exception);
+      if (bulkPlan != null && !hasLoadedRows && sql.startsWith("COPY ")) {
+        hasLoadedRows = true;
+        runSteps(bulkPlan.listEarlyDefinitions());
       }
+      if (bulkPlan == null || !bulkPlan.isEarlyDefinition(sql)) {
+        runSteps(List.of(sql));
+      }
+    }
+    if (bulkPlan != null) {
+      runSteps(bulkPlan.listValidations());
     }
     if (isInBlock()) {
       throw new CommandException("the script ends inside a transaction, which was rolled back");
@@ -92,9 +154,23 @@ public final class Restore {
           "everything was restored, except %d definitions that only release 0.2.0 accepted. Correct and create them:%n%s",
           omittedDefinitions.size(), String.join(System.lineSeparator(), omittedDefinitions));
     }
-    progress.printStep(
+    return String.format(
+        Locale.ROOT,
         "Restored %,d rows%s.",
-        rowCount, mayHaveRolledBackRows ? ", less any that the script rolled back" : "");
+        rowCount,
+        mayHaveRolledBackRows ? ", less any that the script rolled back" : "");
+  }
+
+  private void runSteps(List<String> statements)
+      throws IOException, InterruptedException, SQLException {
+    for (String sql : statements) {
+      progress.printStep("%s", sql.lines().findFirst().orElse(""));
+      try {
+        runStatement(DumpFormat.revealLocalClause(sql));
+      } catch (SQLException exception) {
+        handleFailure(sql, exception);
+      }
+    }
   }
 
   /** Continues after a definition of release 0.2.0, so that the later constraints are restored. */
@@ -103,6 +179,7 @@ public final class Restore {
         (hasOlderRules || sql.endsWith(DumpMarkers.CHANGED_EXPRESSION))
             && SEPARATE_DEFINITION.matcher(sql).lookingAt();
     if (!isOlderDefinition
+        || bulkPlan != null
         || !EXPRESSION_ERROR.matcher(String.valueOf(exception.getSQLState())).lookingAt()
         || isInBlock()) {
       throw new CommandException(
@@ -151,6 +228,7 @@ public final class Restore {
     String activity = "Loading the rows from line " + (script.getLineNumber() + 1);
     String row = script.readRow();
     boolean isFirstBatch = true;
+    int sizeFactor = bulkPlan == null ? 1 : BULK_BATCH_FACTOR;
     SelfReferenceLoader selfReferenceLoader = null;
     while (row != null) {
       long firstLineNumber = script.getLineNumber();
@@ -158,15 +236,15 @@ public final class Restore {
       int batchRowCount = 0;
       long fieldCount = 1 + row.chars().filter(character -> character == '\t').count();
       while (row != null
-          && batchRowCount < MAX_BATCH_ROW_COUNT
-          && batchRowCount * fieldCount < MAX_BATCH_FIELD_COUNT
-          && rows.length() < MAX_BATCH_CHARACTER_COUNT) {
+          && batchRowCount < MAX_BATCH_ROW_COUNT * sizeFactor
+          && batchRowCount * fieldCount < MAX_BATCH_FIELD_COUNT * (long) sizeFactor
+          && rows.length() < MAX_BATCH_CHARACTER_COUNT * sizeFactor) {
         rows.append(row).append('\n');
         batchRowCount++;
         row = script.readRow();
       }
       var batch = new BatchLoader.Batch(statement, rows.toString(), batchRowCount, firstLineNumber);
-      if (isFirstBatch && row != null && hasSelfReference(statement)) {
+      if (isFirstBatch && row != null && bulkPlan == null && hasSelfReference(statement)) {
         selfReferenceLoader = new SelfReferenceLoader(connection, isInBlock());
       }
       isFirstBatch = false;

@@ -28,13 +28,15 @@ final class SupportCheck {
   private SupportCheck() {}
 
   /** Throws if the script is truncated, or if a statement is unsupported. */
-  static void checkScript(ConnectionSource target, ScriptReader script, Progress progress)
+  static BulkPlan checkScript(ConnectionSource target, ScriptReader script, Progress progress)
       throws IOException, SQLException, InterruptedException {
     var definitions = new ArrayList<Definition>();
     var queryPrefixes = new HashSet<String>();
+    var plan = new BulkPlan();
     boolean inBlock = false;
     for (String sql = script.readStatement(); sql != null; sql = script.readStatement()) {
       long lineNumber = script.getLineNumber();
+      plan.addStatement(sql);
       switch (ScriptStatementKind.classifyStatement(sql)) {
         case DEFINITION, SETTING ->
             definitions.add(new Definition(DumpFormat.revealLocalClause(sql), lineNumber));
@@ -81,6 +83,7 @@ final class SupportCheck {
     }
     progress.printStep("Checking %,d definitions", definitions.size());
     reportProblems(Retries.runWithRetries(() -> listProblems(target, definitions)));
+    return plan;
   }
 
   private static List<String> listProblems(ConnectionSource target, List<Definition> definitions)

@@ -1,8 +1,8 @@
 package io.kindb.cli.importer;
 
 import io.kindb.catalog.DatabaseLock;
-import io.kindb.sql.parser.Identifiers;
-import io.kindb.sql.parser.SqlFormatter;
+import io.kindb.cli.client.LockSession;
+import io.kindb.cli.client.SqlSession;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -60,40 +60,13 @@ record ControlTables(SqlSession session) implements AutoCloseable {
   record Reply(boolean succeeded, String text) {}
 
   static ControlTables open(Connection connection, String token) throws SQLException {
-    return new ControlTables(SqlSession.open(connection, formatTokenSetting(token)));
+    return new ControlTables(
+        SqlSession.open(
+            connection, "SET TimeZone = 'UTC'; " + LockSession.formatTokenSetting(token)));
   }
 
-  static String formatTokenSetting(String token) {
-    return "SET TimeZone = 'UTC'; SET %s = %s"
-        .formatted(DatabaseLock.TOKEN_SETTING, SqlFormatter.quoteString(token));
-  }
-
-  /**
-   * Gives the lock, which this session must hold unless there is none, to this session's new {@code
-   * token}.
-   */
-  void replaceLock(String token, boolean allowsReads) throws SQLException {
-    session.execute(
-        "ALTER DATABASE %s SET kindb.lock = %s, %s"
-            .formatted(
-                quoteDatabaseName(),
-                SqlFormatter.quoteString(token),
-                allowsReads ? "readable" : "hidden"));
-    session.execute(formatTokenSetting(token));
-  }
-
-  /** Atomically runs {@code statements}, drops these tables and unlocks the database. */
-  void removeLock(List<String> statements) throws SQLException {
-    session.execute("BEGIN; DROP SCHEMA kindb_import CASCADE");
-    for (String statement : statements) {
-      session.execute(statement);
-    }
-    session.execute("ALTER DATABASE %s RESET kindb.lock; COMMIT".formatted(quoteDatabaseName()));
-  }
-
-  private String quoteDatabaseName() throws SQLException {
-    return Identifiers.quoteIdentifier(
-        session.queryStrings("SELECT current_database()").getFirst());
+  LockSession getLock() {
+    return new LockSession(session);
   }
 
   void createTables() throws SQLException {
@@ -150,7 +123,7 @@ record ControlTables(SqlSession session) implements AutoCloseable {
               ControlTables::mapStatus)
           .getFirst();
     } catch (SQLException exception) {
-      if (List.of("42P01", "3F000").contains(SqlSession.getSqlState(exception))) {
+      if (SqlSession.isUndefinedTable(exception)) {
         return ImportStatus.NONE;
       }
       throw exception;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.TableSchema;
 import io.kindb.cli.client.CommandException;
+import io.kindb.cli.client.SqlSession;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -64,14 +65,14 @@ final class ImportAttempt {
     boolean isDrained = control.readStatus().phase() == ImportStatus.Phase.DRAINED;
     control.session().execute("BEGIN");
     control.recordHandover(warning);
-    control.replaceLock(DatabaseLock.CONTROL_TOKEN, isDrained);
+    control.getLock().replaceLock(DatabaseLock.CONTROL_TOKEN, isDrained);
     control.session().execute("COMMIT");
   }
 
   /** Fences all earlier writes whose outcome is unknown. */
   private void renewToken(boolean allowsReads) throws SQLException {
     token = run.createToken();
-    control.replaceLock(token, allowsReads);
+    control.getLock().replaceLock(token, allowsReads);
   }
 
   private void importRows(ImportSource source, ImportStatus.Phase phase, int jobCount)
@@ -87,7 +88,7 @@ final class ImportAttempt {
         follower.followUntil(
             control.readSnapshotLsns().values().stream().max(Long::compare).orElse(0L));
         validateKeys(source.checkSchema().validations());
-        control.replaceLock(token, /* allowsReads= */ true);
+        control.getLock().replaceLock(token, /* allowsReads= */ true);
         control.setPhase(ImportStatus.Phase.FOLLOWING);
       }
       run.setDetail("");

@@ -3,6 +3,7 @@ package io.kindb.cli.importer;
 import io.kindb.catalog.DatabaseLock;
 import io.kindb.cli.backup.Retries;
 import io.kindb.cli.client.CommandException;
+import io.kindb.cli.client.SqlSession;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -90,17 +91,13 @@ public final class ImportClient implements AutoCloseable {
       throws SQLException {
     log.accept("Checking the definitions of %,d tables".formatted(schema.tables().size()));
     SqlSession session = control.session();
-    session.execute(ControlTables.formatTokenSetting(""));
-    if (session.queryLong(
-                """
-        SELECT (SELECT count(*) FROM pg_type WHERE typtype = 'e') + (SELECT count(*) FROM pg_class WHERE relkind IN ('r', 'S'))""")
-            > 0
-        || !listSchemas().equals(List.of("public"))) {
+    control.getLock().presentToken("");
+    if (!control.getLock().isDatabaseEmpty()) {
       throw new CommandException(
           "an import needs an empty database. Create one, and pass --database");
     }
     session.execute("BEGIN");
-    control.replaceLock(ImportRun.UNOWNED_TOKEN, /* allowsReads= */ false);
+    control.getLock().replaceLock(ImportRun.UNOWNED_TOKEN, /* allowsReads= */ false);
     control.createTables();
     var creator = new SchemaCreator(session);
     creator.createSchema(schema);
@@ -113,14 +110,14 @@ public final class ImportClient implements AutoCloseable {
     }
     problems.forEach(problem -> log.accept("Skipped: " + problem));
     // Writes are checked against the published catalog, which has no lock yet.
-    session.execute(ControlTables.formatTokenSetting(""));
+    control.getLock().presentToken("");
     control.insertImport(
         new SourceSlot(url, "kindb_import_%016x".formatted(ThreadLocalRandom.current().nextLong())),
         jobCount,
         creator.getTableOids(),
         schema.listFacts());
     session.execute("COMMIT");
-    session.execute(ControlTables.formatTokenSetting(DatabaseLock.CONTROL_TOKEN));
+    control.getLock().presentToken(DatabaseLock.CONTROL_TOKEN);
   }
 
   /** Returns the summary, or throws if the tables differ. */
@@ -140,23 +137,12 @@ public final class ImportClient implements AutoCloseable {
       throw new CommandException(
           "the import is being aborted. Run 'kindb import abort' to remove its copy");
     }
-    control.removeLock(List.of());
+    control.getLock().publishAndUnlock();
   }
 
   public void abortImport() throws SQLException, IOException, InterruptedException {
     awaitHandover(ControlTables.Action.ABORT);
-    control.removeLock(
-        List.of(
-            "DROP SCHEMA %s CASCADE".formatted(String.join(", ", listSchemas())),
-            "CREATE SCHEMA public"));
-  }
-
-  private List<String> listSchemas() throws SQLException {
-    return control
-        .session()
-        .queryStrings(
-            "SELECT quote_ident(nspname) FROM pg_namespace WHERE nspname NOT IN ('pg_catalog', 'information_schema', 'kindb', ?)",
-            DatabaseLock.CONTROL_SCHEMA);
+    control.getLock().discardAndUnlock();
   }
 
   /** Returns the final phase, once the nodes have stopped working on the import. */

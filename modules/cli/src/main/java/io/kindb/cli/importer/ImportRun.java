@@ -3,6 +3,7 @@ package io.kindb.cli.importer;
 import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.SqlException;
 import io.kindb.cli.client.CommandException;
+import io.kindb.cli.client.SqlSession;
 import io.kindb.runtime.Unit;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -19,10 +20,9 @@ import org.slf4j.LoggerFactory;
  * a worker repeats {@link ImportAttempt}s.
  */
 final class ImportRun {
-  static final String TOKEN_PREFIX = "import/";
 
   /** The token of an import that no node has taken yet. */
-  static final String UNOWNED_TOKEN = TOKEN_PREFIX + "new";
+  static final String UNOWNED_TOKEN = DatabaseLock.IMPORT_TOKEN_PREFIX + "new";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ImportRun.class);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
@@ -47,7 +47,7 @@ final class ImportRun {
   }
 
   static String formatNodePrefix(int nodeId) {
-    return TOKEN_PREFIX + "node" + nodeId + "/";
+    return DatabaseLock.IMPORT_TOKEN_PREFIX + "node" + nodeId + "/";
   }
 
   String createToken() {

@@ -55,7 +55,7 @@ public final class ImportService implements NodeService {
         runsByLockId.values().removeIf(run -> !run.isAlive());
         Catalog catalog = TargetDatabase.getSchema(context).getCatalog();
         for (DatabaseLock lock : catalog.streamObjects(DatabaseLock.class).toList()) {
-          if (lock.token().startsWith(ImportRun.TOKEN_PREFIX)
+          if (lock.token().startsWith(DatabaseLock.IMPORT_TOKEN_PREFIX)
               && !runsByLockId.containsKey(lock.id())) {
             var target =
                 new TargetDatabase(

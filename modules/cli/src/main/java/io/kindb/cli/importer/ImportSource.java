@@ -1,5 +1,6 @@
 package io.kindb.cli.importer;
 
+import io.kindb.cli.client.SqlSession;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;

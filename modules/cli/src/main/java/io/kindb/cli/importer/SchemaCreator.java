@@ -1,6 +1,7 @@
 package io.kindb.cli.importer;
 
 import io.kindb.catalog.DatabaseLock;
+import io.kindb.cli.client.SqlSession;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;

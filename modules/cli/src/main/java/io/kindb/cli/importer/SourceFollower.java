@@ -3,6 +3,7 @@ package io.kindb.cli.importer;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.cli.client.CommandException;
+import io.kindb.cli.client.SqlSession;
 import io.kindb.sql.pgoutput.PgOutputDecoder;
 import io.kindb.sql.pgoutput.PgOutputMessage;
 import java.nio.ByteBuffer;

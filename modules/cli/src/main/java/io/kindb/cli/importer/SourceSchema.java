@@ -1,6 +1,7 @@
 package io.kindb.cli.importer;
 
 import io.kindb.cli.client.CommandException;
+import io.kindb.cli.client.SqlSession;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;

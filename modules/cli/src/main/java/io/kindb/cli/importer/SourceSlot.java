@@ -3,6 +3,7 @@ package io.kindb.cli.importer;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.cli.client.CommandException;
+import io.kindb.cli.client.SqlSession;
 import io.kindb.sql.parser.SqlFormatter;
 import java.sql.Connection;
 import java.sql.SQLException;

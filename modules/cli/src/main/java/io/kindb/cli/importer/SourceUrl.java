@@ -2,6 +2,7 @@ package io.kindb.cli.importer;
 
 import io.kindb.cli.client.CommandException;
 import io.kindb.cli.client.KeepAliveSocketFactory;
+import io.kindb.cli.client.SqlSession;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

@@ -2,6 +2,7 @@ package io.kindb.cli.importer;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kindb.catalog.DatabaseLock;
+import io.kindb.cli.client.SqlSession;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.kindb.cli.importer;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.cli.client.CommandException;
+import io.kindb.cli.client.SqlSession;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Unit;
@@ -171,8 +172,7 @@ final class TableCopier {
         Tasks.startTask(
             () -> {
               try (SqlSession session =
-                  SqlSession.open(
-                      target.connect(address), ControlTables.formatTokenSetting(token))) {
+                  ControlTables.open(target.connect(address), token).session()) {
                 return task.runTask(session, progressNanos);
               }
             });

@@ -46,7 +46,10 @@ record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, Role
     if (DatabaseEntry.BUILT_IN.contains(database)) {
       throw SqlException.createUnsupported("dropping the built-in database " + database.name());
     }
-    if (DatabaseLock.findLock(draft.getBase(), database.id()).isPresent()) {
+    // Only its abort removes the slot that an import holds in its source.
+    if (DatabaseLock.findLock(draft.getBase(), database.id())
+        .filter(lock -> lock.token().startsWith(DatabaseLock.IMPORT_TOKEN_PREFIX))
+        .isPresent()) {
       throw new SqlException(
               SqlState.OBJECT_IN_USE, "database \"%s\" is being loaded".formatted(database.name()))
           .withField(SqlException.Field.HINT, "Run 'kindb import abort' first.");

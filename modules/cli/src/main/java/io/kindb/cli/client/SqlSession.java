@@ -1,4 +1,4 @@
-package io.kindb.cli.importer;
+package io.kindb.cli.client;
 
 import io.kindb.catalog.SqlException;
 import java.sql.Connection;
@@ -13,16 +13,16 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
-/** A connection to the source or to a node. */
-record SqlSession(Connection connection) implements AutoCloseable {
+/** A connection to a node or to PostgreSQL. */
+public record SqlSession(Connection connection) implements AutoCloseable {
   private static final Pattern TRANSIENT_STATE = Pattern.compile("08|40|53|57|55006|55P03");
 
-  interface RowMapper<T> {
+  public interface RowMapper<T> {
     T mapRow(ResultSet row) throws SQLException;
   }
 
   /** Runs {@code setupSql}, and closes {@code connection} if that fails. */
-  static SqlSession open(Connection connection, String setupSql) throws SQLException {
+  public static SqlSession open(Connection connection, String setupSql) throws SQLException {
     var session = new SqlSession(connection);
     try {
       session.execute(setupSql);
@@ -34,11 +34,15 @@ record SqlSession(Connection connection) implements AutoCloseable {
   }
 
   /** Returns whether work that has failed with {@code failure} can succeed without an operator. */
-  static boolean isTransient(Exception failure) {
+  public static boolean isTransient(Exception failure) {
     return TRANSIENT_STATE.matcher(getSqlState(failure)).lookingAt();
   }
 
-  static String getSqlState(Exception failure) {
+  public static boolean isUndefinedTable(Exception failure) {
+    return List.of("42P01", "3F000").contains(getSqlState(failure));
+  }
+
+  public static String getSqlState(Exception failure) {
     return switch (failure) {
       case SQLException exception -> Objects.requireNonNullElse(exception.getSQLState(), "");
       case SqlException exception -> exception.getSqlState().getCode();
@@ -46,20 +50,20 @@ record SqlSession(Connection connection) implements AutoCloseable {
     };
   }
 
-  void execute(String sql) throws SQLException {
+  public void execute(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute(sql);
     }
   }
 
-  void updateRows(String sql, @Nullable Object... parameters) throws SQLException {
+  public void updateRows(String sql, @Nullable Object... parameters) throws SQLException {
     try (PreparedStatement statement = prepareStatement(sql, parameters)) {
       statement.execute();
     }
   }
 
-  <T> List<T> queryRows(String sql, RowMapper<T> mapper, @Nullable Object... parameters)
+  public <T> List<T> queryRows(String sql, RowMapper<T> mapper, @Nullable Object... parameters)
       throws SQLException {
     try (PreparedStatement statement = prepareStatement(sql, parameters);
         ResultSet rows = statement.executeQuery()) {
@@ -71,15 +75,15 @@ record SqlSession(Connection connection) implements AutoCloseable {
     }
   }
 
-  List<String> queryStrings(String sql, @Nullable Object... parameters) throws SQLException {
+  public List<String> queryStrings(String sql, @Nullable Object... parameters) throws SQLException {
     return queryRows(sql, row -> row.getString(1), parameters);
   }
 
-  long queryLong(String sql, @Nullable Object... parameters) throws SQLException {
+  public long queryLong(String sql, @Nullable Object... parameters) throws SQLException {
     return queryRows(sql, row -> row.getLong(1), parameters).getFirst();
   }
 
-  PGConnection getDriverConnection() throws SQLException {
+  public PGConnection getDriverConnection() throws SQLException {
     return connection.unwrap(PGConnection.class);
   }
 
