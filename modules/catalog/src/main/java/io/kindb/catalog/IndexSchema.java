@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class IndexSchema {
   private final Index index;
   private final KeyCodec keyCodec;
+  private final boolean local;
   private final List<Column> keyColumns;
   private final @Nullable ComputedKey computedKey;
 
@@ -22,7 +23,7 @@ public final class IndexSchema {
     this.index = index;
     IndexExpressions expressions = index.expressions();
     keyColumns = listKeyColumns(table, index);
-    boolean local =
+    local =
         index.kind() == Index.Kind.LOCAL
             || (index.kind() == Index.Kind.SECONDARY
                 && keyColumns.getFirst().type().dataType().hasFewValues());
@@ -111,6 +112,11 @@ public final class IndexSchema {
 
   public Index getIndex() {
     return index;
+  }
+
+  /** Returns whether each entry lies in its row's partition. */
+  public boolean isLocal() {
+    return local;
   }
 
   public boolean isUnique() {

@@ -2,11 +2,23 @@ package io.kindb.simulator.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.Column;
+import io.kindb.catalog.TableSchema;
 import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.sql.optimize.OptimizerOptions;
+import io.kindb.sql.optimize.OptimizerOptions.Rewrite;
+import io.kindb.sql.session.SqlEngine;
+import io.kindb.sql.statistics.TableStatistics;
 import io.kindb.testing.PostgresServer;
 import java.sql.SQLException;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -26,27 +38,62 @@ class RandomQueryTest {
     List<String> expected =
         runStatements(
             seed, createCluster(seed, SimulatedTarget.Protocol.EXTENDED), RandomScript.TABLES);
-    assertThat(expected).noneMatch(outcome -> outcome.startsWith("statement error"));
-    assertMatchesCluster(seed, expected);
+    assertThat(expected).filteredOn(outcome -> outcome.startsWith("statement error")).isEmpty();
+    assertMatchesCluster(seed, expected, null);
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void resultsEqualThoseOfPostgres(long seed) throws SQLException {
     try (var postgres = new PostgresTarget(POSTGRES.getJdbcUrl())) {
-      assertMatchesCluster(seed, runStatements(seed, postgres, RandomScript.TABLES_WITH_KEYS));
+      List<String> expected = runStatements(seed, postgres, RandomScript.TABLES_WITH_KEYS);
+      assertMatchesCluster(
+          seed, expected, new OptimizerOptions(EnumSet.allOf(Rewrite.class), _ -> null));
+      var random = new SplittableRandom(seed);
+      assertMatchesCluster(
+          seed,
+          expected,
+          new OptimizerOptions(
+              EnumSet.allOf(Rewrite.class), table -> generateStatistics(random, table)));
+      EnumSet<Rewrite> rewrites = EnumSet.allOf(Rewrite.class);
+      rewrites.removeIf(_ -> random.nextBoolean());
+      for (Set<Rewrite> subset : List.of(rewrites, EnumSet.complementOf(rewrites))) {
+        assertMatchesCluster(
+            seed,
+            expected,
+            new OptimizerOptions(subset, table -> generateStatistics(random, table)));
+      }
     }
   }
 
-  private static void assertMatchesCluster(long seed, List<String> expected) {
+  /** Each call has a new result, so the estimates within one plan contradict each other too. */
+  private static TableStatistics generateStatistics(RandomGenerator random, TableSchema table) {
+    return new TableStatistics(
+        Math.pow(10, random.nextDouble(2, 7)),
+        table.getTable().columns().stream()
+            .collect(
+                Collectors.toMap(
+                    Column::id,
+                    _ ->
+                        new TableStatistics.Distribution(
+                            random.nextDouble(), Math.pow(10, -random.nextDouble(6))))));
+  }
+
+  private static void assertMatchesCluster(
+      long seed, List<String> expected, @Nullable OptimizerOptions options) {
+    SimulatedCluster cluster = SimulatedCluster.start(seed, 1, 4);
+    if (options != null) {
+      ((SqlEngine) cluster.getSessionFactory(0)).getPlanner().setOptions(options);
+    }
     List<String> actual =
         runStatements(
             seed,
-            createCluster(seed, SimulatedTarget.Protocol.SIMPLE),
+            new SimulatedTarget(cluster, SimulatedTarget.Protocol.SIMPLE),
             RandomScript.TABLES_WITH_KEYS);
-    assertThat(actual)
-        .zipSatisfy(
-            expected, (outcome, expectedOutcome) -> assertThat(outcome).isEqualTo(expectedOutcome));
+    assertThat(actual).hasSameSizeAs(expected);
+    for (int index = 0; index < actual.size(); index++) {
+      assertThat(actual.get(index)).isEqualTo(expected.get(index));
+    }
   }
 
   private static ScriptTarget createCluster(long seed, SimulatedTarget.Protocol protocol) {

@@ -61,7 +61,12 @@ final class RandomScript {
             "c", 3 * VALUE_COUNT, id -> id % VALUE_COUNT + ", " + (id / VALUE_COUNT + id % 2 * 3)));
     for (int index = 0; index < count; index++) {
       aliasCount = 0;
-      statements.add(random.nextInt(12) == 0 ? generateWrite() : generateQuery());
+      statements.add(
+          switch (random.nextInt(12)) {
+            case 0 -> generateWrite();
+            case 1, 2 -> generateFeed();
+            default -> generateQuery();
+          });
     }
     return statements;
   }
@@ -84,6 +89,42 @@ final class RandomScript {
             pick("x", "y"),
             generateOperand(target),
             generateCondition(target, 1));
+  }
+
+  /**
+   * Returns the first rows of one or several parents, in an order that an index has at least in
+   * part.
+   */
+  private String generateFeed() {
+    List<String> key =
+        List.of(
+            pick("a x id y", "a k id x", "b x y id", "b k id y", "c k y id", "c k id x", "b x y k")
+                .split(" "));
+    String parent = "t." + key.get(1);
+    List<String> columns = key.subList(1 + random.nextInt(2), key.size());
+    String source =
+        switch (random.nextInt(5)) {
+          case 0 -> " WHERE %s = %s".formatted(parent, generateNullableValue());
+          case 1 ->
+              " LEFT JOIN c u ON u.y = t.y WHERE %s IN (%s, %s, 3)"
+                  .formatted(parent, generateNullableValue(), generateNullableValue());
+          case 2 ->
+              " JOIN a p ON p.%s = %s WHERE p.id IN (0, 1, 3, %s)"
+                  .formatted(pick("id", "x"), parent, generateNullableValue());
+          case 3 -> " WHERE %s BETWEEN %d AND 4".formatted(parent, random.nextInt(5));
+          default -> " WHERE true";
+        };
+    return "SELECT %s FROM %s t%s%s ORDER BY %s LIMIT %d OFFSET %d"
+        .formatted(
+            columns.stream().map(column -> "t." + column).collect(Collectors.joining(", ")),
+            key.getFirst(),
+            source,
+            random.nextBoolean() ? "" : " AND " + generatePredicate(List.of("t"), 1),
+            columns.stream()
+                .map(column -> "t." + column + pick("", " DESC"))
+                .collect(Collectors.joining(", ")),
+            1 + random.nextInt(random.nextBoolean() ? 3 : 25),
+            random.nextInt(2));
   }
 
   private String generateQuery() {
@@ -129,7 +170,15 @@ final class RandomScript {
     if (itemCount == 1) {
       String alias = "t" + aliasCount++;
       aliases.add(alias);
-      return pick("a", "b", "c", "a", "b", "c", "(SELECT * FROM b WHERE y > 1)") + " " + alias;
+      // The empty comments keep SqlScript from taking these orders for that of the result.
+      String derivedTable =
+          pick(
+              "(SELECT * FROM b WHERE y > 1)",
+              "(SELECT k, y, max(id) AS id, count(x) AS x FROM c GROUP BY k, y)",
+              "(SELECT * FROM a UNION ALL SELECT * FROM b)",
+              "(SELECT * FROM c ORDER /**/ BY k, id LIMIT 9)",
+              "(SELECT DISTINCT ON (k) * FROM c ORDER /**/ BY k, id DESC)");
+      return pick("a", "b", "c", "a", "b", "c", derivedTable) + " " + alias;
     }
     var left = new ArrayList<String>();
     var right = new ArrayList<String>();
@@ -170,7 +219,7 @@ final class RandomScript {
 
   private String generatePredicate(List<String> aliases, int depth) {
     String column = generateColumn(aliases);
-    return switch (random.nextInt(depth > 0 ? 10 : 7)) {
+    return switch (random.nextInt(depth > 0 ? 14 : 9)) {
       case 0, 1 -> column + " = " + generateOperand(aliases);
       case 2, 3 -> column + pick(" < ", " <= ", " > ", " >= ", " <> ") + generateOperand(aliases);
       case 4 -> column + pick(" IS NULL", " IS NOT NULL");
@@ -179,10 +228,35 @@ final class RandomScript {
           "(%s = %s OR %s = %s)"
               .formatted(column, generateOperand(aliases), column, generateOperand(aliases));
       case 7 ->
+          "(%s = %s OR %s)"
+              .formatted(
+                  column,
+                  generateOperand(aliases),
+                  generateCondition(aliases, depth - random.nextInt(2)));
+      case 8 ->
+          pick(
+                  "coalesce(%s, 1) = %s",
+                  "%s IS DISTINCT FROM %s", "NOT %s + 1 = %s", "(%s = %s) IS NOT TRUE")
+              .formatted(column, generateOperand(aliases));
+      case 9, 10 -> generateSemiJoin(column, depth);
+      case 11 ->
           column + pick(" IN ", " NOT IN ", " > ALL ") + generateSubquery("%s", aliases, depth);
-      case 8 -> pick("EXISTS ", "NOT EXISTS ") + generateSubquery("%s", aliases, depth);
+      case 12 -> pick("EXISTS ", "NOT EXISTS ") + generateSubquery("%s", aliases, depth);
       default -> column + " = " + generateScalarSubquery(aliases, depth);
     };
+  }
+
+  private String generateSemiJoin(String column, int depth) {
+    var aliases = new ArrayList<String>();
+    String source = generateSource(aliases, 1 + random.nextInt(2), 0);
+    return pick(
+            "EXISTS (SELECT FROM %3$s WHERE %2$s = %1$s AND %4$s)",
+            "EXISTS (SELECT 1 FROM %3$s WHERE %4$s AND %1$s = %2$s LIMIT 1 OFFSET "
+                + random.nextInt(2)
+                + ")",
+            "%s IN (SELECT %s FROM %s WHERE %s)",
+            "%1$s NOT IN (SELECT %2$s FROM %3$s WHERE %4$s AND %2$s IS NOT NULL)")
+        .formatted(column, generateColumn(aliases), source, generateCondition(aliases, depth - 1));
   }
 
   private String generateScalarSubquery(List<String> outerAliases, int depth) {

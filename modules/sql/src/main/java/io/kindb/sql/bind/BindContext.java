@@ -24,7 +24,6 @@ import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.expression.TypeCoercer;
 import io.kindb.sql.logical.IndexBindings;
-import io.kindb.sql.logical.LogicalPlan;
 import io.kindb.sql.logical.SlotTable;
 import io.kindb.sql.system.SystemRelations;
 import io.kindb.sql.system.VirtualTable;
@@ -56,7 +55,7 @@ public final class BindContext {
   private final ExpressionBinder binder;
   private final IndexBindings indexes;
   private final SlotTable slots = new SlotTable();
-  private final List<LogicalPlan> subplans = new ArrayList<>();
+
   private @Nullable Schema schema;
   private final List<WithItem> withItems = new ArrayList<>();
   private final Set<Query.CommonTable> inlinedItems =
@@ -221,16 +220,6 @@ public final class BindContext {
 
   public SlotTable getSlots() {
     return slots;
-  }
-
-  /** Adds the plan of a subquery in an expression, and returns its index. */
-  int addSubplan(LogicalPlan plan) {
-    subplans.add(plan);
-    return subplans.size() - 1;
-  }
-
-  public List<LogicalPlan> getSubplans() {
-    return subplans;
   }
 
   void addWithItem(WithItem item) {

@@ -70,10 +70,7 @@ final class Correlation {
   }
 
   private BoundSlot addArgument(BoundExpression value) {
-    return outerScope
-        .environment()
-        .context()
-        .addSlot(new Slot.Argument(slotsByArgument.size()), value.type(), value.typeModifier());
+    return outerScope.environment().context().getSlots().addArgument(slotsByArgument.size(), value);
   }
 
   /** Records the WHERE clause of a {@code select} that PostgreSQL can plan as a semi-join. */

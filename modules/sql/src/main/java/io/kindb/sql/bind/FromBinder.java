@@ -116,11 +116,16 @@ final class FromBinder {
   /** {@code lateralScope} holds the items before {@code item}. */
   private Items bindItem(FromItem item, Scope lateralScope) {
     Supplier<Effects> effects = context.recordEffects();
+    int effectCount = context.getEffectCount();
     Items items = dispatchItem(item, lateralScope);
-    return items.tree instanceof JoinTree.Derived derived && !effects.get().calls().isEmpty()
+    return items.tree instanceof JoinTree.Derived derived
         ? new Items(
             new JoinTree.Derived(
-                derived.plan(), derived.arguments(), derived.range(), /* hasCalls= */ true),
+                derived.plan(),
+                derived.arguments(),
+                derived.range(),
+                !effects.get().calls().isEmpty(),
+                context.getEffectCount() == effectCount && environment.getArguments().isEmpty()),
             items.scope)
         : items;
   }

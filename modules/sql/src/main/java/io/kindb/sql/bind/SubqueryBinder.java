@@ -7,7 +7,6 @@ import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.execution.Effects;
-import io.kindb.sql.execution.SetMembership;
 import io.kindb.sql.execution.Subquery;
 import io.kindb.sql.expression.BoundArrayComparison;
 import io.kindb.sql.expression.BoundComparison;
@@ -32,8 +31,8 @@ final class SubqueryBinder {
   private final Effects effects;
   private final Correlation correlation;
 
-  /** Whether the subquery runs only once, or has no volatile call and no lock. */
-  private final boolean isStable;
+  /** Whether the subquery has a volatile call or a lock. */
+  private final boolean isVolatile;
 
   SubqueryBinder(ClauseBinder clause, Query query) {
     this.query = query;
@@ -45,7 +44,7 @@ final class SubqueryBinder {
     correlation = requireNonNull(nested.correlation());
     arguments = nested.getArguments();
     effects = recordedEffects.get();
-    isStable = arguments.isEmpty() || context.getEffectCount() == earlierEffectCount;
+    isVolatile = context.getEffectCount() > earlierEffectCount;
   }
 
   BoundExpression bindExists() {
@@ -107,16 +106,11 @@ final class SubqueryBinder {
       return new BoundArrayComparison(
           operator, all, operands.getFirst(), addArraySlot(elements, listType));
     }
-    var set =
-        new Subquery(
-            Subquery.Kind.SET,
-            context.addSubplan(elements),
-            operands.getFirst().type(),
-            arguments,
-            effects);
-    BoundExpression array = context.addSlot(set, listType, -1);
     BoundSlot contained =
-        context.addSlot(new SetMembership(operands.getFirst(), set, array), SqlType.BOOLEAN, -1);
+        context
+            .getSlots()
+            .addMembership(operands.getFirst(), elements, operands.getLast().type(), effects);
+    recordVolatility();
     context.getSemiJoinKeys().recordKeys(contained, List.of(operands.getFirst()));
     return all
         ? new BoundComparison(ComparisonOperator.EQUAL, contained, BoundConstant.FALSE)
@@ -131,13 +125,20 @@ final class SubqueryBinder {
       Subquery.Kind kind, LogicalPlan rows, SqlType type, int typeModifier) {
     BoundSlot slot =
         context.addSlot(
-            new Subquery(kind, context.addSubplan(rows), type, arguments, effects),
+            new Subquery(kind, context.getSlots().addSubplan(rows), type, arguments, effects),
             type,
             typeModifier);
-    if (isStable) {
+    recordVolatility();
+    if (arguments.isEmpty() || !isVolatile) {
       context.getSemiJoinKeys().recordStableSubquery(slot);
     }
     return slot;
+  }
+
+  private void recordVolatility() {
+    if (isVolatile) {
+      context.getSlots().recordVolatileSubplan();
+    }
   }
 
   private BoundExpression getOnlyColumn() {

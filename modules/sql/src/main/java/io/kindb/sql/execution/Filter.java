@@ -70,6 +70,6 @@ public record Filter(Operator input, BoundExpression predicate) implements Opera
 
   @Override
   public PlanDescription describe() {
-    return PlanDescription.of("Filter", input);
+    return PlanDescription.of("Filter", input).withConditions(List.of(predicate));
   }
 }

@@ -79,7 +79,10 @@ public final class Frame extends FrameMemory {
     return addChild(child);
   }
 
-  /** Returns a frame for one run of a recursive term, which reads {@code rows}. */
+  /**
+   * Returns a frame with the same arguments and memory of its own. A recursive term reads {@code
+   * rows}.
+   */
   Frame openIteration(List<@Nullable Object[]> rows) {
     var iteration = new Frame(execution, arguments, depth);
     iteration.workingRows = rows;

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,21 +75,58 @@ public record IndexScan(
   }
 
   @Override
-  public Promise<List<RowSource>> openForRows(Frame frame, List<@Nullable Object[]> outerRows) {
+  public Promise<List<RowSource>> openForRows(
+      Frame frame, List<@Nullable Object[]> outerRows, long expectedRowCount) {
     // An anti join abandons the cursors of its previous rows.
     frame.releaseBatches(this);
     int cursorCount = Math.ceilDiv(MAX_JOIN_CURSOR_COUNT, outerRows.size());
     Function<ScanRange, RowSource> opener =
         looksUpUniqueValue() ? createSharingOpener(frame) : range -> openRange(frame, range);
     return frame.openSources(
-        outerRows, row -> openRanges(frame, row, NO_LIMIT, cursorCount, opener));
+        outerRows, row -> openRanges(frame, row, expectedRowCount, cursorCount, opener));
   }
 
-  private boolean looksUpUniqueValue() {
+  /** Applies {@code mapper}, which may stop reading early, to the rows of each range. */
+  RowSource openRuns(Frame frame, long expectedRowCount, UnaryOperator<RowSource> mapper) {
+    return RowSource.defer(
+        frame.evaluateOnce(
+            row ->
+                openRanges(
+                    frame,
+                    row,
+                    expectedRowCount,
+                    range -> {
+                      RowCursor cursor = frame.getRowReads().scanRows(range);
+                      RowSource run = mapper.apply(readCursor(frame, cursor));
+                      return () ->
+                          run.readBatch()
+                              .map(
+                                  batch -> {
+                                    if (batch.isEmpty()) {
+                                      frame.holdBatch(cursor, this, 0);
+                                    }
+                                    return batch;
+                                  });
+                    })));
+  }
+
+  /** Returns whether each range has at most one row. */
+  public boolean hasUniquePrefix() {
     return index != null
         && index.isUnique()
         && prefix.values().size() >= index.getKeyColumns().size()
-        && !prefix.values().contains(new KeyValues.Null())
+        && !prefix.values().contains(new KeyValues.Null());
+  }
+
+  /** Returns whether each range asks all partitions. */
+  public boolean spansPartitions() {
+    return prefix.values().isEmpty()
+        || prefix.values().getFirst() instanceof KeyValues.Null
+        || (index != null && index.isLocal());
+  }
+
+  private boolean looksUpUniqueValue() {
+    return hasUniquePrefix()
         && !prefix.hasMultipleValues()
         && lowerBound == null
         && upperBound == null;
@@ -219,11 +257,7 @@ public record IndexScan(
     if (keyBytes < HeldBatches.MIN_COUNTED_BYTES) {
       return opener.apply(range);
     }
-    boolean spansPartitions =
-        range.prefixValues().length == 0
-            || range.prefixValues()[0] == null
-            || (index != null && index.getIndex().kind() == Index.Kind.LOCAL);
-    int requestCount = spansPartitions ? frame.getRowAccess().getSchema().getPartitionCount() : 1;
+    int requestCount = spansPartitions() ? frame.getRowAccess().getSchema().getPartitionCount() : 1;
     return frame.holdUntilEnd(
         ConcatenatedSource.of(List.of(range), opener), this, keyBytes * (1 + 2L * requestCount));
   }
@@ -232,8 +266,11 @@ public record IndexScan(
     return bound == null ? 0 : HeapSizes.estimateValueBytes(bound.value());
   }
 
-  private RowSource openRange(Frame frame, ScanRange range) {
-    RowCursor cursor = frame.getRowReads().scanRows(range);
+  RowSource openRange(Frame frame, ScanRange range) {
+    return readCursor(frame, frame.getRowReads().scanRows(range));
+  }
+
+  private RowSource readCursor(Frame frame, RowCursor cursor) {
     return () ->
         cursor
             .fetchRows()
@@ -261,11 +298,12 @@ public record IndexScan(
     }
     String method = order == ScanRange.Order.DESCENDING ? "Index Scan Backward" : "Index Scan";
     return new PlanDescription(
-        method + " using " + getIndexName() + " on " + tableName,
-        conditions.isEmpty()
-            ? List.of()
-            : List.of("Index Cond: " + String.join(" AND ", conditions)),
-        List.of());
+            method + " using " + getIndexName() + " on " + tableName,
+            conditions.isEmpty()
+                ? List.of()
+                : List.of("Index Cond: " + String.join(" AND ", conditions)),
+            List.of())
+        .withConditions(prefix.listArrays());
   }
 
   private String getIndexName() {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +58,45 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
         limitedInput == null
             ? right.open(frame)
             : limitedInput.openMatcher(frame, /* callsOnDemand= */ true);
-    RowSource leftRows = left.openMeasuredExpecting(frame, rowLimit);
+    return joinSource(
+        frame,
+        left.openMeasuredExpecting(frame, rowLimit),
+        matcher,
+        limitedInput != null,
+        UnaryOperator.identity());
+  }
+
+  /** A left join emits each left row, so the sort needs no more of those than of its own rows. */
+  @Override
+  public RowSource openForSort(Frame frame, long keptRowCount) {
+    return type == Type.LEFT
+        ? joinSource(
+            frame,
+            left.openMeasuredForSort(frame, keptRowCount),
+            right.open(frame),
+            /* callsOnDemand= */ false,
+            UnaryOperator.identity())
+        : open(frame, NO_LIMIT);
+  }
+
+  /** Applies {@code mapper} to the matches of each left row. {@code right} must look up a scan. */
+  RowSource openRuns(Frame frame, long expectedRowCount, UnaryOperator<RowSource> mapper) {
+    return joinSource(
+        frame,
+        left.openMeasured(frame, NO_LIMIT),
+        ((LookupInput) right).openExpecting(frame, expectedRowCount),
+        /* callsOnDemand= */ false,
+        mapper);
+  }
+
+  private RowSource joinSource(
+      Frame frame,
+      RowSource leftRows,
+      Matcher matcher,
+      boolean callsOnDemand,
+      UnaryOperator<RowSource> mapper) {
     boolean isSerial =
-        limitedInput != null
+        callsOnDemand
             || frame.requiresSingleRows(List.of(condition))
             || (right instanceof LateralInput
                 && frame.getExecution().getSlots().stream().anyMatch(Effects::isSerialCall));
@@ -68,11 +105,16 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
             ? new RowWindow(1, false)
             : new RowWindow(frame.getConcurrentRowCount(), right.isKeyLookup());
     return leftRows.flatMapBatches(
-        batch -> window.processRows(batch, rows -> joinRows(frame, matcher, rows, isSerial)));
+        batch ->
+            window.processRows(batch, rows -> joinRows(frame, matcher, rows, isSerial, mapper)));
   }
 
   private RowSource joinRows(
-      Frame frame, Matcher matcher, List<@Nullable Object[]> leftRows, boolean isSerial) {
+      Frame frame,
+      Matcher matcher,
+      List<@Nullable Object[]> leftRows,
+      boolean isSerial,
+      UnaryOperator<RowSource> mapper) {
     Iterator<@Nullable Object[]> remainingRows = leftRows.iterator();
     return RowSource.defer(
         matcher
@@ -83,10 +125,11 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
                       ConcatenatedSource.of(
                           sources,
                           source ->
-                              joinRow(
-                                  frame,
-                                  remainingRows.next(),
-                                  isSerial ? RowWindow.splitBatches(source, 1) : source));
+                              mapper.apply(
+                                  joinRow(
+                                      frame,
+                                      remainingRows.next(),
+                                      isSerial ? RowWindow.splitBatches(source, 1) : source)));
                   return isSerial ? joined : coalesceBatches(joined);
                 }));
   }
@@ -147,6 +190,8 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
           case LEFT -> " Left Join";
           case ANTI -> " Anti Join";
         };
-    return PlanDescription.of(right.getMethodName() + suffix, left).addChild(right.describe());
+    return PlanDescription.of(right.getMethodName() + suffix, left)
+        .addChild(right.describe())
+        .withConditions(List.of(condition));
   }
 }

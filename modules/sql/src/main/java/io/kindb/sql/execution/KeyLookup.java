@@ -114,7 +114,8 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
   }
 
   @Override
-  public Promise<List<RowSource>> openForRows(Frame frame, List<@Nullable Object[]> outerRows) {
+  public Promise<List<RowSource>> openForRows(
+      Frame frame, List<@Nullable Object[]> outerRows, long expectedRowCount) {
     if (key.hasMultipleValues()) {
       // An anti join abandons the sources of its previous rows.
       frame.releaseBatches(this);
@@ -185,8 +186,9 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
   public PlanDescription describe() {
     Table table = source.table().getTable();
     return new PlanDescription(
-        "Key Lookup using " + table.primaryKeyName() + " on " + table.name(),
-        List.of("Index Cond: " + String.join(" AND ", key.describeConditions())),
-        List.of());
+            "Key Lookup using " + table.primaryKeyName() + " on " + table.name(),
+            List.of("Index Cond: " + String.join(" AND ", key.describeConditions())),
+            List.of())
+        .withConditions(key.listArrays());
   }
 }

@@ -7,11 +7,13 @@ import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.runtime.ByteWriter;
+import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.SqlType;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The conditions on the leading columns of a key. */
@@ -122,5 +124,14 @@ public record KeyPrefix(List<Column> columns, List<KeyValues> values) {
               });
     }
     return conditions;
+  }
+
+  /** Returns the expressions that yield sets of values. */
+  List<BoundExpression> listArrays() {
+    return values.stream()
+        .flatMap(
+            value ->
+                value instanceof KeyValues.InArray set ? Stream.of(set.array()) : Stream.empty())
+        .toList();
   }
 }

@@ -8,8 +8,14 @@ import org.jspecify.annotations.Nullable;
 public record LookupInput(AccessPath path, ColumnRange columns) implements Join.Input {
   @Override
   public Join.Matcher open(Frame frame) {
+    return openExpecting(frame, Operator.NO_LIMIT);
+  }
+
+  /** The consumer probably needs {@code expectedRowCount} candidates of each left row. */
+  Join.Matcher openExpecting(Frame frame, long expectedRowCount) {
     return leftRows ->
-        path.openForRows(frame, leftRows).map(sources -> mergeSources(leftRows, sources));
+        path.openForRows(frame, leftRows, expectedRowCount)
+            .map(sources -> mergeSources(leftRows, sources));
   }
 
   private List<RowSource> mergeSources(List<@Nullable Object[]> leftRows, List<RowSource> sources) {

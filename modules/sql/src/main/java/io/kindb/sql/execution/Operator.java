@@ -12,6 +12,14 @@ public interface Operator {
     return open(frame, NO_LIMIT);
   }
 
+  /**
+   * Starts a run for a sort that keeps {@code keptRowCount} rows. It may omit rows that at least as
+   * many others precede in that sort's order.
+   */
+  default RowSource openForSort(Frame frame, long keptRowCount) {
+    return open(frame, NO_LIMIT);
+  }
+
   PlanDescription describe();
 
   /** As {@link #open}, for the operator above. EXPLAIN ANALYZE measures the run. */
@@ -30,9 +38,18 @@ public interface Operator {
         : profile.measureRun(this, () -> openExpecting(frame, expectedRowCount));
   }
 
+  /** As {@link #openForSort}, for the operator above. */
+  default RowSource openMeasuredForSort(Frame frame, long keptRowCount) {
+    OperatorProfile profile = frame.getExecution().findProfile();
+    return profile == null
+        ? openForSort(frame, keptRowCount)
+        : profile.measureRun(this, () -> openForSort(frame, keptRowCount));
+  }
+
   /** As {@link #describe}, for a node that shows the measurements of this operator. */
   default PlanDescription describeMeasured() {
     PlanDescription node = describe();
-    return new PlanDescription(node.title(), node.details(), node.children(), this);
+    return new PlanDescription(
+        node.title(), node.details(), node.children(), this, node.conditions());
   }
 }

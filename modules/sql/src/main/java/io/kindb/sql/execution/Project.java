@@ -30,6 +30,18 @@ public record Project(Operator input, List<BoundExpression> expressions) impleme
         input instanceof Project inner && inner.expressions.stream().anyMatch(frame::hasSideEffects)
             ? inner.openBelow(frame, rowLimit, rowExpressions)
             : input.openMeasured(frame, rowLimit);
+    return projectRows(frame, source, rowLimit, rowExpressions);
+  }
+
+  @Override
+  public RowSource openForSort(Frame frame, long keptRowCount) {
+    return input instanceof Project
+        ? open(frame, NO_LIMIT)
+        : projectRows(frame, input.openMeasuredForSort(frame, keptRowCount), NO_LIMIT, expressions);
+  }
+
+  private RowSource projectRows(
+      Frame frame, RowSource source, long rowLimit, List<BoundExpression> rowExpressions) {
     if (copiesColumns()) {
       return source.mapRows(row -> frame.evaluateAll(expressions, row));
     }

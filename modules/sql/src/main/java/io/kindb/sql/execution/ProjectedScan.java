@@ -74,6 +74,7 @@ public record ProjectedScan(IndexScan scan, int[] columnIds, List<IndexScan.Boun
               .map(IndexScan.Bound::describe)
               .collect(Collectors.joining(" AND ", "Partition Filter: ", "")));
     }
-    return new PlanDescription(description.title(), details, List.of());
+    return new PlanDescription(description.title(), details, List.of())
+        .withConditions(description.conditions());
   }
 }

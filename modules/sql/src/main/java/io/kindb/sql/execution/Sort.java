@@ -8,7 +8,7 @@ public record Sort(Operator input, RowOrder order) implements Operator {
     var sorter = new RowSorter(frame, order, rowLimit);
     return RowSource.defer(
         sorter
-            .addRows(input.openMeasured(frame, NO_LIMIT))
+            .addRows(input.openMeasuredForSort(frame, rowLimit))
             .map(_ -> frame.createSource(sorter.finish())));
   }
 

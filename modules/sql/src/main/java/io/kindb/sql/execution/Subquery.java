@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
@@ -48,22 +49,7 @@ public record Subquery(
           Limit.truncateSource(query.openMeasured(frame, 2), 2)
               .readAll(frame)
               .map(Subquery::getSingleValue);
-      case SET -> {
-        var values = new ValueSet(type);
-        yield query
-            .openMeasured(frame, Operator.NO_LIMIT)
-            .forEachRow(
-                frame,
-                row -> {
-                  frame
-                      .getExecution()
-                      .recordWork(ValueOrder.estimateComparisonWork(type, row[0], row[0]));
-                  if (values.addValue(row[0])) {
-                    frame.reserveRow(row);
-                  }
-                })
-            .map(_ -> Optional.of(values));
-      }
+      case SET -> computeSet(frame, Long.MAX_VALUE);
       case ARRAY -> {
         frame.requireStableOrder();
         yield query
@@ -72,6 +58,64 @@ public record Subquery(
             .map(rows -> Optional.of(rows.stream().map(row -> row[0]).toList()));
       }
     };
+  }
+
+  /**
+   * Computes this uncorrelated set for the statement. Yields false if it exceeds {@code maxBytes},
+   * or if one of its rows raises an error that the statement as written might not. The slot must
+   * then not be read.
+   */
+  Promise<Boolean> tryComputeSet(StatementExecution execution, long maxBytes) {
+    return execution
+        .computeOnce(
+            this,
+            root -> {
+              Frame frame = root.openIteration(List.of());
+              return Promise.start(() -> computeSet(frame, maxBytes))
+                  .recover(
+                      failure ->
+                          isRowError(failure)
+                              ? Promise.of(Optional.empty())
+                              : Promise.failed(failure))
+                  .map(
+                      values -> {
+                        if (values.isEmpty()) {
+                          frame.close();
+                        }
+                        return values;
+                      });
+            })
+        .map(Optional::isPresent);
+  }
+
+  private static boolean isRowError(RuntimeException failure) {
+    return Filter.isDataException(failure)
+        || (failure instanceof SqlException error
+            && (error.getSqlState() == SqlState.CARDINALITY_VIOLATION
+                || error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED));
+  }
+
+  /** Yields nothing if the values exceed {@code maxBytes}. */
+  private Promise<Optional<Object>> computeSet(Frame frame, long maxBytes) {
+    var values = new ValueSet(type);
+    long[] byteCount = {0};
+    RowSource rows =
+        frame.getExecution().getSubplan(planIndex).openMeasured(frame, Operator.NO_LIMIT);
+    RowSource limitedRows = () -> (byteCount[0] > maxBytes ? RowSource.EMPTY : rows).readBatch();
+    return limitedRows
+        .forEachRow(
+            frame,
+            row -> {
+              frame
+                  .getExecution()
+                  .recordWork(ValueOrder.estimateComparisonWork(type, row[0], row[0]));
+              if (values.addValue(row[0])) {
+                long valueBytes = HeapSizes.estimateRowBytes(new Object[] {row[0]});
+                frame.reserveMemory(valueBytes);
+                byteCount[0] += valueBytes;
+              }
+            })
+        .map(_ -> byteCount[0] > maxBytes ? Optional.empty() : Optional.of(values));
   }
 
   private static Optional<Object> getSingleValue(List<@Nullable Object[]> rows) {

@@ -20,7 +20,7 @@ public record Widen(Operator input, ColumnRange range, int columnCount) implemen
     return widenRows(input.openMeasuredExpecting(frame, expectedRowCount));
   }
 
-  private RowSource widenRows(RowSource source) {
+  RowSource widenRows(RowSource source) {
     @Nullable Object[] nullRow = new Object[columnCount];
     return RowWindow.splitBatches(source, Math.ceilDiv(Batches.MAX_VALUE_COUNT, columnCount))
         .mapRows(row -> range.mergeRow(nullRow, row, 0));

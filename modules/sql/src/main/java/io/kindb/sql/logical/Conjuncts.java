@@ -3,6 +3,7 @@ package io.kindb.sql.logical;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Operations on the conditions that a row must all satisfy. */
 public final class Conjuncts {
@@ -19,5 +20,10 @@ public final class Conjuncts {
         .filter(
             conjunct -> conjunct.isVolatile() ? !applied.contains(conjunct) : applied.add(conjunct))
         .toList();
+  }
+
+  public static List<BoundExpression> concat(
+      List<BoundExpression> first, List<BoundExpression> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

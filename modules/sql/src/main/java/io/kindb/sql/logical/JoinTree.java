@@ -17,12 +17,19 @@ public sealed interface JoinTree {
 
   /**
    * Computed rows. If there are {@code arguments}, they are computed for each row that has those.
+   *
+   * @param isRepeatable whether {@code plan} has no effect and no volatile call, and reads an
+   *     enclosing row only through {@code arguments}
    */
   record Derived(
-      LogicalPlan plan, List<BoundExpression> arguments, ColumnRange range, boolean hasCalls)
+      LogicalPlan plan,
+      List<BoundExpression> arguments,
+      ColumnRange range,
+      boolean hasCalls,
+      boolean isRepeatable)
       implements JoinTree {
     public Derived(LogicalPlan plan, List<BoundExpression> arguments, ColumnRange range) {
-      this(plan, arguments, range, false);
+      this(plan, arguments, range, /* hasCalls= */ false, /* isRepeatable= */ true);
     }
   }
 
@@ -57,5 +64,42 @@ public sealed interface JoinTree {
     var columns = new BitSet();
     columns.set(range.start(), range.end());
     return columns;
+  }
+
+  /** Returns whether the rows are the same in any frame, and computing them has no effect. */
+  default boolean isSelfContained(SlotTable slots) {
+    return hasOnlyRepeatableTables()
+        && listExpressions().stream()
+            .noneMatch(
+                expression ->
+                    slots.readsArgument(expression)
+                        || slots.isVolatile(expression)
+                        || slots.hasEffects(expression));
+  }
+
+  default boolean hasOnlyRepeatableTables() {
+    return switch (this) {
+      case Stored _ -> true;
+      case Derived derived -> derived.isRepeatable;
+      case Joined join ->
+          join.left.hasOnlyRepeatableTables() && join.right.hasOnlyRepeatableTables();
+    };
+  }
+
+  /**
+   * Moves the conditions of the inner joins that no outer join extends with NULL to {@code
+   * conjuncts}.
+   */
+  default JoinTree extractConditions(List<BoundExpression> conjuncts) {
+    if (!(this instanceof Joined join) || join.type == FromItem.Join.Type.FULL) {
+      return this;
+    }
+    JoinTree left = join.left.extractConditions(conjuncts);
+    if (join.type != FromItem.Join.Type.INNER) {
+      return new Joined(join.type, left, join.right, join.conditions);
+    }
+    JoinTree right = join.right.extractConditions(conjuncts);
+    conjuncts.addAll(join.conditions);
+    return new Joined(join.type, left, right, List.of());
   }
 }

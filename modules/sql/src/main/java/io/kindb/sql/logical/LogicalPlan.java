@@ -16,6 +16,7 @@ import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSetCall;
 import io.kindb.sql.system.VirtualTable;
 import io.kindb.transaction.WaitPolicy;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,18 @@ public sealed interface LogicalPlan {
       implements LogicalPlan {
     public int getColumnCount() {
       return tree.range().end();
+    }
+
+    public JoinBlock withConjuncts(List<BoundExpression> newConjuncts) {
+      return new JoinBlock(tree, newConjuncts, readColumns, order);
+    }
+
+    /** See {@link JoinTree#extractConditions}. */
+    public JoinBlock hoistConditions() {
+      var conditions = new ArrayList<BoundExpression>();
+      JoinTree bareTree = tree.extractConditions(conditions);
+      conditions.addAll(conjuncts);
+      return new JoinBlock(bareTree, conditions, readColumns, order);
     }
   }
 

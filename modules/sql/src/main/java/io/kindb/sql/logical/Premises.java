@@ -4,7 +4,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundArrayComparison;
 import io.kindb.sql.expression.BoundCall;
-import io.kindb.sql.expression.BoundCast;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundComparison;
 import io.kindb.sql.expression.BoundConstant;
@@ -14,7 +13,6 @@ import io.kindb.sql.expression.BoundNullTest;
 import io.kindb.sql.expression.BoundOr;
 import io.kindb.sql.expression.ComparisonOperator;
 import io.kindb.sql.expression.ImmutableExpressions;
-import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeKind;
 import io.kindb.sql.type.ValueOrder;
 import java.util.EnumSet;
@@ -47,13 +45,7 @@ public record Premises(List<BoundExpression> conjuncts) {
   /** PostgreSQL's dumps cast each {@code varchar} column to {@code text}, and queries do not. */
   private static BoundExpression removeTextCasts(BoundExpression expression) {
     return expression.rewrite(
-        node ->
-            node instanceof BoundCast cast
-                    && cast.type() == SqlType.TEXT
-                    && cast.operand() instanceof BoundColumn column
-                    && column.type() == SqlType.VARCHAR
-                ? column
-                : null);
+        node -> Predicates.removeTextCast(node) instanceof BoundColumn column ? column : null);
   }
 
   private static boolean implies(List<BoundExpression> premises, BoundExpression predicate) {

@@ -7,141 +7,226 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Table;
 import io.kindb.sql.execution.AccessPath;
 import io.kindb.sql.execution.IndexScan;
+import io.kindb.sql.execution.IndexUnion;
 import io.kindb.sql.execution.KeyLookup;
 import io.kindb.sql.execution.KeyPrefix;
 import io.kindb.sql.execution.KeyValues;
-import io.kindb.sql.execution.RowOrder;
+import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundOr;
+import io.kindb.sql.logical.Conjuncts;
 import io.kindb.sql.logical.DesiredOrder;
 import io.kindb.sql.logical.JoinTree;
+import io.kindb.sql.logical.Predicates;
 import io.kindb.transaction.ScanRange;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the key or index through which a table is read. */
 final class AccessPathChooser {
-  /** The assumed number of rows in a table. */
-  static final double TABLE_ROWS = 1e6;
 
-  private static final double FIRST_COLUMN_SELECTIVITY = 1e-4;
-  private static final double LATER_COLUMN_SELECTIVITY = 0.1;
-  private static final double BOUND_SELECTIVITY = 0.3;
-  private static final double VALUES_PER_LIST = 10;
-  private static final double PREDICATE_SELECTIVITY = 0.3;
-  private static final double INDEX_COST_FACTOR = 1.5;
-  private static final double ORDERED_COST_FACTOR = 0.5;
-  private static final double ORDERED_AND_LIMITED_COST_FACTOR = 0.2;
+  private static final double PREDICATE_FRACTION = 0.3;
+
+  /** A path with more rows is worth planning again with the statement's literals. */
+  private static final double MAX_GENERIC_ROW_COUNT = 9;
+
+  /** Each row of a union is tested against the predicates of all earlier branches. */
+  private static final int MAX_UNION_BRANCH_COUNT = 32;
+
+  private static final int MAX_COMPARED_UNION_COUNT = 4;
 
   /**
    * One way to read the table.
    *
    * @param appliedConjuncts those that every row from {@code path} satisfies
-   * @param ordered true if the rows arrive in the desired order
    */
   record Choice(
       AccessPath path,
       List<BoundExpression> appliedConjuncts,
-      boolean ordered,
-      double rowCount,
-      double cost) {}
+      OrderMatcher.Match order,
+      Estimate estimate) {}
 
   private final OptimizerContext context;
   private final JoinTree.Stored node;
   private final Table table;
-  private final Restrictions restrictions;
-  private final DesiredOrder desiredOrder;
+  private final Selectivity selectivity;
+  private final int columnCount;
+  private final boolean isLookup;
 
+  /**
+   * {@code columnCount} is that of the block. {@code isLookup} is true for the right side of a
+   * join.
+   */
   AccessPathChooser(
-      OptimizerContext context,
-      JoinTree.Stored node,
-      Restrictions restrictions,
-      DesiredOrder desiredOrder) {
+      OptimizerContext context, JoinTree.Stored node, int columnCount, boolean isLookup) {
     this.context = context;
     this.node = node;
-    this.restrictions = restrictions;
-    this.desiredOrder = desiredOrder;
+    this.columnCount = columnCount;
+    this.isLookup = isLookup;
     table = node.source().table().getTable();
+    selectivity = new Selectivity(context, node.source().table());
   }
 
-  Choice choosePath() {
-    Choice best = createChoice(null);
+  Choice choosePath(Restrictions restrictions, DesiredOrder order) {
+    Stream<Choice> unions =
+        restrictions.getConjuncts().stream()
+            .filter(
+                conjunct ->
+                    context.isEnabled(OptimizerOptions.Rewrite.INDEX_UNIONS)
+                        && conjunct instanceof BoundOr
+                        && conjunct.operands().size() <= MAX_UNION_BRANCH_COUNT
+                        && context
+                            .getSlots()
+                            .collectColumns(List.of(conjunct))
+                            .intersects(node.getColumns()))
+            .limit(MAX_COMPARED_UNION_COUNT)
+            .map(disjunction -> createUnion(restrictions, disjunction));
+    return selectCheapest(
+        Stream.concat(Stream.of(chooseIndex(restrictions, order)), unions), order);
+  }
+
+  private static Choice selectCheapest(Stream<Choice> choices, DesiredOrder order) {
+    return choices
+        .min(
+            Comparator.comparingDouble(
+                choice -> choice.order.presort().computeCost(choice.estimate, order)))
+        .orElseThrow();
+  }
+
+  private Choice chooseIndex(Restrictions restrictions, DesiredOrder order) {
+    var choices = new ArrayList<>(List.of(createChoice(null, restrictions, order)));
     var matcher = new IndexMatcher(context, node, restrictions);
     boolean needsLiterals = false;
     for (IndexSchema index : node.source().table().getIndexes()) {
-      if (holdsAllMatchingRows(index.getIndex()) && !index.isStale()) {
+      if (holdsAllMatchingRows(index.getIndex(), restrictions) && !index.isStale()) {
         Restrictions matched =
             index.getIndex().isPlain() ? restrictions : matcher.matchIndex(index);
-        Choice choice =
-            matched == null
-                ? best
-                : new AccessPathChooser(context, node, matched, desiredOrder).createChoice(index);
-        best = choice.cost < best.cost ? choice : best;
+        if (matched != null) {
+          choices.add(createChoice(index, matched, order));
+        }
         needsLiterals |= !index.getIndex().isPlain() && matcher.needsLiterals(index);
       }
     }
-    if (needsLiterals && best.rowCount > VALUES_PER_LIST) {
+    Choice best = selectCheapest(choices.stream(), order);
+    if (needsLiterals
+        && best.path instanceof IndexScan
+        && best.estimate.rowCount() > MAX_GENERIC_ROW_COUNT) {
       context.getIndexes().recordLiteralPreference();
     }
     return best;
   }
 
+  /** The path of a branch may also use the conjuncts beside {@code disjunction}. */
+  private Choice createUnion(Restrictions restrictions, BoundExpression disjunction) {
+    var predicates = new Predicates(context.getSlots());
+    var branches = new ArrayList<IndexUnion.Branch>();
+    List<BoundExpression> otherConjuncts =
+        Conjuncts.removeAll(restrictions.getConjuncts(), List.of(disjunction));
+    var estimate = new Estimate(0, 0, 0);
+    boolean isExact = true;
+    for (BoundExpression branch : disjunction.operands()) {
+      List<BoundExpression> conjuncts =
+          BoundAnd.splitConjuncts(branch).stream()
+              .filter(
+                  conjunct ->
+                      restrictions.canEvaluate(conjunct) && predicates.isInfallible(conjunct))
+              .toList();
+      isExact &= conjuncts.size() == BoundAnd.splitConjuncts(branch).size();
+      Choice choice =
+          chooseIndex(
+              restrictions.withConjuncts(Conjuncts.concat(conjuncts, otherConjuncts)),
+              DesiredOrder.NONE);
+      branches.add(new IndexUnion.Branch(choice.path, BoundAnd.combine(conjuncts)));
+      estimate =
+          estimate
+              .addRuns(1, choice.estimate)
+              .withRowCount(estimate.rowCount() + choice.estimate.rowCount());
+    }
+    return new Choice(
+        new IndexUnion(branches, node.range(), columnCount),
+        isExact ? List.of(disjunction) : List.of(),
+        OrderMatcher.Match.NONE,
+        estimate);
+  }
+
   /** The predicate of a partial index is tested separately. */
-  private boolean holdsAllMatchingRows(Index index) {
+  private boolean holdsAllMatchingRows(Index index, Restrictions restrictions) {
     return context.getSchema().canScanIndex(index)
         && (index.kind() != Index.Kind.REVERSE
             || index.columnIds().stream().allMatch(restrictions::excludesNull));
   }
 
   /** The key of an index ends with the primary key. */
-  private Choice createChoice(@Nullable IndexSchema index) {
+  private Choice createChoice(
+      @Nullable IndexSchema index, Restrictions restrictions, DesiredOrder desiredOrder) {
     List<Column> columns =
         Stream.concat(
                 index == null ? Stream.empty() : index.getKeyColumns().stream(),
                 table.primaryKeyColumnIds().stream().map(table.columns()::get))
             .toList();
-    List<Integer> columnIds = columns.stream().map(Column::id).toList();
     var applied = new ArrayList<BoundExpression>();
-    KeyPrefix prefix = matchPrefix(index, columns, applied);
+    KeyPrefix prefix = matchPrefix(index, columns, restrictions, applied);
     int prefixLength = prefix.values().size();
-    double listFactor = prefix.hasMultipleValues() ? VALUES_PER_LIST : 1;
-    if (index == null && prefixLength == columnIds.size()) {
+    if (index == null && prefixLength == columns.size()) {
+      double keyCount = selectivity.estimateRangeCount(prefix);
+      boolean isOrdered =
+          !prefix.hasMultipleValues()
+              && desiredOrder.keys().stream()
+                  .allMatch(key -> node.range().contains(key.columnIndex()));
       return new Choice(
           new KeyLookup(node.source(), prefix),
           applied,
-          !prefix.hasMultipleValues(),
-          listFactor,
-          0.1 * listFactor);
+          new OrderMatcher.Match(
+              ScanRange.Order.UNORDERED, isOrdered ? Presort.COMPLETE : Presort.NONE, null),
+          context
+              .addSubqueryCosts(new Estimate(1, keyCount * Estimate.KEY_COST, 0), applied)
+              .withRowCount(keyCount));
     }
-    int nextColumnId = prefixLength < columnIds.size() ? columnIds.get(prefixLength) : -1;
+    int nextColumnId = prefixLength < columns.size() ? columns.get(prefixLength).id() : -1;
     IndexScan.Bound lowerBound = applyBound(restrictions.findLowerBound(nextColumnId), applied);
     IndexScan.Bound upperBound = applyBound(restrictions.findUpperBound(nextColumnId), applied);
-    ScanRange.Order order =
-        prefix.hasMultipleValues() ? ScanRange.Order.UNORDERED : matchOrder(columnIds);
+    OrderMatcher.Match order =
+        new OrderMatcher(context, node, restrictions, desiredOrder)
+            .matchOrder(columns, prefix, !isLookup);
+    var scan =
+        new IndexScan(node.source(), index, prefix, lowerBound, upperBound, order.direction());
+    return new Choice(scan, applied, order, estimateScan(scan, applied));
+  }
+
+  private Estimate estimateScan(IndexScan scan, List<BoundExpression> applied) {
+    boolean isUnique = scan.hasUniquePrefix();
+    double rangeCount = selectivity.estimateRangeCount(scan.prefix());
+    double rangeRowCount =
+        isUnique
+            ? 1
+            : selectivity.estimateRangeRows(
+                    scan.prefix(), applied.size() - scan.prefix().values().size())
+                * (isPartial(scan.index()) ? PREDICATE_FRACTION : 1);
     double rowCount =
-        listFactor
-            * estimatePrefixRows(index, prefix)
-            * (isPartial(index) ? PREDICATE_SELECTIVITY : 1)
-            * Math.pow(BOUND_SELECTIVITY, applied.size() - prefixLength);
-    boolean ordered = order != ScanRange.Order.UNORDERED;
-    double orderFactor =
-        desiredOrder.limited() ? ORDERED_AND_LIMITED_COST_FACTOR : ORDERED_COST_FACTOR;
+        scan.prefix().hasMultipleValues()
+            ? Math.min(
+                rangeCount * rangeRowCount, Selectivity.FILTER_FRACTION * selectivity.getRowCount())
+            : rangeRowCount;
     double cost =
-        Math.max(1, rowCount)
-            * (index == null ? 1 : INDEX_COST_FACTOR)
-            * (ordered ? orderFactor : 1);
-    return new Choice(
-        new IndexScan(node.source(), index, prefix, lowerBound, upperBound, order),
-        applied,
-        ordered,
-        rowCount,
-        cost);
+        rangeCount
+                * (Estimate.RANGE_COST
+                    + (scan.spansPartitions()
+                        ? Estimate.PARTITION_COST * context.getSchema().getPartitionCount()
+                        : 0))
+            + rowCount * (scan.index() == null ? 1 : Estimate.INDEX_ROW_COST);
+    return context
+        .addSubqueryCosts(new Estimate(1, cost, isUnique ? 0 : Estimate.SKEW_COST), applied)
+        .withRowCount(rowCount);
   }
 
   private KeyPrefix matchPrefix(
-      @Nullable IndexSchema index, List<Column> columns, List<BoundExpression> applied) {
+      @Nullable IndexSchema index,
+      List<Column> columns,
+      Restrictions restrictions,
+      List<BoundExpression> applied) {
     boolean nullable = index != null && index.getIndex().kind() != Index.Kind.REVERSE;
     var prefix = new KeyPrefix(new ArrayList<>(), new ArrayList<>());
     for (Column column : columns) {
@@ -172,58 +257,5 @@ final class AccessPathChooser {
   private static boolean isPartial(@Nullable IndexSchema index) {
     IndexExpressions expressions = index == null ? null : index.getIndex().expressions();
     return expressions != null && expressions.predicate() != null;
-  }
-
-  private static double estimatePrefixRows(@Nullable IndexSchema index, KeyPrefix prefix) {
-    List<KeyValues> values =
-        index == null
-            ? prefix.values()
-            : prefix.values().stream().limit(index.getKeyColumns().size()).toList();
-    if (values.isEmpty()) {
-      return TABLE_ROWS;
-    }
-    Index.Kind kind = index == null ? null : index.getIndex().kind();
-    if (index != null
-        && kind == Index.Kind.UNIQUE
-        && values.size() == index.getKeyColumns().size()
-        && !values.contains(new KeyValues.Null())) {
-      return 1;
-    }
-    boolean readsAllPartitions =
-        kind == Index.Kind.LOCAL
-            || values.getFirst() instanceof KeyValues.Null
-            || prefix.columns().getFirst().type().dataType().hasFewValues();
-    double selectivity = readsAllPartitions ? LATER_COLUMN_SELECTIVITY : FIRST_COLUMN_SELECTIVITY;
-    return TABLE_ROWS * selectivity * Math.pow(LATER_COLUMN_SELECTIVITY, values.size() - 1);
-  }
-
-  /** Returns the direction in which a scan yields the desired order, or UNORDERED. */
-  private ScanRange.Order matchOrder(List<Integer> keyColumnIds) {
-    Iterator<Integer> columnIds =
-        keyColumnIds.stream()
-            .distinct()
-            .filter(columnId -> !restrictions.isFixed(columnId))
-            .iterator();
-    ScanRange.Order order = ScanRange.Order.UNORDERED;
-    for (RowOrder.Key key : desiredOrder.keys()) {
-      int columnId = key.columnIndex() - node.range().start();
-      if (!node.range().contains(key.columnIndex()) || !key.type().hasOrderedKey()) {
-        return ScanRange.Order.UNORDERED;
-      }
-      if (restrictions.isFixed(columnId) || !columnIds.hasNext()) {
-        continue;
-      }
-      ScanRange.Order keyOrder =
-          key.descending() ? ScanRange.Order.DESCENDING : ScanRange.Order.ASCENDING;
-      boolean nullOrderMatches =
-          key.nullsFirst() == key.descending() || restrictions.excludesNull(columnId);
-      if (columnIds.next() != columnId
-          || !nullOrderMatches
-          || (order != ScanRange.Order.UNORDERED && order != keyOrder)) {
-        return ScanRange.Order.UNORDERED;
-      }
-      order = keyOrder;
-    }
-    return order;
   }
 }

@@ -58,8 +58,8 @@ record ExtremumPlanner(
     var order =
         new DesiredOrder(
             List.of(new RowOrder.Key(column.index(), column.type(), descending, descending)), true);
-    JoinPlanner.Partial rows =
+    PartialPlan rows =
         optimizer.planBlock(new JoinBlock(tree, conditions, tree.getColumns(), order));
-    return rows.ordered() ? new Limit(rows.operator(), ONE, ZERO) : null;
+    return rows.presort().isComplete() ? new Limit(rows.operator(), ONE, ZERO) : null;
   }
 }

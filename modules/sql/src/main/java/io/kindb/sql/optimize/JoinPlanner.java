@@ -1,18 +1,19 @@
 package io.kindb.sql.optimize;
 
+import io.kindb.catalog.Column;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.execution.ColumnRange;
 import io.kindb.sql.execution.Filter;
 import io.kindb.sql.execution.FullJoin;
-import io.kindb.sql.execution.HashInput;
 import io.kindb.sql.execution.IndexScan;
 import io.kindb.sql.execution.Join;
 import io.kindb.sql.execution.LateralInput;
-import io.kindb.sql.execution.LookupInput;
+import io.kindb.sql.execution.MixedOrderScan;
 import io.kindb.sql.execution.OneTimeFilter;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.ProjectedScan;
+import io.kindb.sql.execution.RunLimit;
 import io.kindb.sql.execution.Values;
 import io.kindb.sql.execution.Widen;
 import io.kindb.sql.expression.BoundAnd;
@@ -21,8 +22,10 @@ import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.logical.Conjuncts;
 import io.kindb.sql.logical.DerivedTableRewriter;
 import io.kindb.sql.logical.DesiredOrder;
+import io.kindb.sql.logical.ImpliedConditions;
 import io.kindb.sql.logical.JoinTree;
 import io.kindb.sql.logical.LogicalPlan.JoinBlock;
+import io.kindb.transaction.ScanRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -44,31 +47,8 @@ final class JoinPlanner {
   /** With more units than this, only the cheapest first unit is tried. */
   private static final int MAX_COMPARED_UNIT_COUNT = 10;
 
-  private static final double DERIVED_ROWS = 50;
-  private static final double FILTER_SELECTIVITY = 0.5;
-  private static final double HASH_BUILD_COST_FACTOR = 1000;
-
-  /**
-   * A plan for some of the units.
-   *
-   * @param ordered true if the rows arrive in the desired order
-   */
-  record Partial(
-      Operator operator,
-      BitSet columns,
-      List<BoundExpression> pendingConjuncts,
-      boolean ordered,
-      double rowCount,
-      double cost) {}
-
   /** {@code outerConditions} is null unless the unit is the right side of a left join. */
   private record JoinUnit(JoinTree tree, @Nullable List<BoundExpression> outerConditions) {}
-
-  private record JoinStep(
-      Join.Input input,
-      List<BoundExpression> conditions,
-      double rowsPerLeftRow,
-      double setupCost) {}
 
   private final OptimizerContext context;
   private final int columnCount;
@@ -83,45 +63,65 @@ final class JoinPlanner {
     readColumns = block.readColumns();
   }
 
-  /** Plans the rows of {@code tree} that satisfy all of {@code conjuncts}. */
-  Partial planTree(JoinTree tree, List<BoundExpression> conjuncts, DesiredOrder order) {
-    var units = new ArrayList<JoinUnit>();
-    var allConjuncts = new ArrayList<BoundExpression>();
-    flattenTree(tree, units, allConjuncts);
-    allConjuncts.addAll(conjuncts);
-    List<BoundExpression> outerConjuncts =
-        allConjuncts.stream().filter(context.getSlots()::readsOnlyOuterColumns).toList();
-    Partial best =
-        units.stream()
-            .filter(unit -> unit.outerConditions == null && isJoinable(unit, new BitSet()))
-            .map(unit -> Map.entry(unit, planFirstUnit(unit.tree, allConjuncts, order)))
-            .sorted(Comparator.comparingDouble(first -> first.getValue().cost))
-            .limit(units.size() <= MAX_COMPARED_UNIT_COUNT ? MAX_COMPARED_UNIT_COUNT : 1)
-            .map(first -> joinRemainingUnits(first.getValue(), removeUnit(units, first.getKey())))
-            .min(Comparator.comparingDouble(Partial::cost))
-            .orElseThrow(JoinPlanner::createLateralError);
-    Operator operator = Filter.of(best.operator, best.pendingConjuncts);
-    return new Partial(
-        outerConjuncts.isEmpty()
-            ? operator
-            : new OneTimeFilter(operator, BoundAnd.combine(outerConjuncts)),
-        best.columns,
-        List.of(),
-        best.ordered,
-        best.rowCount,
-        best.cost);
+  int getColumnCount() {
+    return columnCount;
   }
 
-  private static void flattenTree(
-      JoinTree tree, List<JoinUnit> units, List<BoundExpression> conjuncts) {
+  Optimizer.EstimatedPlan planDerived(JoinTree.Derived table, List<BoundExpression> filters) {
+    return optimizer.planDerived(table, filters, readColumns);
+  }
+
+  /**
+   * Plans the rows of {@code tree} that satisfy all of {@code conjuncts}. It may omit those that
+   * fail one of {@code optionalConjuncts}.
+   */
+  PartialPlan planTree(
+      JoinTree tree,
+      List<BoundExpression> conjuncts,
+      List<BoundExpression> optionalConjuncts,
+      DesiredOrder order) {
+    var units = new ArrayList<JoinUnit>();
+    var allConjuncts = new ArrayList<BoundExpression>();
+    flattenTree(tree.extractConditions(allConjuncts), units);
+    allConjuncts.addAll(conjuncts);
+    List<BoundExpression> implied =
+        context.isEnabled(OptimizerOptions.Rewrite.IMPLIED_CONDITIONS) && units.size() > 1
+            ? Conjuncts.concat(
+                optionalConjuncts,
+                ImpliedConditions.deriveConditions(context.getSlots(), allConjuncts))
+            : optionalConjuncts;
+    List<BoundExpression> outerConjuncts =
+        allConjuncts.stream().filter(context.getSlots()::readsOnlyOuterColumns).toList();
+    PartialPlan best =
+        units.stream()
+            .filter(unit -> unit.outerConditions == null && isJoinable(unit, new BitSet()))
+            .map(unit -> Map.entry(unit, planFirstUnit(unit.tree, allConjuncts, implied, order)))
+            .sorted(Comparator.comparingDouble(first -> first.getValue().computeCost(order)))
+            .limit(units.size() <= MAX_COMPARED_UNIT_COUNT ? MAX_COMPARED_UNIT_COUNT : 1)
+            .map(
+                first ->
+                    joinRemainingUnits(
+                        first.getValue(), removeUnit(units, first.getKey()), implied, order))
+            .min(Comparator.comparingDouble(plan -> plan.computeCost(order)))
+            .orElseThrow(JoinPlanner::createLateralError);
+    Operator operator = Filter.of(best.operator(), best.pendingConjuncts());
+    return best.withOperator(
+            outerConjuncts.isEmpty()
+                ? operator
+                : new OneTimeFilter(operator, BoundAnd.combine(outerConjuncts)),
+            best.presort())
+        .limitRuns(RunLimit.Scope.INPUT);
+  }
+
+  private static void flattenTree(JoinTree tree, List<JoinUnit> units) {
     if (!(tree instanceof JoinTree.Joined join) || join.type() == FromItem.Join.Type.FULL) {
       units.add(new JoinUnit(tree, null));
     } else if (join.type() == FromItem.Join.Type.INNER) {
-      flattenTree(join.left(), units, conjuncts);
-      flattenTree(join.right(), units, conjuncts);
-      conjuncts.addAll(join.conditions());
+      flattenTree(join.left(), units);
+      flattenTree(join.right(), units);
+
     } else {
-      flattenTree(join.left(), units, conjuncts);
+      flattenTree(join.left(), units);
       units.add(new JoinUnit(join.right(), join.conditions()));
     }
   }
@@ -141,59 +141,76 @@ final class JoinPlanner {
         .allMatch(expression -> context.getSlots().readsOnly(expression, columns));
   }
 
-  private Partial planFirstUnit(
-      JoinTree tree, List<BoundExpression> conjuncts, DesiredOrder order) {
-    Partial source =
-        switch (tree) {
-          case JoinTree.Stored table -> {
-            AccessPathChooser.Choice choice = choosePath(table, conjuncts, new BitSet(), order);
-            yield new Partial(
-                Widen.of(projectScan(table, conjuncts, choice), tree.range(), columnCount),
-                tree.getColumns(),
-                Conjuncts.removeAll(conjuncts, choice.appliedConjuncts()),
-                choice.ordered()
-                    && order.keys().stream()
-                        .allMatch(key -> tree.range().contains(key.columnIndex())),
-                choice.rowCount(),
-                choice.cost());
-          }
-          case JoinTree.Derived derived -> {
-            List<BoundExpression> filters =
-                new DerivedTableRewriter(context.getSlots(), derived).selectConjuncts(conjuncts);
-            yield new Partial(
-                openDerived(derived, optimizer.planDerived(derived, filters, readColumns)),
+  private PartialPlan planFirstUnit(
+      JoinTree tree,
+      List<BoundExpression> conjuncts,
+      List<BoundExpression> implied,
+      DesiredOrder order) {
+    return switch (tree) {
+      case JoinTree.Stored table -> planFirstTable(table, conjuncts, implied, order);
+      case JoinTree.Derived derived -> {
+        List<BoundExpression> filters =
+            new DerivedTableRewriter(context.getSlots(), derived)
+                .selectConjuncts(Conjuncts.concat(conjuncts, implied));
+        Optimizer.EstimatedPlan rows = planDerived(derived, filters);
+        yield applyFilters(
+            new PartialPlan(
+                openDerived(derived, rows.operator()),
                 tree.getColumns(),
                 Conjuncts.removeAll(conjuncts, filters),
-                false,
-                filters.isEmpty() ? DERIVED_ROWS : DERIVED_ROWS * FILTER_SELECTIVITY,
-                DERIVED_ROWS);
-          }
-          case JoinTree.Joined join ->
-              new Partial(
-                  planFullJoin(join),
-                  tree.getColumns(),
-                  conjuncts,
-                  false,
-                  AccessPathChooser.TABLE_ROWS,
-                  AccessPathChooser.TABLE_ROWS);
-        };
-    return applyFilters(source);
+                Presort.NONE,
+                rows.estimate()));
+      }
+      case JoinTree.Joined join -> applyFilters(planFullJoin(join, conjuncts));
+    };
+  }
+
+  private PartialPlan planFirstTable(
+      JoinTree.Stored table,
+      List<BoundExpression> conjuncts,
+      List<BoundExpression> implied,
+      DesiredOrder order) {
+    var restrictions =
+        new Restrictions(context, table, Conjuncts.concat(conjuncts, implied), new BitSet());
+    AccessPathChooser.Choice choice =
+        new AccessPathChooser(context, table, columnCount, /* isLookup= */ false)
+            .choosePath(restrictions, order);
+    List<BoundExpression> pending = Conjuncts.removeAll(conjuncts, choice.appliedConjuncts());
+    List<BoundExpression> filters = selectConjuncts(pending, table.getColumns());
+    double fraction =
+        new Selectivity(context, table.source().table()).estimateFilters(restrictions, filters);
+    return new PartialPlan(
+            Filter.of(
+                Widen.of(createScan(table, restrictions, choice), table.range(), columnCount),
+                filters),
+            table.getColumns(),
+            Conjuncts.removeAll(pending, filters),
+            choice.order().presort(),
+            context
+                .addSubqueryCosts(choice.estimate(), filters)
+                .withRowCount(choice.estimate().rowCount() * fraction))
+        .limitRuns(RunLimit.Scope.RANGE);
   }
 
   /** An unordered scan of the rows themselves has the partitions drop what is not needed. */
-  private Operator projectScan(
-      JoinTree.Stored table, List<BoundExpression> conjuncts, AccessPathChooser.Choice choice) {
-    if (!(choice.path() instanceof IndexScan scan)
-        || scan.index() != null
-        || choice.ordered()
-        || table.source().includesHandle()) {
+  private Operator createScan(
+      JoinTree.Stored table, Restrictions restrictions, AccessPathChooser.Choice choice) {
+    if (!(choice.path() instanceof IndexScan scan)) {
       return choice.path();
+    }
+    Column reversedAfter = choice.order().reversedAfter();
+    if (reversedAfter != null) {
+      return new MixedOrderScan(scan, reversedAfter);
+    }
+    if (scan.index() != null
+        || scan.order() != ScanRange.Order.UNORDERED
+        || table.source().includesHandle()) {
+      return scan;
     }
     return new ProjectedScan(
         scan,
         readColumns.get(table.range().start(), table.range().end()).stream().toArray(),
-        new Restrictions(context, table, conjuncts, new BitSet())
-            .listComparisons(choice.appliedConjuncts()));
+        restrictions.listComparisons(choice.appliedConjuncts()));
   }
 
   /** Arguments that come only from an enclosing query need a frame, but no left row. */
@@ -209,123 +226,92 @@ final class JoinPlanner {
         BoundConstant.TRUE);
   }
 
-  private AccessPathChooser.Choice choosePath(
-      JoinTree.Stored table,
-      List<BoundExpression> conjuncts,
-      BitSet leftColumns,
-      DesiredOrder order) {
-    return new AccessPathChooser(
-            context, table, new Restrictions(context, table, conjuncts, leftColumns), order)
-        .choosePath();
-  }
-
-  private Operator planFullJoin(JoinTree.Joined join) {
+  private PartialPlan planFullJoin(JoinTree.Joined join, List<BoundExpression> pendingConjuncts) {
     var keys = new HashJoinKeys(context, join.left().getColumns(), join.right(), join.conditions());
-    return new FullJoin(
-        planTree(join.left(), List.of(), DesiredOrder.NONE).operator,
-        join.left().range(),
-        keys.createInput(planTree(join.right(), List.of(), DesiredOrder.NONE).operator),
-        BoundAnd.combine(keys.getOtherConditions()));
+    PartialPlan left = planTree(join.left(), List.of(), List.of(), DesiredOrder.NONE);
+    PartialPlan right = planTree(join.right(), List.of(), List.of(), DesiredOrder.NONE);
+    return new PartialPlan(
+        new FullJoin(
+            left.operator(),
+            join.left().range(),
+            keys.createInput(right.operator()),
+            BoundAnd.combine(keys.getOtherConditions())),
+        join.getColumns(),
+        pendingConjuncts,
+        Presort.NONE,
+        left.estimate()
+            .addRuns(1, right.estimate())
+            .withRowCount(left.estimate().rowCount() + right.estimate().rowCount()));
   }
 
-  private Partial joinRemainingUnits(Partial left, List<JoinUnit> units) {
+  private PartialPlan joinRemainingUnits(
+      PartialPlan left, List<JoinUnit> units, List<BoundExpression> implied, DesiredOrder order) {
     if (units.isEmpty()) {
       return left;
     }
-    Map.Entry<JoinUnit, Partial> next =
+    Map.Entry<JoinUnit, PartialPlan> next =
         units.stream()
-            .filter(unit -> isJoinable(unit, left.columns))
-            .map(unit -> Map.entry(unit, joinUnit(left, unit)))
-            .min(Comparator.comparingDouble(candidate -> candidate.getValue().cost))
+            .filter(unit -> isJoinable(unit, left.columns()))
+            .map(unit -> Map.entry(unit, joinUnit(left, unit, implied, order)))
+            // Each row of this join is an input of the next one.
+            .min(
+                Comparator.comparingDouble(
+                    candidate ->
+                        candidate.getValue().estimate().getTotalCost()
+                            + candidate.getValue().estimate().rowCount()))
             .orElseThrow(JoinPlanner::createLateralError);
-    return joinRemainingUnits(next.getValue(), removeUnit(units, next.getKey()));
+    return joinRemainingUnits(next.getValue(), removeUnit(units, next.getKey()), implied, order);
   }
 
-  private Partial joinUnit(Partial left, JoinUnit unit) {
-    BitSet columns = combineColumns(left.columns, unit.tree);
+  private PartialPlan joinUnit(
+      PartialPlan left, JoinUnit unit, List<BoundExpression> implied, DesiredOrder order) {
+    BitSet columns = combineColumns(left.columns(), unit.tree);
     boolean inner = unit.outerConditions == null;
     List<BoundExpression> conditions =
         unit.outerConditions == null
-            ? selectConjuncts(left.pendingConjuncts, columns)
+            ? selectConjuncts(left.pendingConjuncts(), columns)
             : unit.outerConditions;
-    JoinStep step = planStep(left.columns, unit.tree, conditions);
-    double rowCount = left.rowCount * Math.max(1, step.rowsPerLeftRow);
-    return applyFilters(
-        new Partial(
-            new Join(
-                inner ? Join.Type.INNER : Join.Type.LEFT,
-                left.operator,
-                step.input,
-                BoundAnd.combine(step.conditions)),
-            columns,
-            inner ? Conjuncts.removeAll(left.pendingConjuncts, conditions) : left.pendingConjuncts,
-            left.ordered,
-            rowCount,
-            left.cost + step.setupCost + rowCount));
+    boolean keepsOrder = !inner || left.presort().scope() == RunLimit.Scope.INPUT;
+    boolean limitsRuns =
+        !keepsOrder && order.limited() && context.isEnabled(OptimizerOptions.Rewrite.RUN_LIMITS);
+    JoinMethodChooser.Method method =
+        new JoinMethodChooser(context, this, left, unit.tree, conditions)
+            .chooseMethod(inner ? implied : List.of(), limitsRuns ? order : DesiredOrder.NONE);
+    Estimate estimate = method.estimate();
+    PartialPlan joined =
+        applyFilters(
+            new PartialPlan(
+                new Join(
+                    inner ? Join.Type.INNER : Join.Type.LEFT,
+                    left.operator(),
+                    method.input(),
+                    BoundAnd.combine(method.conditions())),
+                columns,
+                inner
+                    ? Conjuncts.removeAll(left.pendingConjuncts(), conditions)
+                    : left.pendingConjuncts(),
+                keepsOrder ? left.presort() : method.runOrder(),
+                inner
+                    ? estimate
+                    : estimate.withRowCount(
+                        Math.max(estimate.rowCount(), left.estimate().rowCount()))));
+    return keepsOrder ? joined : joined.limitRuns(RunLimit.Scope.RANGE);
   }
 
-  private JoinStep planStep(BitSet leftColumns, JoinTree right, List<BoundExpression> conditions) {
-    context.countJoinStep();
-    if (right instanceof JoinTree.Derived derived && !derived.arguments().isEmpty()) {
-
-      List<BoundExpression> filters =
-          new DerivedTableRewriter(context.getSlots(), derived).selectConjuncts(conditions);
-      return new JoinStep(
-          new LateralInput(
-              optimizer.planDerived(derived, filters, readColumns),
-              derived.arguments(),
-              derived.range(),
-              derived.hasCalls()),
-          Conjuncts.removeAll(conditions, filters),
-          DERIVED_ROWS,
-          0);
-    }
-    if (right instanceof JoinTree.Stored table) {
-      AccessPathChooser.Choice choice =
-          choosePath(table, conditions, leftColumns, DesiredOrder.NONE);
-      boolean selective = choice.rowCount() < AccessPathChooser.TABLE_ROWS / 100;
-      if (selective
-          && !choice
-              .path()
-              .equals(choosePath(table, conditions, new BitSet(), DesiredOrder.NONE).path())) {
-        return new JoinStep(
-            new LookupInput(choice.path(), table.range()),
-            Conjuncts.removeAll(conditions, choice.appliedConjuncts()),
-            choice.rowCount(),
-            0);
-      }
-    }
-    return planHashStep(leftColumns, right, conditions);
-  }
-
-  private JoinStep planHashStep(
-      BitSet leftColumns, JoinTree right, List<BoundExpression> conditions) {
-    List<BoundExpression> rightFilters = selectConjuncts(conditions, right.getColumns());
-    Partial build = planTree(right, rightFilters, DesiredOrder.NONE);
-    var keys =
-        new HashJoinKeys(
-            context, leftColumns, right, Conjuncts.removeAll(conditions, rightFilters));
-    HashInput input = keys.createInput(build.operator);
-    double rowsPerLeftRow = input.leftKeys().isEmpty() ? build.rowCount : 1;
-    return new JoinStep(
-        input, keys.getOtherConditions(), rowsPerLeftRow, HASH_BUILD_COST_FACTOR * build.rowCount);
-  }
-
-  private Partial applyFilters(Partial plan) {
-    List<BoundExpression> filters = selectConjuncts(plan.pendingConjuncts, plan.columns);
-    return new Partial(
-        Filter.of(plan.operator, filters),
-        plan.columns,
-        Conjuncts.removeAll(plan.pendingConjuncts, filters),
-        plan.ordered,
-        filters.isEmpty() ? plan.rowCount : plan.rowCount * FILTER_SELECTIVITY,
-        plan.cost);
+  private PartialPlan applyFilters(PartialPlan plan) {
+    List<BoundExpression> filters = selectConjuncts(plan.pendingConjuncts(), plan.columns());
+    return new PartialPlan(
+        Filter.of(plan.operator(), filters),
+        plan.columns(),
+        Conjuncts.removeAll(plan.pendingConjuncts(), filters),
+        plan.presort(),
+        context.estimateFilters(plan.estimate(), filters));
   }
 
   /**
    * Returns the conjuncts that can be applied to {@code columns}. A volatile one comes last of all.
    */
-  private List<BoundExpression> selectConjuncts(List<BoundExpression> conjuncts, BitSet columns) {
+  List<BoundExpression> selectConjuncts(List<BoundExpression> conjuncts, BitSet columns) {
     return conjuncts.stream()
         .filter(
             conjunct ->

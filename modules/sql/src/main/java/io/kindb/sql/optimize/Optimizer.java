@@ -20,6 +20,7 @@ import io.kindb.sql.execution.ProjectSet;
 import io.kindb.sql.execution.RecursiveUnion;
 import io.kindb.sql.execution.RowLocker;
 import io.kindb.sql.execution.Sort;
+import io.kindb.sql.execution.Subquery;
 import io.kindb.sql.execution.Update;
 import io.kindb.sql.execution.Upsert;
 import io.kindb.sql.execution.Values;
@@ -53,6 +54,7 @@ import io.kindb.sql.logical.LogicalPlan.ValuesNode;
 import io.kindb.sql.logical.LogicalPlan.VirtualScanNode;
 import io.kindb.sql.logical.LogicalPlan.WindowNode;
 import io.kindb.sql.logical.LogicalPlan.WorkingTableNode;
+import io.kindb.sql.logical.SemiJoinRewriter;
 import io.kindb.sql.logical.SlotTable;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -63,18 +65,46 @@ import java.util.function.Supplier;
 
 /** Chooses the operators for the logical plans of one statement. */
 public final class Optimizer {
+  record EstimatedPlan(Operator operator, Estimate estimate) {}
+
   private final OptimizerContext context;
+  private final NodeEstimator estimator;
+  private final BlockPlanner blockPlanner;
   private final IdentityHashMap<MaterializeNode, Operator> sharedOperators =
       new IdentityHashMap<>(0);
-  private final IdentityHashMap<JoinBlock, JoinPlanner.Partial> plansByBlock =
-      new IdentityHashMap<>(1);
+  private final IdentityHashMap<JoinBlock, PartialPlan> plansByBlock = new IdentityHashMap<>(1);
 
   /** Each join order asks again, which would multiply with each level of nesting. */
-  private final IdentityHashMap<JoinTree.Derived, Map<List<BoundExpression>, Operator>>
+  private final IdentityHashMap<JoinTree.Derived, Map<List<BoundExpression>, EstimatedPlan>>
       derivedOperators = new IdentityHashMap<>(0);
 
-  public Optimizer(IndexBindings indexes, SlotTable slots, Supplier<Schema> schemaSupplier) {
-    context = new OptimizerContext(indexes, slots, schemaSupplier);
+  public Optimizer(
+      IndexBindings indexes,
+      SlotTable slots,
+      Supplier<Schema> schemaSupplier,
+      OptimizerOptions options) {
+    context = new OptimizerContext(indexes, slots, schemaSupplier, options, this::estimateNode);
+    estimator = new NodeEstimator(context, this);
+    blockPlanner = new BlockPlanner(context, this, new SemiJoinRewriter(slots));
+  }
+
+  /**
+   * Adds the operators of the subplans that {@code operators} lacks. Planning one may add others.
+   */
+  public void addSubplanOperators(List<Operator> operators) {
+    List<LogicalPlan> subplans = context.getSlots().listSubplans();
+    while (operators.size() < subplans.size()) {
+      operators.add(createOperator(subplans.get(operators.size())));
+    }
+  }
+
+  /** Returns whether {@code query} is one of several forms of a semi-join, and so may be unused. */
+  public boolean hasOtherForm(Subquery query) {
+    return blockPlanner.semiJoins().hasOtherForm(query);
+  }
+
+  private Estimate estimateNode(LogicalPlan plan) {
+    return estimator.estimateNode(plan);
   }
 
   public Operator createOperator(LogicalPlan plan) {
@@ -147,27 +177,29 @@ public final class Optimizer {
     };
   }
 
-  JoinPlanner.Partial planBlock(JoinBlock block) {
-    return plansByBlock.computeIfAbsent(
-        block,
-        _ ->
-            new JoinPlanner(context, this, block)
-                .planTree(block.tree(), block.conjuncts(), block.order()));
+  PartialPlan planBlock(JoinBlock block) {
+    return plansByBlock.computeIfAbsent(block, blockPlanner::planBlock);
   }
 
   /** {@code readColumns} are those of the table's block, and so equal in all calls for it. */
-  Operator planDerived(JoinTree.Derived table, List<BoundExpression> filters, BitSet readColumns) {
+  EstimatedPlan planDerived(
+      JoinTree.Derived table, List<BoundExpression> filters, BitSet readColumns) {
     var rewriter = new DerivedTableRewriter(context.getSlots(), table);
     return derivedOperators
         .computeIfAbsent(table, _ -> new HashMap<>())
-        .computeIfAbsent(filters, _ -> createOperator(rewriter.planRows(filters, readColumns)));
+        .computeIfAbsent(
+            filters,
+            _ -> {
+              LogicalPlan rows = rewriter.planRows(filters, readColumns);
+              return new EstimatedPlan(createOperator(rows), estimateNode(rows));
+            });
   }
 
   private boolean hasBlockOrder(LogicalPlan plan) {
     return switch (plan) {
       case ProjectNode node -> hasBlockOrder(node.input());
       case FilterNode node -> hasBlockOrder(node.input());
-      case JoinBlock block -> planBlock(block).ordered();
+      case JoinBlock block -> planBlock(block).presort().isComplete();
       default -> false;
     };
   }

@@ -3,20 +3,41 @@ package io.kindb.sql.optimize;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
+import io.kindb.sql.execution.Subquery;
+import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.logical.IndexBindings;
+import io.kindb.sql.logical.LogicalPlan;
 import io.kindb.sql.logical.SlotTable;
+import io.kindb.sql.statistics.TableStatistics;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the choice of one statement's access paths and join orders reads and records. */
 final class OptimizerContext {
-  private static final int MAX_JOIN_STEP_COUNT = 5000;
+  private static final int MAX_JOIN_STEP_COUNT = 10_000;
+
+  /** After this many steps, no plan is tried that only competes with one that exists. */
+  private static final int MAX_OPTIONAL_STEP_COUNT = 1000;
 
   private int joinStepCount;
   private final IndexBindings indexes;
   private final SlotTable slots;
   private final Supplier<Schema> schemaSupplier;
 
-  OptimizerContext(IndexBindings indexes, SlotTable slots, Supplier<Schema> schemaSupplier) {
+  private final OptimizerOptions options;
+  private final Function<LogicalPlan, Estimate> estimator;
+
+  OptimizerContext(
+      IndexBindings indexes,
+      SlotTable slots,
+      Supplier<Schema> schemaSupplier,
+      OptimizerOptions options,
+      Function<LogicalPlan, Estimate> estimator) {
+    this.options = options;
+    this.estimator = estimator;
     this.indexes = indexes;
     this.slots = slots;
     this.schemaSupplier = schemaSupplier;
@@ -40,5 +61,46 @@ final class OptimizerContext {
       throw new SqlException(
           SqlState.STATEMENT_TOO_COMPLEX, "the statement has too many possible join orders");
     }
+  }
+
+  boolean canTryAlternative() {
+    return joinStepCount < MAX_OPTIONAL_STEP_COUNT;
+  }
+
+  boolean isEnabled(OptimizerOptions.Rewrite rewrite) {
+    return options.rewrites().contains(rewrite);
+  }
+
+  @Nullable TableStatistics findStatistics(TableSchema table) {
+    return options.statistics().apply(table);
+  }
+
+  Estimate estimateSubquery(Subquery query) {
+    return estimator.apply(slots.getSubplan(query));
+  }
+
+  /**
+   * Adds to {@code input} the cost of the subqueries in {@code expressions}, for each of its rows.
+   */
+  Estimate addSubqueryCosts(Estimate input, List<BoundExpression> expressions) {
+    Estimate total = input;
+    for (Subquery query : expressions.stream().flatMap(slots::findSubqueries).toList()) {
+      Estimate run = estimateSubquery(query);
+      total =
+          total.addRuns(
+              input.rowCount(),
+              query.operands().isEmpty()
+                  ? new Estimate(0, 0, run.getTotalCost())
+                  : run.addCost(Estimate.FRAME_COST));
+    }
+    return total;
+  }
+
+  /** Applies {@code filters}, about whose columns nothing is known, to {@code input}. */
+  Estimate estimateFilters(Estimate input, List<BoundExpression> filters) {
+    return filters.isEmpty()
+        ? input
+        : addSubqueryCosts(input, filters)
+            .withRowCount(input.rowCount() * Selectivity.FILTER_FRACTION);
   }
 }

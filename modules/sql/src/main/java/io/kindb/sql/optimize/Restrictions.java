@@ -6,6 +6,8 @@ import io.kindb.sql.execution.KeyValues;
 import io.kindb.sql.execution.SetMembership;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundArrayComparison;
+import io.kindb.sql.expression.BoundCall;
+import io.kindb.sql.expression.BoundCast;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundComparison;
 import io.kindb.sql.expression.BoundConstant;
@@ -16,6 +18,8 @@ import io.kindb.sql.expression.BoundOr;
 import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.ComparisonOperator;
 import io.kindb.sql.logical.JoinTree;
+import io.kindb.sql.logical.Predicates;
+import io.kindb.sql.logical.PrefixRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -25,10 +29,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The conditions on the columns of one table that a key or an index can apply. */
 final class Restrictions {
-  /** A column has one of {@code values}. A row that does so satisfies {@code conjunct}. */
-  record Equality(BoundExpression conjunct, KeyValues values) {}
+  /** {@code column} has one of {@code values}. A row that does so satisfies {@code conjunct}. */
+  record Equality(BoundExpression conjunct, Column column, KeyValues values) {}
 
-  /** {@code conjunct} is {@code bound}. */
+  /** A column is within {@code bound}. A row that is so satisfies {@code conjunct}. */
   record Range(BoundExpression conjunct, IndexScan.Bound bound) {}
 
   private final OptimizerContext context;
@@ -75,6 +79,26 @@ final class Restrictions {
 
   @Nullable Equality findEquality(int columnId) {
     return equalities.get(columnId);
+  }
+
+  /** Returns the equality that {@code conjunct} is, if it is the best one on its column. */
+  @Nullable Equality findEqualityOf(BoundExpression conjunct) {
+    return equalities.values().stream()
+        .filter(equality -> equality.conjunct.equals(conjunct))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the restrictions on the same table under {@code newConjuncts}. */
+  Restrictions withConjuncts(List<BoundExpression> newConjuncts) {
+    return new Restrictions(context, table, newConjuncts, availableColumns, expressionColumns);
+  }
+
+  /** Returns whether {@code conjunct} reads only the table and the available columns. */
+  boolean canEvaluate(BoundExpression conjunct) {
+    BitSet columns = table.getColumns();
+    columns.or(availableColumns);
+    return context.getSlots().readsOnly(conjunct, columns);
   }
 
   @Nullable Range findLowerBound(int columnId) {
@@ -126,6 +150,12 @@ final class Restrictions {
       case BoundSlot slot
           when context.getSlots().getSlot(slot) instanceof SetMembership membership ->
           addEquality(conjunct, membership.value(), new KeyValues.InArray(membership.elements()));
+      case BoundCall call when context.isEnabled(OptimizerOptions.Rewrite.PREFIX_RANGES) ->
+          PrefixRange.deriveBounds(call)
+              .forEach(
+                  bound ->
+                      addComparison(
+                          BoundConstant.TRUE, bound.left(), bound.operator(), bound.right()));
       default -> {}
     }
   }
@@ -143,16 +173,17 @@ final class Restrictions {
                         availableColumns,
                         expressionColumns))
             .toList();
-    for (int columnId : alternatives.getFirst().equalities.keySet()) {
+    for (Equality first : alternatives.getFirst().equalities.values()) {
+      int columnId = first.column.id();
       var values = new ArrayList<BoundExpression>();
       for (Restrictions alternative : alternatives) {
-        if (alternative.findEquality(columnId) instanceof Equality(_, KeyValues.Single single)) {
+        if (alternative.findEquality(columnId) instanceof Equality(_, _, KeyValues.Single single)) {
           values.add(single.value());
         }
       }
       if (values.size() == branches.size()) {
         equalities.putIfAbsent(
-            columnId, new Equality(BoundConstant.TRUE, new KeyValues.InList(values)));
+            columnId, new Equality(BoundConstant.TRUE, first.column, new KeyValues.InList(values)));
       }
     }
   }
@@ -178,16 +209,30 @@ final class Restrictions {
 
   private void addEquality(BoundExpression conjunct, BoundExpression operand, KeyValues values) {
     Column column = findColumn(operand);
-    if (column != null && !isFixed(column.id())) {
-      equalities.put(column.id(), new Equality(conjunct, values));
+    if (column != null) {
+      equalities.merge(
+          column.id(),
+          new Equality(conjunct, column, values),
+          (old, added) -> rankValues(added.values) < rankValues(old.values) ? added : old);
     }
+  }
+
+  /** Fewer values have a lower rank. */
+  private static int rankValues(KeyValues values) {
+    return switch (values) {
+      case KeyValues.Single _, KeyValues.Null _ -> 0;
+      case KeyValues.InList list -> list.values().size();
+      case KeyValues.InArray(var array) -> Integer.MAX_VALUE - (array instanceof BoundSlot ? 0 : 1);
+    };
   }
 
   private @Nullable Column findColumn(BoundExpression operand) {
     if (!operand.type().hasOrderedKey()) {
       return null;
     }
-    if (operand instanceof BoundColumn column && table.range().contains(column.index())) {
+    if (Predicates.removeTextCast(operand) instanceof BoundColumn column
+        && !(operand instanceof BoundCast && expressionColumns.containsKey(operand))
+        && table.range().contains(column.index())) {
       return table
           .source()
           .table()

@@ -1,6 +1,4 @@
 /**
- * Chooses the access paths, join orders and operators of a logical plan. There are no table
- * statistics: the choices are ranked by fixed estimates, under which a longer key prefix is better
- * and reading every partition is worst.
+ * Chooses the access paths, join orders and operators of a logical plan, by their estimated cost.
  */
 package io.kindb.sql.optimize;

@@ -19,10 +19,15 @@ import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.logical.Command;
 import io.kindb.sql.logical.LogicalPlan;
+import io.kindb.sql.logical.SlotTable;
 import io.kindb.sql.optimize.Optimizer;
+import io.kindb.sql.optimize.OptimizerOptions;
 import io.kindb.sql.type.SqlType;
-import java.util.HashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Binds one statement, and then optimizes it. */
@@ -32,9 +37,10 @@ final class PlanBuilder {
   private final @Nullable ExplainOptions explainOptions;
   private final BoundStatement bound;
 
-  PlanBuilder(BindContext context, Statement statement) {
+  PlanBuilder(BindContext context, Statement statement, OptimizerOptions options) {
     this.context = context;
-    optimizer = new Optimizer(context.getIndexes(), context.getSlots(), context::getSchema);
+    optimizer =
+        new Optimizer(context.getIndexes(), context.getSlots(), context::getSchema, options);
     explainOptions =
         statement instanceof Statement.Explain explain
             ? ExplainOptions.parseOptions(explain.options())
@@ -46,9 +52,11 @@ final class PlanBuilder {
   }
 
   Plan buildPlan() {
+    var subplans = new ArrayList<Operator>(0);
+    // Inner subqueries come first, so that planning an outer one does not deepen the stack.
+    optimizer.addSubplanOperators(subplans);
     Operator root = optimizer.createOperator(bound.root());
-    List<Operator> subplans =
-        context.getSubplans().stream().map(optimizer::createOperator).toList();
+    optimizer.addSubplanOperators(subplans);
     return explainOptions == null
         ? createPlan(bound.command(), root, subplans, bound.columns(), bound.copyFormat())
         : planExplain(explainOptions, root, subplans);
@@ -91,19 +99,40 @@ final class PlanBuilder {
                     List.of(optimizer.createOperator(definition).describe())));
       }
     }
-    // A semi-join key shares the subplans of its condition.
-    var describedIndexes = new HashSet<Integer>();
-    for (Slot slot : context.getSlots().listSlots()) {
-      if (slot instanceof Subquery subquery && describedIndexes.add(subquery.planIndex())) {
-        description =
-            description.addChild(
-                new PlanDescription(
-                    subquery.operands().isEmpty() ? "InitPlan" : "SubPlan",
-                    List.of(),
-                    List.of(subplans.get(subquery.planIndex()).describeMeasured())));
-      }
+    for (Subquery subquery : listUsedSubqueries(description, subplans)) {
+      description =
+          description.addChild(
+              new PlanDescription(
+                  subquery.operands().isEmpty() ? "InitPlan" : "SubPlan",
+                  List.of(),
+                  List.of(subplans.get(subquery.planIndex()).describeMeasured())));
     }
     return description;
+  }
+
+  /** Omits each form of a semi-join that no condition of a described operator uses. */
+  private Collection<Subquery> listUsedSubqueries(PlanDescription root, List<Operator> subplans) {
+    SlotTable slots = context.getSlots();
+    var pending =
+        new ArrayDeque<>(root.collectConditions().flatMap(slots::findSubqueries).toList());
+    for (Slot slot : slots.listSlots()) {
+      if (slot instanceof Subquery subquery && !optimizer.hasOtherForm(subquery)) {
+        pending.add(subquery);
+      }
+    }
+    var subqueriesByIndex = new TreeMap<Integer, Subquery>();
+    while (!pending.isEmpty()) {
+      Subquery subquery = pending.remove();
+      if (subqueriesByIndex.putIfAbsent(subquery.planIndex(), subquery) == null) {
+        subplans
+            .get(subquery.planIndex())
+            .describe()
+            .collectConditions()
+            .flatMap(slots::findSubqueries)
+            .forEach(pending::add);
+      }
+    }
+    return subqueriesByIndex.values();
   }
 
   private Plan createPlan(

@@ -11,7 +11,9 @@ import io.kindb.sql.bind.BindContext;
 import io.kindb.sql.bind.WithItem;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.optimize.OptimizerOptions;
 import io.kindb.sql.system.SystemRelations;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -19,10 +21,17 @@ import java.util.function.Supplier;
 public final class Planner {
   private final FunctionRegistry functions;
   private final SystemRelations systemRelations;
+  private OptimizerOptions options =
+      new OptimizerOptions(EnumSet.allOf(OptimizerOptions.Rewrite.class), _ -> null);
 
   public Planner(FunctionRegistry functions, SystemRelations systemRelations) {
     this.functions = functions;
     this.systemRelations = systemRelations;
+  }
+
+  /** Replaces the options for later plans. Tests check that no result depends on them. */
+  public void setOptions(OptimizerOptions options) {
+    this.options = options;
   }
 
   /** Returns whether {@code statement} runs through a plan. */
@@ -40,7 +49,7 @@ public final class Planner {
       Supplier<Schema> schemaSupplier) {
     var context =
         new BindContext(functions, systemRelations, parameterTypes, scope, schemaSupplier);
-    var builder = new PlanBuilder(context, statement);
+    var builder = new PlanBuilder(context, statement, options);
     return context.getWithItems().isEmpty()
         ? builder.buildPlan()
         : inlineItems(statement, context, builder);
@@ -50,7 +59,7 @@ public final class Planner {
    * Binds {@code statement} again if {@code context}, which {@code builder} has used, has a {@link
    * WithItem} to inline.
    */
-  private static Plan inlineItems(Statement statement, BindContext context, PlanBuilder builder) {
+  private Plan inlineItems(Statement statement, BindContext context, PlanBuilder builder) {
     List<WithItem> items = context.getWithItems();
     if (items.stream().anyMatch(item -> item.needsInlining() && !item.canInline())) {
       throw SqlException.createUnsupported(
@@ -60,7 +69,7 @@ public final class Planner {
     try {
       return inlined.isEmpty()
           ? builder.buildPlan()
-          : new PlanBuilder(context.createInliningContext(inlined), statement).buildPlan();
+          : new PlanBuilder(context.createInliningContext(inlined), statement, options).buildPlan();
     } catch (SqlException error) {
       // Inlining nests the items, and can so exceed a limit that they meet one by one.
       if (error.getSqlState() != SqlState.STATEMENT_TOO_COMPLEX

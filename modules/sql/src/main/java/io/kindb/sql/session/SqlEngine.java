@@ -42,6 +42,7 @@ public final class SqlEngine implements SessionFactory {
   private final SessionDirectory directory;
   private final SchemaRegistry schemas;
   private final StatementCache cache;
+  private final Planner planner;
   private final SharedStatements sharedStatements = new SharedStatements();
   private final IdleStatements idleStatements;
   private final DdlExecutor ddlExecutor;
@@ -65,6 +66,7 @@ public final class SqlEngine implements SessionFactory {
     this.services = services;
     this.directory = directory;
     this.schemas = schemas;
+    this.planner = planner;
     this.ddlExecutor = ddlExecutor;
     cache = new StatementCache(services.loop(), loopCount, planner, schemas);
     idleStatements = new IdleStatements(services.loop().getMemoryBudget());
@@ -202,6 +204,10 @@ public final class SqlEngine implements SessionFactory {
 
   SharedStatements getSharedStatements() {
     return sharedStatements;
+  }
+
+  public Planner getPlanner() {
+    return planner;
   }
 
   StatementCache getCache() {
