@@ -17,6 +17,7 @@ import io.kindb.partition.leader.commit.PreparedBudget;
 import io.kindb.partition.leader.commit.TransactionResolver;
 import io.kindb.partition.leader.lock.CascadeLockWaits;
 import io.kindb.partition.leader.lock.HolderMonitor;
+import io.kindb.partition.leader.log.PartitionBase;
 import io.kindb.partition.leader.read.BatchReader;
 import io.kindb.partition.leader.read.ReadContext;
 import io.kindb.partition.leader.read.ReadHandler;
@@ -93,6 +94,7 @@ public final class PartitionHost implements StateMachine.Factory {
   private final HolderMonitor holderMonitor;
   private final long startTimestamp;
   private final FollowerBacklog followerBacklog;
+  private final ChangeLogLimiter changeLogLimiter;
   private final StaleEntryStore.Budget staleEntryBudget;
   private final Int2ObjectMap<PartitionReplica> replicasById = new Int2ObjectLinkedOpenHashMap<>();
   private Consumer<Effect> effectListener = _ -> {};
@@ -138,6 +140,7 @@ public final class PartitionHost implements StateMachine.Factory {
     startTimestamp = runtime.getClock().nextTimestamp();
     followedTerms = services.followedTerms;
     followerBacklog = new FollowerBacklog(loop);
+    changeLogLimiter = new ChangeLogLimiter(runtime, loop, replicasById);
     staleEntryBudget =
         new StaleEntryStore.Budget(
             computeStaleEntryLimit(runtime.getMemoryBudget().getCapacityBytes()));
@@ -161,6 +164,14 @@ public final class PartitionHost implements StateMachine.Factory {
   /** Returns whether this loop holds part of a pinned snapshot. Thread-safe. */
   public boolean hasPins() {
     return reads.pins().hasPins();
+  }
+
+  /**
+   * Returns null unless this loop leads the partition, and {@code holderId} holds its change log.
+   */
+  public @Nullable PartitionBase captureBase(int partitionId, long holderId) {
+    PartitionLeader leader = findLeader(partitionId);
+    return leader == null ? null : leader.getChangeLogHandler().captureBase(holderId);
   }
 
   public Backlog computeBacklog() {
@@ -351,6 +362,7 @@ public final class PartitionHost implements StateMachine.Factory {
     replicasById.values().forEach(PartitionReplica::handleTick);
     holderMonitor.handleTick();
     followerBacklog.handleTick();
+    changeLogLimiter.handleTick();
     loop.schedule(TICK_MILLIS, this::handleTick);
   }
 

@@ -13,6 +13,7 @@ import io.kindb.partition.leader.cascade.SubtreeRemover;
 import io.kindb.partition.leader.cascade.TombstoneTracker;
 import io.kindb.partition.leader.commit.Participant;
 import io.kindb.partition.leader.lock.RowLockHandler;
+import io.kindb.partition.leader.log.ChangeLogHandler;
 import io.kindb.partition.leader.read.ReadHandler;
 import io.kindb.partition.leader.sequence.SequenceAllocator;
 import io.kindb.partition.lock.RowLockTable;
@@ -55,6 +56,7 @@ final class PartitionLeader {
   private final StaleEntryQueue staleEntries;
   private final StaleEntryCollector staleEntryCollector;
   private final SequenceAllocator sequences;
+  private final ChangeLogHandler changeLog;
   private final Consumer<Effect> effectApplier;
 
   /** Includes answered ones, until the next tick or until those before them are answered. */
@@ -85,6 +87,9 @@ final class PartitionLeader {
     staleEntries = new StaleEntryQueue(leadership);
     staleEntryCollector = cascades.staleEntryCollector();
     sequences = new SequenceAllocator(leadership);
+    changeLog =
+        new ChangeLogHandler(
+            leadership, cascades.thresholds().memoryLimitBytes(), this::awaitEvaluatedAttempts);
     participant = new Participant(leadership, host.getCommitContext(), cascades, fence, tombstones);
     steps = new StepHandler(leadership, cascades, fence, rowLocks, tombstones, cleanup);
   }
@@ -208,6 +213,10 @@ final class PartitionLeader {
     List.copyOf(openResponses).forEach(response -> response.complete(leadership.createNotLeader()));
   }
 
+  ChangeLogHandler getChangeLogHandler() {
+    return changeLog;
+  }
+
   ReadHandler getReadHandler() {
     return reads;
   }
@@ -254,6 +263,11 @@ final class PartitionLeader {
           dispatchAfterLoading(
               storage -> storage.get(sequences.createKey(set.sequence())),
               () -> sequences.setValue(set));
+      case PartitionRequest.AcquireLogHold acquire -> changeLog.acquireHold(acquire);
+      case PartitionRequest.AdvanceLogHold advance -> changeLog.advanceHold(advance);
+      case PartitionRequest.ReleaseLogHold(long holderId) -> changeLog.releaseHold(holderId);
+      case PartitionRequest.ReadLog read -> changeLog.readLog(read);
+      case PartitionRequest.ReadChanges read -> changeLog.readChanges(read);
       case PartitionRequest.Pin pin -> reads.pin(pin);
       case PartitionRequest.AdvanceFence advance -> fence.advanceFence(advance);
       case PartitionRequest.DropRelations(int[] relationIds) ->

@@ -2,6 +2,7 @@ package io.kindb.partition;
 
 import io.kindb.partition.leader.commit.PreparedBudget;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.state.ChangeLog;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionFormat;
 import io.kindb.partition.state.PartitionState;
@@ -66,6 +67,11 @@ final class PartitionReplica implements StateMachine {
     return state;
   }
 
+  /** May lack the deferred commands. */
+  ChangeLog getChangeLog() {
+    return state.getChangeLog();
+  }
+
   int getLeaderNodeId() {
     return replica.getLeaderNodeId();
   }
@@ -89,6 +95,7 @@ final class PartitionReplica implements StateMachine {
   @Override
   public void apply(long index, byte[] command) {
     if (leader != null) {
+      state.logCommand(command);
       leader.applyProposal(index);
       return;
     }
@@ -114,6 +121,7 @@ final class PartitionReplica implements StateMachine {
   /** Must precede every use of the state or the storage of a follower. */
   void applyDeferredCommands() {
     for (byte[] command : deferredCommands) {
+      state.logCommand(command);
       PartitionFormat.decodeEffects(clusterVersion, command, this::applyEffect);
     }
     clearDeferredCommands();

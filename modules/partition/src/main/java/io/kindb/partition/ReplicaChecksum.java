@@ -3,6 +3,7 @@ package io.kindb.partition;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kindb.catalog.Keys;
+import io.kindb.partition.state.LogBlocks;
 import io.kindb.partition.state.StaleEntryStore;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.Promise;
@@ -24,10 +25,11 @@ record ReplicaChecksum(long id, Promise<Long> value) {
   private static long computeHash(
       int partitionId, byte[] serializedState, StorageSnapshot snapshot) {
     HashStream64 hash = Hashing.komihash5_0().hashStream().putByteArray(serializedState);
-    // Relation 0 belongs to the replication layer.
+    // Relation 0 belongs to the replication layer. Each replica has its own blocks of the change
+    // log.
     snapshot.scan(
         Keys.createRelationPrefix(partitionId, 1),
-        Keys.createRelationPrefix(partitionId + 1, 0),
+        LogBlocks.createPrefix(partitionId),
         false,
         (key, value) -> {
           if (!StaleEntryStore.isSpillKey(key)) {

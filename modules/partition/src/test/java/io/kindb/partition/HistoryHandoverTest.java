@@ -110,7 +110,7 @@ class HistoryHandoverTest extends PartitionTestBase {
     ReadTime snapshot = takeGlobalSnapshot();
     partition.beginTransfer();
     Prepare update = updateParent(ALONE, 1, 11);
-    var mutation = new Mutation(update.writes(), List.of(), List.of());
+    var mutation = new Mutation(update.writes(), List.of());
     partition.propose(
         PartitionFormat.encodeEffects(
             ClusterVersion.createFixed(ClusterVersion.LATEST),

@@ -20,7 +20,7 @@ class PreparedContentTest {
     for (int length : payloadLengths) {
       List<Write> writes = List.of(new Write.PutRow(new byte[] {1}, new byte[length]));
       PreparedContent.CODEC.write(
-          writer, PreparedContent.of(new Mutation(writes, List.of(), List.of()), List.of()));
+          writer, PreparedContent.of(new Mutation(writes, List.of()), List.of()));
     }
 
     var reader = new ByteReader(writer.toByteArray());

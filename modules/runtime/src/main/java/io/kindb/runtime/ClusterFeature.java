@@ -6,6 +6,9 @@ package io.kindb.runtime;
  * order.
  */
 public enum ClusterFeature {
+  /** A group stores its entries with timestamps while a backup or another reader holds its log. */
+  CHANGE_LOG(5),
+
   /** An import or a restore can lock its database. */
   DATABASE_LOCKS(5),
 

@@ -149,6 +149,10 @@ public final class Node implements AutoCloseable {
     return engines.get(loop.getIndex()).database();
   }
 
+  public Gateway getGateway(EventLoop loop) {
+    return gateways.get(loop.getIndex());
+  }
+
   public PartitionHost getPartitionHost(EventLoop loop) {
     return partitionHosts.get(loop.getIndex());
   }

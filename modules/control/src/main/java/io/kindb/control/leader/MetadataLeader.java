@@ -1,5 +1,6 @@
 package io.kindb.control.leader;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.ImageUpdate;
 import io.kindb.control.image.NodeDescriptor;
@@ -10,6 +11,7 @@ import io.kindb.control.job.JobRunner;
 import io.kindb.control.job.LostVersionCloser;
 import io.kindb.control.membership.ApplicantProbe;
 import io.kindb.control.metadata.JobHeader;
+import io.kindb.control.metadata.LogHoldUpdate;
 import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.control.metadata.MetadataRequest;
@@ -132,6 +134,11 @@ public final class MetadataLeader {
           topologyManager.startDecommission(nodeIds).map(MetadataResponse.Administered::new);
       case MetadataRequest.Configure(var settings) ->
           topologyManager.configureCluster(settings).map(MetadataResponse.Administered::new);
+      case MetadataRequest.UpdateLogHold(LogHoldUpdate update) ->
+          leadership
+              .propose(new MetadataCommand.UpdateLogHold(update))
+              .map(_ -> new MetadataResponse.Done());
+      case MetadataRequest.GetCatalog get -> leadership.confirm().map(_ -> findCatalog(get));
       case MetadataRequest.CountPendingMoves _ ->
           Promise.of(
               topologyManager
@@ -139,6 +146,13 @@ public final class MetadataLeader {
                   .<MetadataResponse>map(MetadataResponse.PendingMoves::new)
                   .orElseGet(MetadataResponse.Pending::new));
     };
+  }
+
+  private MetadataResponse findCatalog(MetadataRequest.GetCatalog request) {
+    Catalog catalog = leadership.getLog().findCatalog(request.holderId(), request.version());
+    return catalog == null
+        ? new MetadataResponse.Rejected()
+        : new MetadataResponse.LoggedCatalog(catalog);
   }
 
   private Promise<MetadataResponse> acquireDdlLock(TransactionId requestId) {

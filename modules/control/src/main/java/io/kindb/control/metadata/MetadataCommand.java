@@ -73,4 +73,13 @@ public sealed interface MetadataCommand {
   @Tag(22)
   @Since(4)
   record ResolveRestores(long restoreCount) implements MetadataCommand {}
+
+  /** Gives {@code command} its timestamp in the {@link MetadataLog} (L2). */
+  @Tag(30)
+  @Since(5)
+  record Stamped(long timestamp, MetadataCommand command) implements MetadataCommand {}
+
+  @Tag(31)
+  @Since(5)
+  record UpdateLogHold(LogHoldUpdate update) implements MetadataCommand {}
 }

@@ -22,6 +22,7 @@ public final class MetadataLeadership {
   private final Replica replica;
   private final Function<MetadataCommand, byte[]> commandEncoder;
   private final Supplier<MetadataState> stateSupplier;
+  private final MetadataLog log;
   private final ConditionQueue waiters;
   private final SortedMap<Long, Promise<Unit>> proposals = new TreeMap<>();
   private boolean ended;
@@ -29,7 +30,9 @@ public final class MetadataLeadership {
   MetadataLeadership(
       Replica replica,
       Function<MetadataCommand, byte[]> commandEncoder,
-      Supplier<MetadataState> stateSupplier) {
+      Supplier<MetadataState> stateSupplier,
+      MetadataLog log) {
+    this.log = log;
     this.replica = replica;
     this.commandEncoder = commandEncoder;
     this.stateSupplier = stateSupplier;
@@ -43,6 +46,10 @@ public final class MetadataLeadership {
   /** Returns the applied state. */
   public MetadataState getState() {
     return stateSupplier.get();
+  }
+
+  public MetadataLog getLog() {
+    return log;
   }
 
   /** Completes when {@code command} has been applied. */

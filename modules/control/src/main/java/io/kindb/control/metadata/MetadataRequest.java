@@ -148,4 +148,16 @@ public sealed interface MetadataRequest {
   @Tag(27)
   @Since(4)
   record GetStartToken() implements MetadataRequest {}
+
+  /** Yields {@code Done}. */
+  @Tag(40)
+  @Since(5)
+  record UpdateLogHold(LogHoldUpdate update) implements MetadataRequest {}
+
+  /**
+   * Yields {@code LoggedCatalog} as {@link MetadataLog#findCatalog} finds it, or {@code Rejected}.
+   */
+  @Tag(41)
+  @Since(5)
+  record GetCatalog(long holderId, long version) implements MetadataRequest {}
 }

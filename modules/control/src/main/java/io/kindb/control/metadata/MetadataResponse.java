@@ -1,5 +1,6 @@
 package io.kindb.control.metadata;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.SchemaChangeStatus;
 import io.kindb.control.image.ImageUpdate;
@@ -59,4 +60,8 @@ public sealed interface MetadataResponse {
   @Tag(22)
   @Since(4)
   record StartToken(long token) implements MetadataResponse {}
+
+  @Tag(40)
+  @Since(5)
+  record LoggedCatalog(Catalog catalog) implements MetadataResponse {}
 }

@@ -75,10 +75,15 @@ public record MetadataState(
     return catalogVersion > getCatalogVersion() + 1;
   }
 
+  public MetadataState withCommand(MetadataCommand command) {
+    return applyCommand(command).state();
+  }
+
   Transition applyCommand(MetadataCommand command) {
     var unchanged = new Transition(this, null);
     return switch (command) {
-      case MetadataCommand.Found _ -> unchanged;
+      case MetadataCommand.Found _, MetadataCommand.UpdateLogHold _ -> unchanged;
+      case MetadataCommand.Stamped stamped -> applyCommand(stamped.command());
       case MetadataCommand.AdoptImage(ClusterImage other, long generation) ->
           adoptImage(other, generation);
       case MetadataCommand.RecordRestore _ -> recordRestore(image);

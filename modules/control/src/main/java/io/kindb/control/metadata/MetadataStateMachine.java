@@ -9,9 +9,13 @@ import io.kindb.control.image.ImageUpdate;
 import io.kindb.replication.CommittedState;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Codec;
+import io.kindb.runtime.HybridClock;
+import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;
@@ -28,10 +32,12 @@ public final class MetadataStateMachine implements StateMachine {
       RecordCodec.create(MetadataCommand.class);
   private static final Codec<Checkpoint> CHECKPOINT_CODEC = RecordCodec.create(Checkpoint.class);
 
-  record Checkpoint(@Nullable MetadataState state) {}
+  record Checkpoint(@Nullable MetadataState state, @Since(5) MetadataLog.@Nullable Image log) {}
 
   private final Replica replica;
   private final ClusterVersion clusterVersion;
+  private final HybridClock clock;
+  private final MetadataLog log;
   private final ImageStore imageStore;
   private final Consumer<MetadataLeadership> leadershipListener;
   private @Nullable MetadataState state;
@@ -39,15 +45,18 @@ public final class MetadataStateMachine implements StateMachine {
 
   public MetadataStateMachine(
       Replica replica,
-      ClusterVersion clusterVersion,
+      NodeRuntime runtime,
       byte @Nullable [] serializedState,
       ImageStore imageStore,
       Consumer<MetadataLeadership> leadershipListener) {
     this.replica = replica;
-    this.clusterVersion = clusterVersion;
+    clusterVersion = runtime.getClusterVersion();
+    clock = runtime.getClock();
     this.imageStore = imageStore;
     this.leadershipListener = leadershipListener;
-    state = decodeState(clusterVersion, serializedState);
+    Checkpoint checkpoint = decodeCheckpoint(clusterVersion, serializedState);
+    state = checkpoint.state;
+    log = new MetadataLog(checkpoint.log);
     if (state != null) {
       imageStore.applyUpdate(new ImageUpdate.Snapshot(state.image()));
     }
@@ -56,7 +65,7 @@ public final class MetadataStateMachine implements StateMachine {
   /** Returns the image of a stored replica, or null if that has no committed image. */
   public static @Nullable ClusterImage recoverImage(
       ClusterVersion clusterVersion, CommittedState replica) {
-    MetadataState state = decodeState(clusterVersion, replica.checkpoint());
+    MetadataState state = decodeCheckpoint(clusterVersion, replica.checkpoint()).state;
     for (byte[] entry : replica.commands()) {
       MetadataCommand command = decodeCommand(clusterVersion, entry);
       state = getStateBefore(command, state).applyCommand(command).state();
@@ -64,11 +73,16 @@ public final class MetadataStateMachine implements StateMachine {
     return state == null ? null : state.image();
   }
 
-  private static @Nullable MetadataState decodeState(
+  /** Returns the serialized state of a group that starts with {@code state}. */
+  public static byte[] encodeInitialState(ClusterVersion clusterVersion, MetadataState state) {
+    return clusterVersion.encode(CHECKPOINT_CODEC, new Checkpoint(state, null));
+  }
+
+  private static Checkpoint decodeCheckpoint(
       ClusterVersion clusterVersion, byte @Nullable [] checkpoint) {
     return checkpoint == null
-        ? null
-        : clusterVersion.decode(CHECKPOINT_CODEC, checkpoint, "a metadata checkpoint").state();
+        ? new Checkpoint(null, null)
+        : clusterVersion.decode(CHECKPOINT_CODEC, checkpoint, "a metadata checkpoint");
   }
 
   private static MetadataCommand decodeCommand(ClusterVersion clusterVersion, byte[] entry) {
@@ -88,7 +102,10 @@ public final class MetadataStateMachine implements StateMachine {
   }
 
   private byte[] encodeCommand(MetadataCommand command) {
-    return clusterVersion.encode(COMMAND_CODEC, command);
+    boolean isStamped = state != null && clusterVersion.isActive(ClusterFeature.CHANGE_LOG);
+    return clusterVersion.encode(
+        COMMAND_CODEC,
+        isStamped ? new MetadataCommand.Stamped(clock.nextTimestamp(), command) : command);
   }
 
   @Override
@@ -98,6 +115,9 @@ public final class MetadataStateMachine implements StateMachine {
     long revision = getState().image().revision();
     MetadataState.Transition transition = getState().applyCommand(command);
     state = transition.state();
+    if (command instanceof MetadataCommand.Stamped stamped) {
+      log.applyCommand(stamped, entry.length, state);
+    }
     ImageDelta delta = transition.delta();
     if (delta != null) {
       imageStore.applyUpdate(new ImageUpdate.Deltas(revision, List.of(delta)));
@@ -112,12 +132,12 @@ public final class MetadataStateMachine implements StateMachine {
 
   @Override
   public byte[] serializeState() {
-    return clusterVersion.encode(CHECKPOINT_CODEC, new Checkpoint(state));
+    return clusterVersion.encode(CHECKPOINT_CODEC, new Checkpoint(state, log.createImage()));
   }
 
   @Override
   public void onLeadershipGained() {
-    var newLeadership = new MetadataLeadership(replica, this::encodeCommand, this::getState);
+    var newLeadership = new MetadataLeadership(replica, this::encodeCommand, this::getState, log);
     leadership = newLeadership;
     replica.getEventLoop().execute(() -> startLeading(newLeadership));
   }

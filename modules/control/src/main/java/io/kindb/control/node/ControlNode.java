@@ -222,7 +222,7 @@ public final class ControlNode {
     metadataReplica = replica;
     return new MetadataStateMachine(
         replica,
-        runtime.getClusterVersion(),
+        runtime,
         state,
         store,
         leadership -> controlGateway.onValue(gateway -> startLeader(gateway, leadership)));

@@ -1,6 +1,7 @@
 package io.kindb.partition.leader;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
+import static io.kindb.runtime.Invariants.checkLocalInvariant;
 
 import io.kindb.catalog.Keys;
 import io.kindb.partition.lock.LockOwner;
@@ -84,6 +85,11 @@ public final class Leadership {
   private final Set<MemoryReservation> reservations = new LinkedHashSet<>();
   private boolean active = true;
 
+  /** Whether entries get a stamp, as they must while the change log is held. */
+  private boolean stampsEntries;
+
+  private long lastStamp;
+
   /** The effects that wait for the next log entry. */
   private @Nullable Proposal nextProposal;
 
@@ -95,6 +101,8 @@ public final class Leadership {
     this.replica = replica;
     this.state = state;
     fence = state.getFence();
+    stampsEntries = state.getChangeLog().isHeld();
+    lastStamp = state.getChangeLog().getLastTimestamp();
     term = replica.getTerm();
     storage = replica.getStorage();
     storage.cacheGroup(getPartitionId());
@@ -218,9 +226,55 @@ public final class Leadership {
       proposal.index =
           replica.propose(
               PartitionFormat.encodeEffects(
-                  context.runtime().getClusterVersion(), proposal.effects));
+                  context.runtime().getClusterVersion(),
+                  stampsEntries ? prependStamp(proposal.effects) : proposal.effects));
       proposals.add(proposal);
     }
+  }
+
+  /** Must precede the proposal of a hold on the change log. */
+  public void startStamping() {
+    stampsEntries = true;
+  }
+
+  /**
+   * A stamp follows every cause of its entry's effects. That of a vote is the vote's timestamp, so
+   * a cut of all logs has every vote of a transaction exactly from its commit timestamp on (L3).
+   */
+  private List<Effect> prependStamp(List<Effect> effects) {
+    long timestamp =
+        switch (effects.getLast()) {
+          case Effect.Commit commit -> commit.timestamp();
+          case Effect.Prepare prepare -> prepare.voteTimestamp();
+          case Effect.Mutate mutate -> mutate.timestamp();
+          default -> nextTimestamp();
+        };
+    checkLocalInvariant(
+        timestamp > lastStamp, "timestamp=%d does not follow lastStamp=%d", timestamp, lastStamp);
+    lastStamp = timestamp;
+    var stampedEffects = new ArrayList<Effect>(1 + effects.size());
+    stampedEffects.add(new Effect.Stamp(timestamp));
+    stampedEffects.addAll(effects);
+    return stampedEffects;
+  }
+
+  /**
+   * Completes between two entries, when all effects that were proposed so far have been applied.
+   */
+  public Promise<Unit> awaitProposals() {
+    flushProposals();
+    if (proposals.isEmpty()) {
+      return Promise.done();
+    }
+    var applied = new Promise<Unit>();
+    List<Runnable> lastCallbacks = proposals.getLast().callbacks;
+    Runnable lastCallback = lastCallbacks.removeLast();
+    lastCallbacks.add(
+        () -> {
+          loop.execute(() -> applied.complete(Unit.VALUE));
+          lastCallback.run();
+        });
+    return applied;
   }
 
   /** Applies the oldest proposal, which needs no decoding, with {@code applier}. */

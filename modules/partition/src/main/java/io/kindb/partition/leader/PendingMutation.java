@@ -214,7 +214,23 @@ public final class PendingMutation {
     for (Write write : mutation.writes()) {
       writes.add(write instanceof Write.PutRow ? new Write.PutRow(write.key(), NO_PAYLOAD) : write);
     }
-    mutation = new Mutation(writes, mutation.tombstones(), mutation.exclusiveWrites());
+    mutation =
+        new Mutation(writes, mutation.tombstones(), mutation.exclusiveWrites(), mutation.details());
+  }
+
+  /** Adds the before-images to the evaluated mutation, if a holder of the change log needs them. */
+  public void addDetails(long catalogVersion) {
+    if (!leadership.state.getChangeLog().needsRows()) {
+      return;
+    }
+    var beforeImages = new ArrayList<Mutation.BeforeImage>(rowsByKey.size());
+    for (Write write : mutation.writes()) {
+      byte[] storedValue = rowsByKey.get(write.key());
+      if (storedValue != null) {
+        beforeImages.add(new Mutation.BeforeImage(write.key(), storedValue));
+      }
+    }
+    mutation = mutation.withDetails(new Mutation.Details(catalogVersion, beforeImages));
   }
 
   /** Makes reads at or after {@code timestamp} wait for this mutation. */

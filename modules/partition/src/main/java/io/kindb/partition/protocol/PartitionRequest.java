@@ -554,4 +554,43 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
   @Since(4)
   record UnlockSequence(int sequenceId, long lockToken)
       implements PartitionRequest<PartitionResponse.Done> {}
+
+  /**
+   * Makes the partition keep a change log for {@code holderId}, unless it does already. The id of a
+   * released hold cannot be used again.
+   *
+   * @param needsRows whether the holder sends {@link ReadChanges}, which needs before-images
+   */
+  @Tag(90)
+  @Since(5)
+  record AcquireLogHold(long holderId, boolean needsRows)
+      implements PartitionRequest<PartitionResponse.LogHeld> {}
+
+  /** Lets the partition trim the entries up to {@code timestamp}, which it does in large steps. */
+  @Tag(91)
+  @Since(5)
+  record AdvanceLogHold(long holderId, long timestamp)
+      implements PartitionRequest<PartitionResponse.Done> {}
+
+  @Tag(92)
+  @Since(5)
+  record ReleaseLogHold(long holderId) implements PartitionRequest<PartitionResponse.Done> {}
+
+  /**
+   * Closes {@code endTimestamp} (L2), and reads about {@code maxBytes} of the entries in {@code
+   * (afterTimestamp, endTimestamp]}. The sender's clock must have passed {@code endTimestamp}.
+   */
+  @Tag(93)
+  @Since(5)
+  record ReadLog(long holderId, long afterTimestamp, long endTimestamp, int maxBytes)
+      implements PartitionRequest<PartitionResponse.LogResponse> {}
+
+  /**
+   * Reads about {@code maxBytes} of the row changes that have committed after {@code
+   * afterTimestamp}.
+   */
+  @Tag(94)
+  @Since(5)
+  record ReadChanges(long holderId, long afterTimestamp, int maxBytes)
+      implements PartitionRequest<PartitionResponse.ChangesResponse> {}
 }

@@ -50,6 +50,12 @@ public sealed interface PartitionResponse {
   /** Whether a sequence's counter was stored. */
   sealed interface SetValueResponse extends PartitionResponse {}
 
+  /** Entries of the change log, or their absence. */
+  sealed interface LogResponse extends PartitionResponse {}
+
+  /** Row changes from the change log, or their absence. */
+  sealed interface ChangesResponse extends PartitionResponse {}
+
   /** The refusal of a request for its catalog version (I13). */
   sealed interface FenceRefusal
       extends ReadResponse, LockResponse, StepResponse, AllocationResponse, SetValueResponse {}
@@ -266,6 +272,37 @@ public sealed interface PartitionResponse {
   @Tag(42)
   @Since(4)
   record SequenceLocked(long lockToken, long generation) implements PartitionResponse {}
+
+  /** The holder can read from {@code timestamp}, or from any later one. */
+  @Tag(90)
+  @Since(5)
+  record LogHeld(long timestamp) implements PartitionResponse {}
+
+  /** The hold has been released, or has advanced past the requested timestamp (L4). */
+  @Tag(91)
+  @Since(5)
+  record LogUnavailable() implements LogResponse, ChangesResponse {}
+
+  /**
+   * Consecutive entries of the change log.
+   *
+   * @param startOffset the size of all commands that the partition has logged before them
+   */
+  @Tag(92)
+  @Since(5)
+  record LogPage(long startOffset, List<LoggedEntry> entries, boolean hasMore)
+      implements LogResponse {}
+
+  /**
+   * Every requested change up to {@code resolvedTimestamp}, by timestamp and transaction id. No
+   * other change will ever commit in that interval.
+   *
+   * @param hasMore whether the size limit has ended the page
+   */
+  @Tag(93)
+  @Since(5)
+  record Changes(List<CommittedChange> changes, long resolvedTimestamp, boolean hasMore)
+      implements ChangesResponse {}
 
   /** A running root, with the rows that its finished steps have changed under this leader. */
   record TombstoneStatus(Tombstone tombstone, long ageMillis, long rowCount) {}

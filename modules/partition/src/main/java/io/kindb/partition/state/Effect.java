@@ -141,6 +141,25 @@ public sealed interface Effect {
       long timestamp, HistoryImage history, List<ReplacedRows> preparedRows, Barriers barriers)
       implements Effect {}
 
+  /** Is first in an entry, and gives it its timestamp in the {@link ChangeLog}. */
+  @Tag(PartitionFormat.STAMP_TAG)
+  @Since(5)
+  record Stamp(long timestamp) implements Effect {}
+
+  /** Starts a hold on the {@link ChangeLog} after this entry, unless {@code holderId} has one. */
+  @Tag(41)
+  @Since(5)
+  record AcquireLogHold(long holderId, boolean needsRows) implements Effect {}
+
+  /** Moves an existing hold forward, and trims the entries that no hold needs. */
+  @Tag(42)
+  @Since(5)
+  record AdvanceLogHold(long holderId, long timestamp, long offset) implements Effect {}
+
+  @Tag(43)
+  @Since(5)
+  record ReleaseLogHold(long holderId) implements Effect {}
+
   /** The open barriers of snapshots. No barrier with an id above {@code watermark} has expired. */
   record Barriers(long watermark, List<ReadTime.OpenBarrier> openBarriers) {}
 

@@ -5,15 +5,37 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Since;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes that are applied atomically. {@code writes} never contains a {@code DeleteRow} or {@code
  * PatchRow}, and may remove entries of other partitions, which are then queued as stale.
+ *
+ * @param details null unless a holder of the {@link ChangeLog} needs them
  */
 public record Mutation(
     List<Write> writes,
     List<Tombstone> tombstones,
-    @Since(4) List<ExclusiveWrite> exclusiveWrites) {
+    @Since(4) List<ExclusiveWrite> exclusiveWrites,
+    @Since(5) @Nullable Details details) {
+  /**
+   * What a reader needs to decode the writes.
+   *
+   * @param beforeImages one for each written row that existed, in the order of the writes
+   */
+  public record Details(long catalogVersion, List<BeforeImage> beforeImages) {
+    int computeSizeBytes() {
+      int byteCount = 0;
+      for (BeforeImage image : beforeImages) {
+        byteCount += image.key.length + image.storedValue.length;
+      }
+      return byteCount;
+    }
+  }
+
+  /** A row as it was before the mutation. */
+  public record BeforeImage(byte[] key, byte[] storedValue) {}
+
   /**
    * An update of the row {@code key} under a lock that excludes key sharing.
    *
@@ -22,11 +44,15 @@ public record Mutation(
   public record ExclusiveWrite(byte[] key, boolean movesRow) {}
 
   public Mutation(List<Write> writes, List<Tombstone> tombstones) {
-    this(writes, tombstones, List.of());
+    this(writes, tombstones, List.of(), null);
+  }
+
+  public Mutation withDetails(Details newDetails) {
+    return new Mutation(writes, tombstones, exclusiveWrites, newDetails);
   }
 
   public static Mutation createEmpty() {
-    return new Mutation(new ArrayList<>(), new ArrayList<>(0), new ArrayList<>(0));
+    return new Mutation(new ArrayList<>(), new ArrayList<>(0), new ArrayList<>(0), null);
   }
 
   public boolean startsCascade() {

@@ -10,6 +10,8 @@ import java.util.function.Consumer;
 
 /** The stored form of a log entry: its format version, then its effects. */
 public final class PartitionFormat {
+  static final int STAMP_TAG = 40;
+
   private static final int INITIAL_ENTRY_BYTES = 384;
   private static final Codec<Effect> EFFECT_CODEC = RecordCodec.create(Effect.class);
 
@@ -25,6 +27,14 @@ public final class PartitionFormat {
       EFFECT_CODEC.write(writer, effect);
     }
     return writer.toByteArray();
+  }
+
+  /** Returns the timestamp of the {@link Effect.Stamp} of {@code entry}, or 0 if it has none. */
+  static long readStamp(byte[] entry) {
+    var reader = new ByteReader(entry);
+    reader.readFormatVersion();
+    boolean hasStamp = entry[entry.length - reader.getRemaining()] == STAMP_TAG;
+    return hasStamp ? ((Effect.Stamp) EFFECT_CODEC.read(reader)).timestamp() : 0;
   }
 
   public static void decodeEffects(

@@ -42,7 +42,8 @@ public final class PartitionState {
       List<byte[]> staleEntryKeys,
       @Since(2) List<HeldLocks> handedOverLocks,
       @Since(4) List<SpilledCascade> spilledCascades,
-      @Since(4) List<LastExclusiveWrites> exclusiveWrites) {}
+      @Since(4) List<LastExclusiveWrites> exclusiveWrites,
+      @Since(5) ChangeLog.@Nullable Image changeLog) {}
 
   private static final Codec<Image> IMAGE_CODEC = RecordCodec.create(Image.class);
   private static final Image INITIAL_IMAGE =
@@ -54,7 +55,8 @@ public final class PartitionState {
           List.of(),
           List.of(),
           List.of(),
-          List.of());
+          List.of(),
+          null);
   private static final byte[] ENTRY_VALUE = {};
   private static final int MIN_BATCH_WRITE_COUNT = 48;
 
@@ -65,6 +67,7 @@ public final class PartitionState {
   private final Map<byte[], Tombstone> tombstonesByRowKey = KeyMap.createMap();
   private final SpillStore spillStore;
   private final OutcomeTable outcomes;
+  private final ChangeLog changeLog;
   private final Map<Integer, LastExclusiveWrites> exclusiveWritesByBucket = new TreeMap<>();
 
   private final StaleEntryStore staleEntries;
@@ -94,21 +97,35 @@ public final class PartitionState {
     image.staleEntryKeys.forEach(staleEntries::addElement);
     spillStore = new SpillStore(partitionId, storage, image.spilledCascades);
     outcomes = new OutcomeTable(image.outcomes);
+    changeLog = new ChangeLog(partitionId, storage, image.changeLog);
     image.prepared.forEach(prepare -> preparedById.put(prepare.id(), prepare));
     image.tombstones.forEach(this::putTombstone);
   }
 
   public byte[] serialize(ClusterVersion version) {
-    return encodeImage(version, staleEntries.getElements());
+    return encodeImage(
+        version, staleEntries.getElements(), handedOverLocks, changeLog.createImage());
+  }
+
+  /** Omits the row locks and the change log, whose holders a restored cluster does not have. */
+  public byte[] serializeForBackup(ClusterVersion version) {
+    return encodeImage(version, staleEntries.getElements(), List.of(), null);
   }
 
   /** Returns bytes that are equal on all replicas. */
   public byte[] serializeForChecksum(int formatVersion) {
     return encodeImage(
-        ClusterVersion.createFixed(formatVersion), staleEntries.listCanonicalElements());
+        ClusterVersion.createFixed(formatVersion),
+        staleEntries.listCanonicalElements(),
+        handedOverLocks,
+        changeLog.createImage());
   }
 
-  private byte[] encodeImage(ClusterVersion version, List<byte[]> staleEntryKeys) {
+  private byte[] encodeImage(
+      ClusterVersion version,
+      List<byte[]> staleEntryKeys,
+      List<HeldLocks> rowLocks,
+      ChangeLog.@Nullable Image changeLogImage) {
     return version.encode(
         IMAGE_CODEC,
         new Image(
@@ -117,9 +134,29 @@ public final class PartitionState {
             outcomes.createImage(),
             List.copyOf(getTombstones()),
             staleEntryKeys,
-            handedOverLocks,
+            rowLocks,
             List.copyOf(spillStore.getCascades()),
-            List.copyOf(getLastExclusiveWrites())));
+            List.copyOf(getLastExclusiveWrites()),
+            changeLogImage));
+  }
+
+  public ChangeLog getChangeLog() {
+    return changeLog;
+  }
+
+  /** Returns the timestamp of the oldest vote without an outcome, or {@code Long.MAX_VALUE}. */
+  public long getOldestVoteTimestamp() {
+    return preparedById.isEmpty()
+        ? Long.MAX_VALUE
+        : preparedById.values().iterator().next().voteTimestamp();
+  }
+
+  /** Must precede the application of the effects of {@code command}. */
+  public void logCommand(byte[] command) {
+    long timestamp = PartitionFormat.readStamp(command);
+    if (timestamp != 0) {
+      changeLog.appendEntry(timestamp, Math.min(timestamp, getOldestVoteTimestamp()), command);
+    }
   }
 
   public Fence getFence() {
@@ -209,7 +246,10 @@ public final class PartitionState {
       }
       case Effect.DequeueTombstones dequeue -> spillStore.applyDequeue(dequeue);
       case Effect.ForgetSpilledCascade(TransactionId id) -> spillStore.forgetIfEmpty(id);
-      case Effect.ComputeChecksum _, Effect.HandOverHistory _ -> {}
+      case Effect.AcquireLogHold acquire -> changeLog.acquireHold(acquire);
+      case Effect.AdvanceLogHold advance -> changeLog.advanceHold(advance);
+      case Effect.ReleaseLogHold(long holderId) -> changeLog.releaseHold(holderId);
+      case Effect.ComputeChecksum _, Effect.HandOverHistory _, Effect.Stamp _ -> {}
     }
   }
 

@@ -78,7 +78,7 @@ public final class PreparedContent {
   }
 
   public static PreparedContent of(Mutation mutation, List<RowLock> locks) {
-    int dataBytes = 0;
+    int dataBytes = mutation.details() == null ? 0 : mutation.details().computeSizeBytes();
     for (RowLock lock : locks) {
       dataBytes += lock.key().length;
     }

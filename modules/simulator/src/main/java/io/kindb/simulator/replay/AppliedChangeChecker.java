@@ -6,6 +6,7 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
+import io.kindb.partition.protocol.CommittedChange;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
@@ -18,6 +19,7 @@ import io.kindb.storage.StorageReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,8 +34,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AppliedChangeChecker {
   private record Version(long timestamp, int valueHash) {
-    static Version of(byte[] storedValue) {
-      return new Version(RowCodec.getVersion(storedValue), Arrays.hashCode(storedValue));
+    static Version of(byte @Nullable [] storedValue) {
+      return storedValue == null
+          ? ABSENT
+          : new Version(RowCodec.getVersion(storedValue), Arrays.hashCode(storedValue));
     }
   }
 
@@ -41,13 +45,18 @@ public final class AppliedChangeChecker {
 
   private record ScannedRow(long timestamp, byte[] key, Version version) {}
 
+  private record ChangePage(int partitionId, long afterTimestamp, PartitionResponse.Changes page) {}
+
   private static final Version ABSENT = new Version(0, 0);
 
   private final SimulatedCluster cluster;
   private final NavigableMap<byte[], NavigableMap<Long, Version>> versionsByKey =
       new TreeMap<>(Bytes.ORDER);
+  private final Map<Integer, NavigableMap<Long, Map<TransactionId, Integer>>>
+      rowCountsByPartitionId = new HashMap<>();
   private final List<RangeRemoval> rangeRemovals = new ArrayList<>();
   private final List<ScannedRow> scannedRows = new ArrayList<>();
+  private final List<ChangePage> changePages = new ArrayList<>();
 
   /** Must be created before the first write. */
   public AppliedChangeChecker(SimulatedCluster cluster) {
@@ -75,6 +84,7 @@ public final class AppliedChangeChecker {
     for (ScannedRow row : scannedRows) {
       checkVersion(row.key, row.timestamp, row.version);
     }
+    changePages.forEach(this::checkPage);
     Schema schema = cluster.getLatestSchema();
     for (int partitionId = 1; partitionId <= schema.getPartitionCount(); partitionId++) {
       StorageReader storage = getReplicaStorage(partitionId);
@@ -82,6 +92,54 @@ public final class AppliedChangeChecker {
         checkStoredRows(storage, Keys.createRelationPrefix(partitionId, table.getId()));
       }
     }
+  }
+
+  /** Returns how many changes the readers of the change log have received. */
+  public int countReadChanges() {
+    return changePages.stream().mapToInt(read -> read.page.changes().size()).sum();
+  }
+
+  void recordPage(int partitionId, long afterTimestamp, PartitionResponse.Changes page) {
+    changePages.add(new ChangePage(partitionId, afterTimestamp, page));
+  }
+
+  /** A page has every change of its interval once, in order, with the row before and after it. */
+  private void checkPage(ChangePage read) {
+    int rowCount = 0;
+    long previousTimestamp = read.afterTimestamp + 1;
+    for (CommittedChange change : read.page.changes()) {
+      long timestamp = change.timestamp();
+      checkInvariant(
+          previousTimestamp <= timestamp && timestamp <= read.page.resolvedTimestamp(),
+          "timestamp=%d is out of order in %s",
+          timestamp,
+          read);
+      previousTimestamp = timestamp;
+      for (CommittedChange.Row row : change.rows()) {
+        checkVersion(row.key(), timestamp - 1, Version.of(row.oldValue()));
+        checkVersion(row.key(), timestamp, Version.of(row.newValue()));
+        rowCount++;
+      }
+    }
+    int expectedCount =
+        getRowCounts(read.partitionId)
+            .subMap(read.afterTimestamp, false, read.page.resolvedTimestamp(), true)
+            .values()
+            .stream()
+            .flatMap(counts -> counts.values().stream())
+            .mapToInt(count -> count)
+            .sum();
+    checkInvariant(
+        rowCount == expectedCount,
+        "%s has rowCount=%d instead of %d",
+        read,
+        rowCount,
+        expectedCount);
+  }
+
+  /** Returns the number of rows that each transaction has changed, by commit timestamp. */
+  private NavigableMap<Long, Map<TransactionId, Integer>> getRowCounts(int partitionId) {
+    return rowCountsByPartitionId.computeIfAbsent(partitionId, _ -> new TreeMap<>());
   }
 
   private void recordChange(
@@ -97,6 +155,15 @@ public final class AppliedChangeChecker {
         addVersion(key, timestamp, ABSENT);
         removesRows = true;
       }
+    }
+    List<Write> rowWrites =
+        writes.stream()
+            .filter(write -> write instanceof Write.PutRow || write instanceof Write.RemoveRow)
+            .toList();
+    if (transactionId != null && !rowWrites.isEmpty()) {
+      getRowCounts(Keys.getPartitionId(rowWrites.getFirst().key()))
+          .computeIfAbsent(timestamp, _ -> new TreeMap<>())
+          .put(transactionId, rowWrites.size());
     }
     removedRanges.forEach(range -> rangeRemovals.add(new RangeRemoval(timestamp, range)));
     checkInvariant(

@@ -14,6 +14,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.replay.AppliedChangeChecker;
+import io.kindb.simulator.replay.ChangeLogConsumer;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,6 +115,8 @@ public final class ClusterRun {
     for (Workload workload : workloads) {
       workload.listClientRoles().forEach(role -> startClients(role, clients));
     }
+    List<ChangeLogConsumer> consumers = drawConsumers();
+    consumers.forEach(consumer -> clients.add(consumer.start()));
     if (scenario == Scenario.FAULTS) {
       faults.start();
     } else {
@@ -125,7 +128,19 @@ public final class ClusterRun {
         "operation answered before the faults ended", statistics.getCount(RunStatistics.OPERATION));
     waitUntil("the clients make progress", this::hasDoneEnough, CLIENT_DEADLINE_MILLIS);
     clientsStopped = true;
+    consumers.forEach(ChangeLogConsumer::stop);
     waitUntil("every statement is answered", Promise.all(clients)::isDone, CLIENT_DEADLINE_MILLIS);
+  }
+
+  /** A third of the seeds reads the row changes of every other partition. */
+  private List<ChangeLogConsumer> drawConsumers() {
+    AppliedChangeChecker checker = changeChecker;
+    if (checker == null || simulation.getSeed() % 3 != 0) {
+      return List.of();
+    }
+    return IntStream.rangeClosed(1, cluster.getLatestSchema().getPartitionCount() / 2)
+        .mapToObj(number -> new ChangeLogConsumer(cluster, checker, 2 * number))
+        .toList();
   }
 
   private void startClients(Workload.ClientRole role, List<Promise<Unit>> clients) {
@@ -175,6 +190,7 @@ public final class ClusterRun {
         "the audit compares every replica", () -> runAudit(connection), CASCADE_DEADLINE_MILLIS);
     if (changeChecker != null) {
       changeChecker.checkTables();
+      statistics.addCount("change read from the log", changeChecker.countReadChanges());
     }
   }
 

@@ -302,6 +302,7 @@ final class StepBatch {
               });
       return;
     }
+    pending.addDetails(firstRequest.catalogVersion());
     long timestamp = leadership.nextTimestamp();
     pending.publish(timestamp);
     pending.recordCommit(timestamp);

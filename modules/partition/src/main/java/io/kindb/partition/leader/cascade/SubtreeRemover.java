@@ -112,8 +112,9 @@ public final class SubtreeRemover {
         .then(
             isDrained -> {
               // A later version may have allowed rows without a parent, as DROP NOT NULL does.
-              // Only steps wait for row locks.
+              // Only steps wait for row locks, and log the rows that they delete.
               if (!isDrained
+                  || leadership.state.getChangeLog().needsRows()
                   || fence.hasAcceptedVersionAbove(root.catalogVersion())
                   || leadership.fence.hasPendingRepair()
                   || leadership.rowLocks.hasLockedKey(leadership::isClosed)) {

@@ -359,6 +359,7 @@ public final class Participant {
   }
 
   private void voteYes(Attempt attempt, PartitionRequest.Prepare request, List<RowLock> locks) {
+    attempt.pending.addDetails(request.tag().version());
     long timestamp = leadership.nextTimestamp();
     Mutation mutation = attempt.pending.getMutation();
     if (request.hasCascadePermit() && mutation.startsCascade()) {

@@ -1,0 +1,136 @@
+package io.kindb.control.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Catalog;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The change log of the metadata group: its state at the oldest hold, and the commands since. It is
+ * small, so it stays in memory and in the checkpoint (L1). Without a hold it is empty.
+ */
+public final class MetadataLog {
+  record Entry(long timestamp, MetadataCommand command, int sizeBytes) {}
+
+  record Image(
+      MetadataState baseState, List<Entry> entries, SortedMap<Long, Long> timestampsByHolderId) {}
+
+  /** Above this size of its commands, the log releases its oldest hold. */
+  private static final long MAX_SIZE_BYTES = 16 << 20;
+
+  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+  private final SortedMap<Long, Long> timestampsByHolderId = new TreeMap<>();
+  private @Nullable MetadataState baseState;
+  private long sizeBytes;
+
+  MetadataLog(@Nullable Image image) {
+    if (image != null) {
+      baseState = image.baseState;
+      image.entries.forEach(this::addEntry);
+      timestampsByHolderId.putAll(image.timestampsByHolderId);
+    }
+  }
+
+  /** Returns the state at {@code timestamp}, or null if the hold does not cover it (L4). */
+  public @Nullable MetadataState findState(long holderId, long timestamp) {
+    if (timestamp < timestampsByHolderId.getOrDefault(holderId, Long.MAX_VALUE)) {
+      return null;
+    }
+    MetadataState state = requireNonNull(baseState);
+    for (Entry entry : entries) {
+      if (entry.timestamp <= timestamp) {
+        state = state.withCommand(entry.command);
+      }
+    }
+    return state;
+  }
+
+  /**
+   * Returns the commands in {@code (afterTimestamp, endTimestamp]}, or null as {@link #findState}
+   * does.
+   */
+  public @Nullable List<MetadataCommand.Stamped> findCommands(
+      long holderId, long afterTimestamp, long endTimestamp) {
+    if (afterTimestamp < timestampsByHolderId.getOrDefault(holderId, Long.MAX_VALUE)) {
+      return null;
+    }
+    return entries.stream()
+        .filter(entry -> afterTimestamp < entry.timestamp && entry.timestamp <= endTimestamp)
+        .map(entry -> new MetadataCommand.Stamped(entry.timestamp, entry.command))
+        .toList();
+  }
+
+  /**
+   * Returns the catalog that describes the held changes of {@code version}, or null without a hold.
+   * Only a cascade outlives the successor of its version, and has the same steps under it (I14).
+   */
+  public @Nullable Catalog findCatalog(long holderId, long version) {
+    if (!timestampsByHolderId.containsKey(holderId)) {
+      return null;
+    }
+    MetadataState state = requireNonNull(baseState);
+    for (Iterator<Entry> later = entries.iterator(); state.getCatalogVersion() < version; ) {
+      if (!later.hasNext()) {
+        return null;
+      }
+      state = state.withCommand(later.next().command);
+    }
+    Catalog previous = state.image().previousCatalog();
+    return previous != null && version <= previous.version() ? previous : state.image().catalog();
+  }
+
+  @Nullable Image createImage() {
+    return baseState == null
+        ? null
+        : new Image(baseState, List.copyOf(entries), new TreeMap<>(timestampsByHolderId));
+  }
+
+  /** {@code state} is the result of the command. */
+  void applyCommand(MetadataCommand.Stamped stamped, int commandBytes, MetadataState state) {
+    if (stamped.command() instanceof MetadataCommand.UpdateLogHold(LogHoldUpdate update)) {
+      switch (update.action()) {
+        case ACQUIRE -> {
+          timestampsByHolderId.putIfAbsent(update.holderId(), stamped.timestamp());
+          baseState = baseState == null ? state : baseState;
+        }
+        case ADVANCE ->
+            timestampsByHolderId.computeIfPresent(
+                update.holderId(), (_, held) -> Math.max(held, update.timestamp()));
+        case RELEASE -> timestampsByHolderId.remove(update.holderId());
+      }
+      trimEntries();
+    } else if (baseState != null) {
+      addEntry(new Entry(stamped.timestamp(), stamped.command(), commandBytes));
+    }
+    while (sizeBytes > MAX_SIZE_BYTES) {
+      timestampsByHolderId.values().remove(Collections.min(timestampsByHolderId.values()));
+      trimEntries();
+    }
+  }
+
+  private void addEntry(Entry entry) {
+    entries.add(entry);
+    sizeBytes += entry.sizeBytes;
+  }
+
+  private void trimEntries() {
+    if (timestampsByHolderId.isEmpty()) {
+      baseState = null;
+      entries.clear();
+      sizeBytes = 0;
+      return;
+    }
+    long trimmedTimestamp = Collections.min(timestampsByHolderId.values());
+    while (!entries.isEmpty() && entries.getFirst().timestamp <= trimmedTimestamp) {
+      Entry entry = entries.remove();
+      sizeBytes -= entry.sizeBytes;
+      baseState = requireNonNull(baseState).withCommand(entry.command);
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.kindb.partition.leader.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.RowCodec;
+import io.kindb.partition.protocol.CommittedChange;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.protocol.Write;
+import io.kindb.partition.state.Effect;
+import io.kindb.partition.state.KeyMap;
+import io.kindb.partition.state.LogBlocks;
+import io.kindb.partition.state.Mutation;
+import io.kindb.partition.state.PartitionFormat;
+import io.kindb.runtime.ClusterVersion;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns entries of a change log into one page of row changes in commit order. Outcomes are logged
+ * in any order, so the page is complete only when every vote up to its end has one.
+ */
+final class ChangeCollector {
+  private final ClusterVersion version;
+  private final long afterTimestamp;
+  private final int maxBytes;
+  private final Map<TransactionId, Effect.Prepare> preparedById = new HashMap<>();
+  private final List<CommittedChange> changes = new ArrayList<>();
+  private long endTimestamp;
+  private long sizeBytes;
+  private boolean hasMore;
+
+  /** The log must have every change up to {@code resolvedTimestamp}. */
+  ChangeCollector(
+      ClusterVersion version, long afterTimestamp, long resolvedTimestamp, int maxBytes) {
+    this.version = version;
+    this.afterTimestamp = afterTimestamp;
+    this.maxBytes = maxBytes;
+    endTimestamp = Math.max(afterTimestamp, resolvedTimestamp);
+  }
+
+  /** Returns whether a later entry may have a change for the page. */
+  boolean addEntry(LogBlocks.Entry entry) {
+    if (endTimestamp == afterTimestamp || entry.oldestVoteTimestamp() > endTimestamp) {
+      return false;
+    }
+    PartitionFormat.decodeEffects(version, entry.command(), this::addEffect);
+    // Every change up to this timestamp has its rows in this entry or an earlier one.
+    if (entry.timestamp() > afterTimestamp && entry.timestamp() < endTimestamp) {
+      sizeBytes += entry.command().length;
+      if (sizeBytes >= maxBytes) {
+        endTimestamp = entry.timestamp();
+        hasMore = true;
+      }
+    }
+    return true;
+  }
+
+  PartitionResponse.Changes finishPage() {
+    changes.sort(
+        Comparator.comparingLong(CommittedChange::timestamp)
+            .thenComparing(CommittedChange::transactionId));
+    return new PartitionResponse.Changes(changes, endTimestamp, hasMore);
+  }
+
+  private void addEffect(Effect effect) {
+    switch (effect) {
+      case Effect.Commit commit ->
+          addChange(commit.timestamp(), commit.id(), null, commit.mutation());
+      case Effect.Mutate(long timestamp, Mutation mutation, TransactionId cascadeId, _)
+          when cascadeId != null ->
+          addChange(timestamp, cascadeId, cascadeId, mutation);
+      case Effect.Prepare prepare when prepare.voteTimestamp() <= endTimestamp ->
+          preparedById.put(prepare.id(), prepare);
+      case Effect.Resolve(TransactionId id, long commitTimestamp) -> {
+        Effect.Prepare prepare = preparedById.remove(id);
+        if (isInPage(commitTimestamp)) {
+          addChange(
+              commitTimestamp,
+              id,
+              null,
+              requireNonNull(prepare, "the log lacks the vote of an outcome")
+                  .content()
+                  .readMutation());
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private boolean isInPage(long timestamp) {
+    return afterTimestamp < timestamp && timestamp <= endTimestamp;
+  }
+
+  private void addChange(
+      long timestamp, TransactionId id, @Nullable TransactionId cascadeId, Mutation mutation) {
+    if (!isInPage(timestamp)) {
+      return;
+    }
+    Mutation.Details details = requireNonNull(mutation.details(), "a held mutation has no details");
+    Map<byte[], byte[]> oldValuesByKey = KeyMap.createLookupMap();
+    details.beforeImages().forEach(image -> oldValuesByKey.put(image.key(), image.storedValue()));
+    var rows = new ArrayList<CommittedChange.Row>();
+    for (Write write : mutation.writes()) {
+      byte[] oldValue = oldValuesByKey.get(write.key());
+      if (write instanceof Write.PutRow(byte[] key, byte[] payload)) {
+        rows.add(
+            new CommittedChange.Row(key, oldValue, RowCodec.createStoredValue(timestamp, payload)));
+      } else if (oldValue != null) {
+        rows.add(new CommittedChange.Row(write.key(), oldValue, null));
+      }
+    }
+    if (!rows.isEmpty()) {
+      changes.add(new CommittedChange(timestamp, id, details.catalogVersion(), cascadeId, rows));
+    }
+  }
+}

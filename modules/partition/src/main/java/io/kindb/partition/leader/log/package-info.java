@@ -1,0 +1,2 @@
+/** Serves the readers of the change log: backups and streams of row changes. */
+package io.kindb.partition.leader.log;
