@@ -57,7 +57,8 @@ final class ImportCommand {
     @Option(
         names = "--jobs",
         paramLabel = "N",
-        description = "Connections that copy in parallel. Default: 4 for each node, at most 48.")
+        description =
+            "Connections that copy in parallel. Default: 4 for each node, at most 48, and fewer on small nodes.")
     @Nullable Integer jobCount;
 
     @Option(

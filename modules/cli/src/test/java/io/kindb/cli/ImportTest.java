@@ -275,6 +275,19 @@ class ImportTest {
   }
 
   @Test
+  void rowLargerThanTheHeapStopsTheImportAndNoNode() throws Exception {
+    execute(source, "CREATE TABLE items (id int PRIMARY KEY, body text)");
+    assertSuccess(startImport());
+
+    execute(source, "INSERT INTO items VALUES (1, repeat('x', 150000000))");
+
+    assertFailure(runImportCommand(0, "finish"), "a row of the source has 150,000,");
+    assertSuccess(runImportCommand(0, "abort"));
+    assertFailure(startImport(), "cannot copy public.items: a row of the source has 150,000,");
+    assertSuccess(runImportCommand(0, "abort"));
+  }
+
+  @Test
   void verifyFindsADifferentValue() throws Exception {
     execute(
         source,

@@ -110,7 +110,7 @@ public final class SourceUrl {
   }
 
   SqlSession openSession() throws SQLException {
-    return SqlSession.open(DriverManager.getConnection(jdbcUrl, properties), SETTINGS);
+    return openSession(properties);
   }
 
   SqlSession openReplicationSession() throws SQLException {
@@ -118,6 +118,12 @@ public final class SourceUrl {
     extended.setProperty("replication", "database");
     extended.setProperty("assumeMinServerVersion", "10");
     extended.setProperty("preferQueryMode", "simple");
-    return SqlSession.open(DriverManager.getConnection(jdbcUrl, extended), SETTINGS);
+    return openSession(extended);
+  }
+
+  private SqlSession openSession(Properties sessionProperties) throws SQLException {
+    return SqlSession.open(
+        MessageSizeLimit.limitConnection(DriverManager.getConnection(jdbcUrl, sessionProperties)),
+        SETTINGS);
   }
 }

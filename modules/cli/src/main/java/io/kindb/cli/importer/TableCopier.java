@@ -29,7 +29,11 @@ final class TableCopier {
   private static final int PAGES_PER_CHUNK = 4_096;
   private static final int MESSAGE_BYTES = 128 << 10;
   private static final int JOBS_PER_NODE = 4;
-  private static final int MAX_DEFAULT_JOB_COUNT = 48;
+
+  /** Each job may hold a row of the largest size. */
+  private static final int MAX_DEFAULT_JOB_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / MessageSizeLimit.MAX_MESSAGE_BYTES / 4, 1, 48);
+
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration FAILED_NODE_DELAY = Duration.ofSeconds(20);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -214,10 +218,12 @@ final class TableCopier {
               .copyIn("COPY %s FROM STDIN".formatted(table.sqlName()));
       var buffer = new ByteWriter(2 * MESSAGE_BYTES);
       for (byte[] row = output.readFromCopy(); row != null; row = output.readFromCopy()) {
-        buffer.writeRaw(row);
-        if (buffer.getSize() >= MESSAGE_BYTES) {
-          sendBuffer(buffer, input);
-          progressNanos.set(System.nanoTime());
+        for (int offset = 0; offset < row.length; offset += MESSAGE_BYTES) {
+          buffer.writeRaw(row, offset, Math.min(MESSAGE_BYTES, row.length - offset));
+          if (buffer.getSize() >= MESSAGE_BYTES) {
+            sendBuffer(buffer, input);
+            progressNanos.set(System.nanoTime());
+          }
         }
       }
       sendBuffer(buffer, input);
@@ -228,6 +234,8 @@ final class TableCopier {
             output.getHandledRowCount(), table.sqlName(), storedCount);
       }
       return storedCount;
+    } catch (CommandException exception) {
+      throw new CommandException("cannot copy %s: %s", table.sqlName(), exception.getMessage());
     }
   }
 
