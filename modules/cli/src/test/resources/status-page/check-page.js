@@ -1,8 +1,7 @@
 // Usage: node check-page.js URL PID SCREENSHOT
 // Checks the page of a cluster with 40 tables and a staged schema change, then suspends its node.
 import assert from 'node:assert/strict';
-import { execFileSync } from 'node:child_process';
-import { chromium } from 'playwright-core';
+import { inspectPage } from './browser.js';
 
 const [url, processId, screenshotPath] = process.argv.slice(2);
 
@@ -23,17 +22,7 @@ function listGraphDefects() {
   ]).filter(Boolean);
 }
 
-const browser = await chromium.launch({
-  executablePath: execFileSync('which', ['chromium'], { encoding: 'utf8' }).trim(),
-  args: ['--disable-background-networking', '--disable-component-update'],
-});
-try {
-  const page = await browser.newPage({ viewport: { width: 1400, height: 900 } });
-  page.setDefaultTimeout(60_000);
-  page.on('pageerror', (error) => assert.fail(error));
-  const waitForText = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
-  await page.goto(url);
-
+await inspectPage(url, async (page, waitForText) => {
   await waitForText('#health.healthy', 'Healthy');
   await waitForText('#schema-changes tr', /ADD COLUMN due.*staged/);
   await waitForText('#placement', '16 partitions, 0 moving now, 0 moves pending');
@@ -55,6 +44,4 @@ try {
     process.kill(Number(processId), 'SIGCONT');
   }
   await page.locator('main:not(.stale)').waitFor();
-} finally {
-  await browser.close();
-}
+});

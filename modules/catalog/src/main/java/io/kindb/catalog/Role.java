@@ -11,11 +11,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scramSecret in the format of PostgreSQL's {@code rolpassword}; null without a password
  * @param privileges distinct, and in the order of their declaration
+ * @param connectionLimit the sessions that the role may have in the cluster; null for any number
+ * @param settings the defaults of its sessions
  */
 @Tag(1)
 @Since(3)
 public record Role(
-    int id, String name, boolean canLogin, @Nullable String scramSecret, List<Privilege> privileges)
+    int id,
+    String name,
+    boolean canLogin,
+    @Nullable String scramSecret,
+    List<Privilege> privileges,
+    @Since(5) @Nullable Integer connectionLimit,
+    @Since(5) List<SettingValue> settings)
     implements CatalogObject {
   /** What a role may do. Each applies to all tables. */
   public enum Privilege {
@@ -32,13 +40,34 @@ public record Role(
     SIGNAL_SESSIONS,
     /** Includes all others, and allows changes to roles. */
     @Tag(5)
-    SUPERUSER
+    SUPERUSER,
+    /** Allows connecting, and reading the cluster's state without any data. */
+    @Tag(6)
+    @Since(5)
+    MONITOR
+  }
+
+  @Since(5)
+  public record SettingValue(String name, String value) {}
+
+  public Role(
+      int id,
+      String name,
+      boolean canLogin,
+      @Nullable String scramSecret,
+      List<Privilege> privileges) {
+    this(id, name, canLogin, scramSecret, privileges, /* connectionLimit= */ null, List.of());
+  }
+
+  public Role withSettings(List<SettingValue> newSettings) {
+    return new Role(id, name, canLogin, scramSecret, privileges, connectionLimit, newSettings);
   }
 
   public boolean hasPrivilege(Privilege privilege) {
     boolean concernsData = privilege == Privilege.READ_DATA || privilege == Privilege.WRITE_DATA;
     return privileges.contains(privilege)
         || privileges.contains(Privilege.SUPERUSER)
+        || (privilege == Privilege.READ_ACTIVITY && privileges.contains(Privilege.MONITOR))
         || (concernsData && privileges.contains(Privilege.OWN_SCHEMA));
   }
 
@@ -47,7 +76,7 @@ public record Role(
         Stream.of(Privilege.values())
             .filter(privilege -> privilege == changed ? granted : privileges.contains(privilege))
             .toList();
-    return new Role(id, name, canLogin, scramSecret, held);
+    return new Role(id, name, canLogin, scramSecret, held, connectionLimit, settings);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static io.kindb.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kindb.cli.client.SqlConnections;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.testing.TestPorts;
@@ -15,10 +16,13 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,6 +81,7 @@ class AdminPortTest {
       assertThat(readMetric(address, "kindb_statement_duration_seconds_sum{kind=\"select\"}"))
           .isGreaterThan(0.09);
       assertThat(readMetric(address, "kindb_statement_errors_total{sqlstate=\"23505\"}")).isOne();
+      checkPackagedQueries(fetchPath(address, "/metrics", "").body());
       assertThat(directory.resolve("node0.log"))
           .content()
           .contains("sqlState=00000: SELECT pg_sleep(?) FROM notes WHERE body = ?")
@@ -126,11 +131,55 @@ class AdminPortTest {
         URI uri = createUri("https", address, "/metrics");
         assertThat(fetchUri(client, uri, "").statusCode()).isEqualTo(401);
         assertThat(fetchUri(client, uri, "s3cret").body()).contains("kindb_ready 1.0");
+        checkMonitorAccess(client, address, certificate);
       }
       for (SslMode mode : List.of(SslMode.VERIFY_FULL, SslMode.DISABLE)) {
         SqlConnections.connect(address, "kindb", "s3cret", mode, certificate).close();
       }
     }
+  }
+
+  private static void checkMonitorAccess(HttpClient client, NodeAddress address, Path certificate)
+      throws Exception {
+    try (var connection =
+            SqlConnections.connect(address, "kindb", "s3cret", SslMode.VERIFY_FULL, certificate);
+        var statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE USER monitor PASSWORD 'm' IN ROLE pg_monitor; CREATE USER other PASSWORD 'o'");
+      statement.execute(
+          "CREATE TABLE notes (id int PRIMARY KEY, body text DEFAULT 'confidential')");
+      statement.execute("INSERT INTO notes VALUES (1), (2)");
+      assertThatThrownBy(() -> statement.execute("CREATE UNIQUE INDEX ON notes (body)"))
+          .hasMessageContaining("confidential");
+    }
+    URI uri = createUri("https", address, "/status.json");
+    waitUntil(() -> fetchUri(client, uri, "s3cret").body().contains("UNIQUE INDEX"));
+    assertThat(fetchUri(client, uri, "s3cret").body()).contains("confidential");
+    assertThat(fetchUri(client, uri, "monitor", "m").body())
+        .contains("UNIQUE INDEX")
+        .doesNotContain("confidential");
+    assertThat(fetchUri(client, uri, "monitor", "wrong").statusCode()).isEqualTo(401);
+    assertThat(fetchUri(client, uri, "other", "o").statusCode()).isEqualTo(401);
+  }
+
+  /**
+   * Checks that the rules are valid, and that they and the dashboard name only existing metrics.
+   */
+  private static void checkPackagedQueries(String metrics) throws Exception {
+    Path rules = Path.of("../../packaging/prometheus-alerts.yml");
+    Programs.runProgram(List.of("promtool", "check", "rules", rules.toString()));
+    String dashboard =
+        new ObjectMapper()
+            .readTree(rules.resolveSibling("grafana-dashboard.json").toFile())
+            .toString();
+    assertThat(
+            Pattern.compile("kindb_\\w+")
+                .matcher(Files.readString(rules) + dashboard)
+                .results()
+                .map(MatchResult::group))
+        .isNotEmpty()
+        .allMatch(
+            name -> metrics.contains("\n" + name + " ") || metrics.contains("\n" + name + "{"));
   }
 
   /** Returns NaN if the metric is absent. */
@@ -154,9 +203,15 @@ class AdminPortTest {
 
   private static HttpResponse<String> fetchUri(HttpClient client, URI uri, String password)
       throws IOException, InterruptedException {
+    return fetchUri(client, uri, "kindb", password);
+  }
+
+  private static HttpResponse<String> fetchUri(
+      HttpClient client, URI uri, String userName, String password)
+      throws IOException, InterruptedException {
     HttpRequest.Builder request = HttpRequest.newBuilder(uri);
     if (!password.isEmpty()) {
-      byte[] credentials = ("kindb:" + password).getBytes(StandardCharsets.UTF_8);
+      byte[] credentials = (userName + ":" + password).getBytes(StandardCharsets.UTF_8);
       request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
     }
     return client.send(request.build(), HttpResponse.BodyHandlers.ofString());

@@ -10,7 +10,12 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -76,6 +81,134 @@ class RoleTest {
     }
     try (Connection analyst = connect("analyst", "reads")) {
       assertThat(queryText(analyst, "SELECT title FROM tasks WHERE id = 1")).isEqualTo("first");
+    }
+  }
+
+  @Test
+  void settingsOfARoleAreTheDefaultsOfItsNextSessions() throws SQLException {
+    cluster.execute(
+        """
+        CREATE USER reporter PASSWORD 'p' IN ROLE pg_read_all_data;
+        ALTER ROLE reporter SET statement_timeout = '7s';
+        ALTER USER reporter SET search_path TO "Reports", public""");
+    assertFails(
+        "22023", () -> cluster.execute("ALTER ROLE reporter SET statement_timeout = 'soon'"));
+    assertFails("42704", () -> cluster.execute("ALTER ROLE reporter SET missing = 1"));
+    try (Connection session = connect("reporter", "p")) {
+      execute(session, "SET statement_timeout = 0; RESET ALL");
+      assertThat(queryText(session, "SHOW statement_timeout")).isEqualTo("7s");
+      assertThat(queryText(session, "SHOW search_path")).isEqualTo("\"Reports\", public");
+      assertFails("42501", () -> execute(session, "ALTER ROLE app SET lock_timeout = 1"));
+      execute(session, "ALTER ROLE CURRENT_USER RESET search_path");
+      assertThat(
+              queryText(session, "SELECT rolconfig::text FROM pg_roles WHERE rolname = 'reporter'"))
+          .isEqualTo("{statement_timeout=7s}");
+    }
+    cluster.execute("ALTER ROLE reporter RESET ALL");
+    try (Connection session = connect("reporter", "p")) {
+      assertThat(queryText(session, "SHOW statement_timeout")).isEqualTo("0");
+    }
+    cluster.execute("DROP ROLE reporter");
+  }
+
+  @Test
+  void connectionLimitHoldsForConcurrentLoginsOnAllNodes() throws Exception {
+    cluster.execute("CREATE USER pooled PASSWORD 'p' CONNECTION LIMIT 4 IN ROLE pg_read_all_data");
+    List<Callable<Connection>> logins =
+        IntStream.range(0, 12)
+            .<Callable<Connection>>mapToObj(
+                index ->
+                    () ->
+                        DriverManager.getConnection(
+                            "jdbc:postgresql://" + cluster.getAddress(index % 3) + "/kindb",
+                            "pooled",
+                            "p"))
+            .toList();
+    var connections = new ArrayList<Connection>();
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Connection> login : executor.invokeAll(logins)) {
+        if (login.state() == Future.State.SUCCESS) {
+          connections.add(login.resultNow());
+        } else {
+          assertThat(login.exceptionNow()).hasFieldOrPropertyWithValue("SQLState", "53300");
+        }
+      }
+    }
+    assertThat(connections).hasSize(4);
+    assertFails(
+        "42501", () -> execute(connections.getFirst(), "ALTER ROLE pooled CONNECTION LIMIT -1"));
+    for (Connection connection : connections) {
+      connection.close();
+    }
+    TestCluster.waitUntil(
+        () ->
+            cluster
+                .queryNumbers(0, "SELECT pid FROM pg_stat_activity WHERE usename = 'pooled'")
+                .isEmpty());
+    connect("pooled", "p").close();
+    cluster.execute("DROP ROLE pooled");
+  }
+
+  @Test
+  void monitorSeesNoValueInAnyView() throws SQLException {
+    cluster.execute("CREATE USER monitor PASSWORD 'p' IN ROLE pg_monitor");
+    assertFails(
+        "23514", () -> cluster.execute("ALTER TABLE tasks ADD CHECK (title = 'confidential')"));
+    try (Connection app = cluster.connect(0);
+        Connection monitor = connect("monitor", "p")) {
+      execute(app, "SELECT id FROM tasks WHERE title = 'confidential'");
+      assertThat(
+              queryText(
+                  monitor, "SELECT query FROM pg_stat_activity WHERE query LIKE 'SELECT id%'"))
+          .isEqualTo("SELECT id FROM tasks WHERE title = ?");
+      for (String sql :
+          List.of(
+              "TABLE tasks",
+              "COPY tasks TO STDOUT",
+              "SELECT (SELECT min(title) FROM tasks)",
+              "TABLE kindb.sequences",
+              "TABLE kindb.check",
+              "SELECT pg_stat_statements_reset()")) {
+        assertFails("42501", () -> execute(monitor, sql));
+      }
+      String viewNames =
+          queryText(
+              monitor,
+              "SELECT string_agg(nspname || '.' || relname, ' ') FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname <> 'public'");
+      assertThat(viewNames).contains("kindb.schema_changes", "pg_catalog.pg_stat_statements");
+      for (String viewName : viewNames.split(" ")) {
+        try (Statement statement = monitor.createStatement();
+            ResultSet rows = statement.executeQuery("TABLE " + viewName)) {
+          while (rows.next()) {
+            for (int index = 1; index <= rows.getMetaData().getColumnCount(); index++) {
+              assertThat(String.valueOf(rows.getString(index)))
+                  .as(viewName)
+                  .doesNotContain("confidential");
+            }
+          }
+        } catch (SQLException refusal) {
+          assertThat(refusal.getSQLState()).as(viewName).isEqualTo("42501");
+        }
+      }
+    }
+    cluster.execute("DROP ROLE monitor");
+  }
+
+  @Test
+  void statementStatisticsSumAllNodesAndHideOtherRolesQueries() throws SQLException {
+    cluster.execute("SELECT pg_stat_statements_reset()");
+    for (int index = 0; index < 3; index++) {
+      cluster.queryNumbers(index, "SELECT 6 / n FROM generate_series(1, " + (index + 1) + ") n");
+    }
+    assertFails("22012", () -> cluster.execute("SELECT 6 / n FROM generate_series(0, 0) n"));
+    String sql =
+        "SELECT concat_ws(' ', query, calls, rows, errors, last_sqlstate) FROM pg_stat_statements WHERE errors = 1";
+    try (Connection administrator = cluster.connect(1);
+        Connection analyst = connect("analyst", "reads")) {
+      execute(administrator, "CREATE EXTENSION IF NOT EXISTS pg_stat_statements");
+      assertThat(queryText(administrator, sql))
+          .isEqualTo("SELECT $1 / n FROM generate_series($2, $3) n 4 6 1 22012");
+      assertThat(queryText(analyst, sql)).isEqualTo("<insufficient privilege> 4 6 1 22012");
     }
   }
 
@@ -188,7 +321,7 @@ class RoleTest {
           CREATE ROLE pg_mine                                    | 42939
           CREATE ROLE twice LOGIN NOLOGIN                        | 42601
           CREATE ROLE expiring VALID UNTIL '2030-01-01'          | 0A000
-          ALTER ROLE analyst SET statement_timeout = 1           | 0A000
+          ALTER ROLE analyst IN DATABASE kindb SET statement_timeout = 1           | 0A000
           ALTER ROLE kindb PASSWORD 'x'                          | 0A000
           GRANT SELECT ON tasks TO analyst                       | 0A000
           GRANT app TO analyst                                   | 0A000

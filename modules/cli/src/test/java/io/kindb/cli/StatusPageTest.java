@@ -1,6 +1,7 @@
 package io.kindb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -42,6 +43,47 @@ class StatusPageTest {
               script.toString(),
               "http://127.0.0.1:" + cluster.getAddress(0).getAdminPort(),
               Long.toString(cluster.getNode(0).findProcess().orElseThrow().pid()),
+              screenshot.toString()));
+
+      assertThat(screenshot).isNotEmptyFile();
+    } finally {
+      cluster.stop();
+    }
+  }
+
+  @Test
+  void namesALockHolderAndAFailingStatement() throws Exception {
+    Path script =
+        Programs.installNodeProject("status-page", directory).resolve("check-diagnosis.js");
+    var cluster = new TestCluster(directory.resolve("cluster"));
+    cluster.start();
+    try (ScheduledExecutorService traffic = Executors.newScheduledThreadPool(2);
+        Connection failing = cluster.connect(2);
+        Connection holder = cluster.connect(1);
+        Statement statement = holder.createStatement()) {
+      cluster.execute(
+          "CREATE TABLE tasks (id int PRIMARY KEY, title text); INSERT INTO tasks VALUES (1)");
+      statement.execute("BEGIN; SELECT * FROM tasks WHERE id = 1 FOR UPDATE");
+      var _ =
+          traffic.submit(
+              () ->
+                  cluster.queryNumbers(
+                      0, "UPDATE tasks SET title = 'confidential' WHERE id = 1 RETURNING id"));
+      var _ =
+          traffic.scheduleWithFixedDelay(
+              () ->
+                  assertThatThrownBy(
+                      () -> failing.createStatement().execute("SELECT due FROM tasks")),
+              0,
+              50,
+              TimeUnit.MILLISECONDS);
+      Path screenshot = Path.of("target", "status-page-diagnosis.png");
+
+      Programs.runProgram(
+          List.of(
+              "node",
+              script.toString(),
+              "http://127.0.0.1:" + cluster.getAddress(0).getAdminPort(),
               screenshot.toString()));
 
       assertThat(screenshot).isNotEmptyFile();

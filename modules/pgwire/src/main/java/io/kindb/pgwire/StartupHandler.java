@@ -201,18 +201,23 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
     // libpq acts on 57P03, by trying its next host, only before any authentication message.
     SessionFactory readyFactory = sessionFactory.get();
     Promise<Unit> prepared = readyFactory.prepareLogin(getUserName());
-    if (prepared.isDone()) {
-      beginAuthentication(readyFactory, prepared);
+    runAfter(prepared, () -> beginAuthentication(readyFactory, prepared));
+  }
+
+  /** Defers the client's messages until {@code prerequisite} is done and {@code step} has run. */
+  private void runAfter(Promise<?> prerequisite, Runnable step) {
+    if (prerequisite.isDone()) {
+      step.run();
       return;
     }
     var messages = new ArrayList<Object>();
     deferredMessages = messages;
     channel.config().setAutoRead(false);
-    prepared.onComplete(
+    prerequisite.onComplete(
         (_, _) -> {
           deferredMessages = null;
           if (channel.isActive()) {
-            runStep(() -> beginAuthentication(readyFactory, prepared));
+            runStep(step);
             resumeReading(messages);
           }
         });
@@ -222,7 +227,7 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
   private void resumeReading(List<Object> messages) {
     ChannelHandlerContext decoderContext = channel.pipeline().context(decoder);
     if (!isClosed) {
-      channel.config().setAutoRead(true);
+      channel.config().setAutoRead(deferredMessages == null);
       messages.forEach(decoderContext::fireChannelRead);
       decoderContext.fireChannelReadComplete();
       if (deferredEndOfInput != null) {
@@ -257,6 +262,27 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
   }
 
   private void openSession(SessionFactory factory) {
+    if (role == null) {
+      startConnection(factory);
+      return;
+    }
+    Promise<Unit> reserved =
+        factory
+            .reserveConnection(role)
+            .map(
+                release -> {
+                  channel.closeFuture().addListener(_ -> loop.execute(release));
+                  return Unit.VALUE;
+                });
+    runAfter(
+        reserved,
+        () -> {
+          reserved.getValue();
+          startConnection(factory);
+        });
+  }
+
+  private void startConnection(SessionFactory factory) {
     admission.sessionSlots().acquireSlot(channel);
     writer.writeAuthentication(AuthenticationStep.OK, "");
     var connection =

@@ -24,6 +24,11 @@ final class ScriptedSessions implements SessionFactory {
   }
 
   @Override
+  public Promise<Runnable> reserveConnection(Role role) {
+    return Promise.of(() -> {});
+  }
+
+  @Override
   public Promise<Unit> prepareLogin(String userName) {
     return loginPrepared;
   }

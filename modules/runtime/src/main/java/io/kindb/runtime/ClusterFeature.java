@@ -24,6 +24,9 @@ public enum ClusterFeature {
   /** The status of a cluster includes the warnings about its placement. */
   PLACEMENT_WARNINGS(5),
 
+  /** Nodes report the statistics of their queries, their errors and their loop delay. */
+  QUERY_STATISTICS(5),
+
   /** A repair keeps the replicas of a dead member as learners. */
   RETAINED_LEARNERS(5),
   /** A store that cannot prove that it is current does not vote until it has rejoined. */
@@ -34,6 +37,9 @@ public enum ClusterFeature {
 
   /** Every node has TLS unless its operator disables it, so a node may refuse peers without it. */
   REQUIRED_PEER_TLS(5),
+
+  /** A role can have settings, a connection limit and membership in pg_monitor. */
+  ROLE_OPTIONS(5),
 
   /** Images and snapshots list the terms of compacted entries, which reveal a divergence. */
   TERM_HISTORY(5),

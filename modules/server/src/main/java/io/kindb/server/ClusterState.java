@@ -18,7 +18,8 @@ public record ClusterState(
     List<NodeStatus> nodes,
     List<PartitionStatus> partitions,
     Catalog catalog,
-    List<String> placementWarnings) {
+    List<String> placementWarnings,
+    int deadNodeTimeoutSeconds) {
 
   /** Lists the partitions with fewer than {@code replicaCount} replicas on nodes that answered. */
   public List<Integer> listUnderReplicatedIds() {

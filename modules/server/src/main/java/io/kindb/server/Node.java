@@ -166,12 +166,17 @@ public final class Node implements AutoCloseable {
     return new StatusCollector(control, storage, gateways, partitionHosts, engines);
   }
 
+  /** Keeps another node's latency history for the status page. On loop 0. */
+  public void startHistoryCopies() {
+    engines.getFirst().collector().startHistoryCopies();
+  }
+
   /** Yields the recent statements per second of a sample of the other nodes. On loop 0. */
   public Promise<Double> measurePeerStatementRate() {
     return engines
         .getFirst()
         .collector()
-        .collectSampleHistory(runtime.getNetwork().getLocalNodeId())
+        .collectSampleHistory()
         .map(history -> history.computeRecentRate(runtime.getWallClockMicros()));
   }
 

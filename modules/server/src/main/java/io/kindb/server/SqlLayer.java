@@ -11,6 +11,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.sql.activity.ActivityCollector;
 import io.kindb.sql.activity.ActivityMonitor;
+import io.kindb.sql.activity.ConnectionLimiter;
 import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.ddl.DefinitionUpgrader;
 import io.kindb.sql.ddl.SqlRowEvaluator;
@@ -67,11 +68,11 @@ final class SqlLayer {
     int loopCount = runtime.getEventLoops().size();
     var database = new ClusterDatabase(gateway, resources);
     var directory = new SessionDirectory(runtime, loop);
-    var monitor = new ActivityMonitor(loop);
+    var monitor = new ActivityMonitor(loop, runtime::getWallClockMicros);
     var collector =
         new ActivityCollector(
+            runtime,
             loop,
-            loopCount,
             control::getMemberIds,
             gateway.cluster()::isNodeDeadOrRemoved,
             monitor,
@@ -84,6 +85,7 @@ final class SqlLayer {
             new ClusterAuditor(gateway)::audit,
             sequence -> SequenceGenerator.readCounter(gateway, sequence),
             collector::listSessions,
+            collector::listQueries,
             SqlEngine.listSettingNames());
     SchemaChanger schemaChanger = control.getSchemaChanger(gateway, rowEvaluator);
     if (loop.getIndex() == 0) {
@@ -104,6 +106,7 @@ final class SqlLayer {
             this::getSessionDefaults,
             monitor,
             collector::listSessions,
+            new ConnectionLimiter(runtime, loop, control::getMemberIds),
             loopCount);
     return new LoopEngine(engine, database, monitor, collector);
   }

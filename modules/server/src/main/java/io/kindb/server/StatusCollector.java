@@ -3,6 +3,7 @@ package io.kindb.server;
 import io.kindb.cascade.CascadeLister;
 import io.kindb.cascade.RunningCascade;
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Role;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.PartitionStatus;
 import io.kindb.control.SchemaChangeStatus;
@@ -12,8 +13,9 @@ import io.kindb.kvclient.RetryException;
 import io.kindb.partition.PartitionHost;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
-import io.kindb.sql.activity.LatencyHistory;
+import io.kindb.sql.activity.ClusterLoad;
 import io.kindb.sql.activity.StatementStatistics;
+import io.kindb.sql.session.SessionFactory;
 import io.kindb.storage.ReadStatistics;
 import io.kindb.storage.Storage;
 import java.util.List;
@@ -95,12 +97,19 @@ public final class StatusCollector {
                             nodes,
                             partitions,
                             catalog,
-                            control.listPlacementWarnings())));
+                            control.listPlacementWarnings(),
+                            control.getSettings().deadNodeTimeoutSeconds())));
   }
 
   /** Asks every node. Called on {@code loop}, once the node serves SQL. */
-  public Promise<LatencyHistory> collectLatencyHistory(EventLoop loop) {
-    return engines.get(loop.getIndex()).collector().collectHistory();
+  public Promise<ClusterLoad> collectLoad(EventLoop loop) {
+    return engines.get(loop.getIndex()).collector().collectLoad();
+  }
+
+  /** Yields the role {@code name} in the node's newest catalog. Called on {@code loop}. */
+  public Promise<Optional<Role>> findRole(EventLoop loop, String name) {
+    SessionFactory factory = engines.get(loop.getIndex()).sessionFactory();
+    return Promise.of(Optional.ofNullable(factory.findRole(name)));
   }
 
   /** Asks the metadata group. Called on {@code loop}, once the node serves SQL. */

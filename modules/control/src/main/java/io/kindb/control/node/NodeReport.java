@@ -1,10 +1,13 @@
 package io.kindb.control.node;
 
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.control.NodeStatus;
+import io.kindb.replication.DiskReport;
 import io.kindb.replication.GroupStatus;
 import io.kindb.replication.RecoveryStatus;
 import io.kindb.replication.Replica;
 import io.kindb.replication.node.ReplicationNode;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.LoopCalls;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
@@ -14,12 +17,13 @@ import io.kindb.runtime.Since;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one node holds at the moment.
  *
  * @param ledPartitions the partitions that it leads; empty unless they were requested
- * @param awaitedNodeIds as in {@link io.kindb.control.NodeStatus}
+ * @param awaitedNodeIds as in {@link NodeStatus}
  */
 record NodeReport(
     long catalogVersion,
@@ -27,7 +31,8 @@ record NodeReport(
     int leaderCount,
     List<GroupStatus> ledPartitions,
     List<String> problems,
-    @Since(5) List<Integer> awaitedNodeIds) {
+    @Since(5) List<Integer> awaitedNodeIds,
+    @Since(5) NodeStatus.@Nullable Resources resources) {
   static final Service<Request, NodeReport> SERVICE =
       new Service<>(46, RecordCodec.create(Request.class), RecordCodec.create(NodeReport.class));
 
@@ -83,9 +88,22 @@ record NodeReport(
                   led.size(),
                   request.includePartitions() ? led : List.of(),
                   problems,
-                  List.of());
+                  List.of(),
+                  describeResources(runtime, replication));
             })
         .then(report -> replication.collectRecoveryStatus().map(report::withRecoveryStatus));
+  }
+
+  private static NodeStatus.@Nullable Resources describeResources(
+      NodeRuntime runtime, ReplicationNode replication) {
+    DiskReport disk = replication.getDiskReport();
+    if (disk == null || !runtime.getClusterVersion().isActive(ClusterFeature.QUERY_STATISTICS)) {
+      return null;
+    }
+    return new NodeStatus.Resources(
+        replication.getHost(runtime.getEventLoop(0)).getHealthView().local().loopDelayMicros(),
+        disk.usage().dataBytes(),
+        disk.usage().freeBytes());
   }
 
   private NodeReport withRecoveryStatus(RecoveryStatus status) {
@@ -100,6 +118,6 @@ record NodeReport(
               .formatted(status.awaitedNodeIdsByGroupId().size(), nodeIds));
     }
     return new NodeReport(
-        catalogVersion, replicaCount, leaderCount, ledPartitions, allProblems, nodeIds);
+        catalogVersion, replicaCount, leaderCount, ledPartitions, allProblems, nodeIds, resources);
   }
 }

@@ -107,7 +107,7 @@ final class PollingInspector implements ClusterInspector {
             ? "decommissioning"
             : report == null ? "unreachable" : "live";
     NodeReport counts =
-        report == null ? new NodeReport(0, 0, 0, List.of(), List.of(), List.of()) : report;
+        report == null ? new NodeReport(0, 0, 0, List.of(), List.of(), List.of(), null) : report;
     return new NodeStatus(
         member.nodeId(),
         member.descriptor().address(),
@@ -119,7 +119,8 @@ final class PollingInspector implements ClusterInspector {
         topology.listMetadataNodeIds().contains(member.nodeId()),
         member.descriptor().maxClusterVersion(),
         Stream.concat(counts.problems().stream(), listDiskProblems(member)).toList(),
-        counts.awaitedNodeIds());
+        counts.awaitedNodeIds(),
+        counts.resources());
   }
 
   private static Stream<String> listDiskProblems(Member member) {

@@ -3,26 +3,42 @@ package io.kindb.server.admin;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 
+import io.kindb.catalog.Role;
+import io.kindb.sql.role.ScramSecret;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Basic authentication with any user name. The probes are exempt, because they disclose nothing,
- * and a load balancer should not hold the password.
+ * Basic authentication with the cluster's password and any user name, or as a member of pg_monitor.
+ * The probes are exempt, because they disclose nothing, and a load balancer should not hold the
+ * password.
  *
  * @param passwords absent if none is required
  */
-record AccessPolicy(@Nullable Supplier<List<String>> passwords, boolean requiresTls) {
+record AccessPolicy(
+    @Nullable Supplier<List<String>> passwords,
+    boolean requiresTls,
+    Function<String, Optional<Role>> roleFinder) {
+  /** What a request may read. */
+  enum Access {
+    NONE,
+    /** Excludes constants, keys and the details of errors. */
+    MONITOR,
+    FULL
+  }
+
   private static final Set<String> PROBE_PATHS = Set.of("/health", "/ready");
   private static final String SCHEME_PREFIX = "Basic ";
 
-  /** Returns null if the request is allowed. {@code authorization} is the header of that name. */
-  @Nullable Response findRefusal(String path, String authorization, boolean isEncrypted) {
+  /** Returns null if the request is allowed. */
+  @Nullable Response findRefusal(String path, Access access, boolean isEncrypted) {
     if (PROBE_PATHS.contains(path)) {
       return null;
     }
@@ -31,20 +47,43 @@ record AccessPolicy(@Nullable Supplier<List<String>> passwords, boolean requires
       return Response.createText(
           HTTP_FORBIDDEN, "use https:// on this port; only /health and /ready answer plain HTTP");
     }
+    return access != Access.NONE
+        ? null
+        : Response.createText(
+            HTTP_UNAUTHORIZED, "this path needs the cluster's password, or a member of pg_monitor");
+  }
+
+  /** Blocks. {@code authorization} is the header of that name. */
+  Access authenticateRequest(String authorization) {
     if (passwords == null) {
-      return null;
+      return Access.FULL;
     }
-    byte[] offeredPassword = parsePassword(authorization);
+    String[] credentials = parseCredentials(authorization);
+    if (credentials == null) {
+      return Access.NONE;
+    }
+    byte[] offeredPassword = credentials[1].getBytes(StandardCharsets.UTF_8);
     return passwords.get().stream()
             .anyMatch(
                 password ->
                     MessageDigest.isEqual(
                         offeredPassword, password.getBytes(StandardCharsets.UTF_8)))
-        ? null
-        : Response.createText(HTTP_UNAUTHORIZED, "this path needs the cluster's password");
+        ? Access.FULL
+        : isMonitor(credentials[0], credentials[1]) ? Access.MONITOR : Access.NONE;
   }
 
-  private static byte @Nullable [] parsePassword(String authorization) {
+  private boolean isMonitor(String userName, String password) {
+    return roleFinder
+        .apply(userName)
+        .filter(role -> role.canLogin() && role.privileges().contains(Role.Privilege.MONITOR))
+        .map(Role::scramSecret)
+        .flatMap(ScramSecret::parseSecret)
+        .filter(secret -> secret.matchesPassword(password))
+        .isPresent();
+  }
+
+  /** Returns the user name and the password. */
+  private static String @Nullable [] parseCredentials(String authorization) {
     if (!authorization.regionMatches(
         /* ignoreCase= */ true, 0, SCHEME_PREFIX, 0, SCHEME_PREFIX.length())) {
       return null;
@@ -53,7 +92,7 @@ record AccessPolicy(@Nullable Supplier<List<String>> passwords, boolean requires
       byte[] credentials =
           Base64.getDecoder().decode(authorization.substring(SCHEME_PREFIX.length()));
       String[] fields = new String(credentials, StandardCharsets.UTF_8).split(":", 2);
-      return fields.length == 2 ? fields[1].getBytes(StandardCharsets.UTF_8) : null;
+      return fields.length == 2 ? fields : null;
     } catch (IllegalArgumentException _) {
       return null; // The credentials are not Base64.
     }

@@ -44,13 +44,14 @@ final class AdminHandler {
     if (path == null) {
       return Response.createText(HTTP_BAD_REQUEST, "the request is malformed");
     }
-    Response refusal =
-        accessPolicy.findRefusal(path, request.headers().get("Authorization", ""), isEncrypted);
+    AccessPolicy.Access access =
+        accessPolicy.authenticateRequest(request.headers().get("Authorization", ""));
+    Response refusal = accessPolicy.findRefusal(path, access, isEncrypted);
     if (refusal != null) {
       return refusal;
     }
     return request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD)
-        ? createResponse(path)
+        ? createResponse(path, access)
         : Response.createText(HTTP_BAD_METHOD, "only GET and HEAD are supported");
   }
 
@@ -62,7 +63,7 @@ final class AdminHandler {
     }
   }
 
-  private Response createResponse(String path) throws IOException {
+  private Response createResponse(String path, AccessPolicy.Access access) throws IOException {
     return switch (path) {
       case "/health" ->
           source.areLoopsResponsive()
@@ -70,11 +71,17 @@ final class AdminHandler {
               : Response.createText(HTTP_UNAVAILABLE, "an event loop does not respond");
       case "/ready" -> source.canServe() ? Response.createText(HTTP_OK, "ready") : NOT_READY;
       case "/metrics" -> new Response(HTTP_OK, Metrics.CONTENT_TYPE, Metrics.formatMetrics(source));
-      case "/status.json" -> createStatusResponse();
+      case "/status.json" -> createStatusResponse(access);
       case "/graph.json" -> createGraphResponse();
       case "/" -> readResource("status.html", "text/html");
       case "/status.css" -> readResource("status.css", "text/css");
-      case "/status.js", "/chart.js", "/graph.js", "/health.js", "/elements.js" ->
+      case "/status.js",
+          "/chart.js",
+          "/graph.js",
+          "/health.js",
+          "/elements.js",
+          "/activity.js",
+          "/nodes.js" ->
           readResource(path.substring(1), "text/javascript");
       default ->
           Response.createText(
@@ -82,13 +89,14 @@ final class AdminHandler {
     };
   }
 
-  private Response createStatusResponse() throws IOException {
+  private Response createStatusResponse(AccessPolicy.Access access) throws IOException {
     source.startStatusQueries();
     Optional<ClusterState> state = source.collectClusterState();
     if (state.isEmpty()) {
       return NOT_READY;
     }
-    return createJsonResponse(StatusDocument.createDocument(source, state.get()));
+    return createJsonResponse(
+        StatusDocument.createDocument(source, state.get(), access == AccessPolicy.Access.FULL));
   }
 
   private Response createGraphResponse() throws IOException {

@@ -41,7 +41,8 @@ public final class AdminServer implements AutoCloseable {
       @Nullable Supplier<List<String>> passwords,
       @Nullable SslContext tlsContext,
       StatusSource source) {
-    var handler = new AdminHandler(source, new AccessPolicy(passwords, tlsContext != null));
+    var handler =
+        new AdminHandler(source, new AccessPolicy(passwords, tlsContext != null, source::findRole));
     var initializer =
         new ChannelInitializer<>() {
           @Override

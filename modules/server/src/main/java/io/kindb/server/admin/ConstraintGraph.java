@@ -46,7 +46,12 @@ record ConstraintGraph(
   record Point(double x, double y) {}
 
   /** {@code points} lead from the parent to the child. */
-  record Arrow(String name, ReferentialAction onDelete, boolean validated, List<Point> points) {}
+  record Arrow(
+      String name,
+      ReferentialAction onDelete,
+      ReferentialAction onUpdate,
+      boolean validated,
+      List<Point> points) {}
 
   static ConstraintGraph computeLayout(Catalog catalog) {
     List<Table> tables = CatalogRelation.streamTables(catalog).toList();
@@ -58,7 +63,10 @@ record ConstraintGraph(
     graph.setProperty(LayeredOptions.SPACING_EDGE_EDGE, LINE_SPACING);
     graph.setProperty(LayeredOptions.SPACING_EDGE_NODE_BETWEEN_LAYERS, BOX_PADDING);
     var nodesByTableId = new HashMap<Integer, ElkNode>();
-    tables.forEach(table -> nodesByTableId.put(table.id(), addNode(graph, table.name())));
+    tables.forEach(
+        table ->
+            nodesByTableId.put(
+                table.id(), addNode(graph, TableLabels.formatLabel(catalog, table))));
     var edgesByKey = new LinkedHashMap<ForeignKey, ElkEdge>();
     for (CatalogConstraint constraint : CatalogConstraint.streamConstraints(catalog).toList()) {
       if (constraint
@@ -104,6 +112,6 @@ record ConstraintGraph(
         ElkUtil.createVectorChain(edge.getSections().getFirst()).stream()
             .map(vector -> new Point(vector.x, vector.y))
             .toList();
-    return new Arrow(key.name(), key.onDelete(), key.validated(), points);
+    return new Arrow(key.name(), key.onDelete(), key.onUpdate(), key.validated(), points);
   }
 }

@@ -177,6 +177,18 @@ final class Metrics {
         sumValues(sessions, ReadStatistics::loadCount));
   }
 
+  private void addResourceMetrics(NodeStatus.Resources resources) {
+    addGauge(
+        "kindb_loop_delay_seconds",
+        "Mean wait of a task on the slowest event loop.",
+        (double) resources.loopDelayMicros() / 1e6);
+    addGauge("kindb_disk_data_bytes", "Size of this node's data.", (double) resources.dataBytes());
+    addGauge(
+        "kindb_disk_free_bytes",
+        "Disk space that is free or that the node can free.",
+        (double) resources.freeBytes());
+  }
+
   private void addClusterMetrics(ClusterState state, int localNodeId) {
     addGauge(
         "kindb_catalog_version",
@@ -190,6 +202,9 @@ final class Metrics {
             "kindb_node_problems",
             "Reasons why this node is degraded, as in kindb.nodes.",
             node.problems().size());
+        if (node.resources() != null) {
+          addResourceMetrics(node.resources());
+        }
       }
     }
     addStateCounts(

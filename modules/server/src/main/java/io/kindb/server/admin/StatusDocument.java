@@ -9,14 +9,18 @@ import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
 import io.kindb.control.SchemaChangeStatus;
 import io.kindb.server.ClusterState;
+import io.kindb.sql.activity.ClusterLoad;
 import io.kindb.sql.activity.LatencyHistory;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.parser.LiteralMasker;
+import io.kindb.sql.role.Privileges;
 import io.kindb.sql.system.CascadeKeys;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +43,10 @@ record StatusDocument(
     List<Reference> foreignKeys,
     @Nullable List<SchemaChangeStatus> schemaChanges,
     @Nullable Integer pendingMoveCount,
-    @Nullable List<LatencyHistory.Sample> samples) {
+    @Nullable List<LatencyHistory.Sample> samples,
+    @Nullable LoadDocument load,
+    int deadNodeTimeoutSeconds,
+    List<String> placementWarnings) {
   private static final int FORMAT = 1;
 
   record Cascade(String table, String key, long catalogVersion, long ageMillis, long rowCount) {}
@@ -47,7 +54,9 @@ record StatusDocument(
   record Reference(
       String name, String child, String parent, ReferentialAction onDelete, boolean validated) {}
 
-  static StatusDocument createDocument(StatusSource source, ClusterState state) {
+  /** Unless {@code showsData}, the document has no constant, key or detail of an error. */
+  static StatusDocument createDocument(StatusSource source, ClusterState state, boolean showsData) {
+    Optional<ClusterLoad> load = source.collectLoad();
     return new StatusDocument(
         FORMAT,
         source.getNodeId(),
@@ -55,22 +64,46 @@ record StatusDocument(
         state.nodes(),
         state.partitions(),
         state.listUnderReplicatedIds(),
-        source.listCascades().map(StatusDocument::describeCascades).orElse(null),
+        source
+            .listCascades()
+            .map(cascades -> describeCascades(cascades, state.catalog(), showsData))
+            .orElse(null),
         CatalogRelation.streamTables(state.catalog()).map(Table::name).toList(),
         describeForeignKeys(state.catalog()),
-        source.listSchemaChanges().orElse(null),
+        source
+            .listSchemaChanges()
+            .map(
+                changes ->
+                    showsData ? changes : changes.stream().map(StatusDocument::hideData).toList())
+            .orElse(null),
         source.countPendingMoves().orElse(null),
-        source.listSamples().orElse(null));
+        load.map(ClusterLoad::samples).orElse(null),
+        load.map(LoadDocument::createDocument).orElse(null),
+        state.deadNodeTimeoutSeconds(),
+        state.placementWarnings());
   }
 
-  private static List<Cascade> describeCascades(List<RunningCascade> cascades) {
+  private static SchemaChangeStatus hideData(SchemaChangeStatus change) {
+    return new SchemaChangeStatus(
+        change.jobId(),
+        LiteralMasker.maskLiterals(change.statement()),
+        change.state(),
+        change.progress(),
+        change.error() == null ? null : Privileges.HIDDEN_TEXT,
+        change.waitingFor() == null ? null : Privileges.HIDDEN_TEXT);
+  }
+
+  private static List<Cascade> describeCascades(
+      List<RunningCascade> cascades, Catalog catalog, boolean showsData) {
     return cascades.stream()
         .sorted(Comparator.comparingLong(RunningCascade::ageMillis).reversed())
         .map(
             cascade ->
                 new Cascade(
-                    cascade.table().name(),
-                    CascadeKeys.formatKey(cascade, ZoneOffset.UTC),
+                    TableLabels.formatLabel(catalog, cascade.table()),
+                    showsData
+                        ? CascadeKeys.formatKey(cascade, ZoneOffset.UTC)
+                        : Privileges.HIDDEN_TEXT,
                     cascade.catalogVersion(),
                     cascade.ageMillis(),
                     cascade.rowCount()))

@@ -3,6 +3,7 @@ package io.kindb.server.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.cascade.RunningCascade;
+import io.kindb.catalog.Role;
 import io.kindb.control.SchemaChangeStatus;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HeapGovernor;
@@ -13,7 +14,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.runtime.netty.LoopFutures;
 import io.kindb.server.ClusterState;
 import io.kindb.server.StatusCollector;
-import io.kindb.sql.activity.LatencyHistory;
+import io.kindb.sql.activity.ClusterLoad;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -49,7 +50,7 @@ public final class StatusSource {
   private final CachedQuery<List<RunningCascade>> cascades;
   private final CachedQuery<List<SchemaChangeStatus>> schemaChanges;
   private final CachedQuery<Optional<Integer>> pendingMoveCount;
-  private final CachedQuery<List<LatencyHistory.Sample>> samples;
+  private final CachedQuery<ClusterLoad> load;
 
   public StatusSource(
       NodeRuntime runtime,
@@ -68,18 +69,13 @@ public final class StatusSource {
     cascades = new CachedQuery<>(collector::listCascades);
     schemaChanges = new CachedQuery<>(collector::listSchemaChanges);
     pendingMoveCount = new CachedQuery<>(collector::countPendingMoves);
-    samples =
-        new CachedQuery<>(
-            loop ->
-                collector
-                    .collectLatencyHistory(loop)
-                    .map(history -> history.listSamples(runtime.getWallClockMicros())));
+    load = new CachedQuery<>(collector::collectLoad);
   }
 
   /** Starts all queries of the status page, so that their timeouts overlap. */
   void startStatusQueries() {
     if (isReady()) {
-      List.of(clusterState, cascades, schemaChanges, pendingMoveCount, samples)
+      List.of(clusterState, cascades, schemaChanges, pendingMoveCount, load)
           .forEach(CachedQuery::refreshResult);
     }
   }
@@ -92,8 +88,17 @@ public final class StatusSource {
     return pendingMoveCount.awaitValue().flatMap(count -> count);
   }
 
-  Optional<List<LatencyHistory.Sample>> listSamples() {
-    return samples.awaitValue();
+  Optional<ClusterLoad> collectLoad() {
+    return load.awaitValue();
+  }
+
+  /** Needs no other node, so that a monitor can see an outage. */
+  Optional<Role> findRole(String name) {
+    EventLoop loop = runtime.getEventLoop(0);
+    return awaitResult(
+            LoopFutures.startOperation(loop, () -> collector.findRole(loop, name)),
+            System.nanoTime())
+        .flatMap(role -> role);
   }
 
   boolean isReady() {

@@ -165,6 +165,7 @@ final class Server implements AutoCloseable {
 
   void acceptSessions() {
     acceptingSessions = true;
+    runtime.getEventLoop(0).execute(node::startHistoryCopies);
     LOGGER.info("nodeId={} accepts SQL", runtime.getNetwork().getLocalNodeId());
   }
 

@@ -1,13 +1,9 @@
-import { createElement, createSvgElement, createText } from './elements.js';
+import { createElement, createSvgElement, createText, formatValue } from './elements.js';
 
-const WIDTH = 540;
+const WIDTH = 400;
 const HEIGHT = 110;
-const AXIS_WIDTH = 60;
+const AXIS_WIDTH = 50;
 const MARGIN = 10;
-
-function formatValue(value) {
-  return value.toLocaleString(undefined, { maximumSignificantDigits: 3 });
-}
 
 /** Returns the least of 1, 2 and 5 times a power of ten that is no less than `value`. */
 function computeAxisLimit(value) {
@@ -15,13 +11,27 @@ function computeAxisLimit(value) {
   return [1, 2, 5, 10].map((factor) => factor * power).find((limit) => limit >= value);
 }
 
+function createLinearAxis(maxValue) {
+  const limit = computeAxisLimit(maxValue);
+  return { ticks: [0, limit / 2, limit], computeFraction: (value) => value / limit };
+}
+
+/** Starts at 0.1, and has a tick for each power of ten. */
+function createLogarithmicAxis(maxValue) {
+  const decadeCount = Math.ceil(Math.log10(Math.max(maxValue, 10))) + 1;
+  return {
+    ticks: Array.from({ length: decadeCount + 1 }, (_, index) => 10 ** (index - 1)),
+    computeFraction: (value) => Math.max(0, Math.log10(value) + 1) / decadeCount,
+  };
+}
+
 /** Draws one field of the samples, oldest first. */
-export function drawChart(samples, field, unit) {
+export function drawChart(samples, field, unit, { isLogarithmic = false } = {}) {
   if (samples === null) {
     return createText('warning', 'Unknown: the nodes did not answer.');
   }
-  const limit = computeAxisLimit(Math.max(...samples.map((sample) => sample[field])));
-  const computeY = (value) => MARGIN + (1 - value / limit) * HEIGHT;
+  const axis = (isLogarithmic ? createLogarithmicAxis : createLinearAxis)(Math.max(...samples.map((sample) => sample[field])));
+  const computeY = (value) => MARGIN + (1 - axis.computeFraction(value)) * HEIGHT;
   const points = samples.map((sample, index) =>
     `${AXIS_WIDTH + index / (samples.length - 1) * (WIDTH - AXIS_WIDTH)},${computeY(sample[field])}`);
   const drawGridLine = (value) => [
@@ -33,7 +43,7 @@ export function drawChart(samples, field, unit) {
   return createElement('div', {}, [
     createElement('p', { class: 'figure' }, [`${formatValue(samples.at(-1)[field])} ${unit}`]),
     createSvgElement('svg', { class: 'chart', viewBox: `0 0 ${WIDTH + MARGIN} ${HEIGHT + 3.5 * MARGIN}` }, [
-      ...[0, limit / 2, limit].flatMap(drawGridLine),
+      ...axis.ticks.flatMap(drawGridLine),
       drawTime(samples[0], { class: 'start', x: AXIS_WIDTH }),
       drawTime(samples.at(-1), { class: 'end', x: WIDTH }),
       createSvgElement('polyline', { points: points.join(' ') }),

@@ -15,10 +15,20 @@ export function createSvgElement(tag, attributes = {}, children = []) {
 }
 
 export function createTable(headings, rows) {
-  const createRow = (tag, cells) => createElement('tr', {}, cells.map((cell) => createElement(tag, {}, [cell])));
+  // A narrow screen shows each row as a block, and the heading beside each cell.
+  const createRow = (tag, cells) =>
+    createElement('tr', {}, cells.map((cell, index) => createElement(tag, { 'data-heading': headings[index] }, [cell])));
   return createElement('table', {}, [createRow('th', headings), ...rows.map((cells) => createRow('td', cells))]);
 }
 
 export function createText(className, text) {
   return createElement('span', { class: className }, [text]);
+}
+
+export function createCode(text) {
+  return createElement('code', { class: 'wrapped', title: text }, [text]);
+}
+
+export function formatValue(value) {
+  return value.toLocaleString(undefined, { maximumSignificantDigits: 3 });
 }

@@ -10,13 +10,16 @@ function drawTable({ name, x, y, width, height }) {
   ]);
 }
 
-function drawForeignKey({ name, onDelete, validated, points }) {
+function drawForeignKey({ name, onDelete, onUpdate, validated, points }) {
   const [tip, next] = points;
   const degrees = Math.atan2(next.y - tip.y, next.x - tip.x) * 180 / Math.PI;
   return createSvgElement('g', { class: onDelete }, [
-    createSvgElement('title', {}, [`${name}: ON DELETE ${onDelete.replace('_', ' ')}${validated ? '' : ' NOT VALID'}`]),
+    createSvgElement('title', {}, [
+      `${name}: ON DELETE ${onDelete.replace('_', ' ')} ON UPDATE ${onUpdate.replace('_', ' ')}${validated ? '' : ' NOT VALID'}`,
+    ]),
     createSvgElement('polyline', { points: points.map(({ x, y }) => `${x},${y}`).join(' ') }),
     createSvgElement('polygon', { points: '0,0 9,-4 9,4', transform: `translate(${tip.x} ${tip.y}) rotate(${degrees})` }),
+    onUpdate === 'NO_ACTION' ? '' : createSvgElement('circle', { class: onUpdate, cx: points.at(-1).x - 5, cy: points.at(-1).y, r: 4 }),
   ]);
 }
 

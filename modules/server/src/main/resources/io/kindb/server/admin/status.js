@@ -1,49 +1,19 @@
+import { drawQueries, drawWaits } from './activity.js';
 import { drawChart } from './chart.js';
-import { createElement, createTable, createText } from './elements.js';
+import { createCode, createElement, createTable, createText } from './elements.js';
 import { drawGraph } from './graph.js';
 import { CASCADE_DEADLINE_MILLIS, describeHealth, formatCount } from './health.js';
+import { createNodeLink, createSquare, drawNodes } from './nodes.js';
 
 const REFRESH_INTERVAL_MILLIS = 2000;
 const MAX_CASCADE_COUNT = 10;
 const MAX_SCHEMA_CHANGE_COUNT = 6;
+const MAX_LINK_COUNT = 3;
 const RESPONSE_TIMEOUT_MILLIS = 5000;
-
-/** The nodes' colors run from green to violet, so that none looks like a warning. */
-const FIRST_HUE_DEGREES = 140;
-const HUE_RANGE_DEGREES = 170;
-const GOLDEN_RATIO = 1.618;
 
 let graphVersion = 0;
 let lastUpdateTime = null;
-
-function createSquare(leaderNodeId, attributes) {
-  const square = createElement('span', attributes);
-  if (leaderNodeId !== 0) {
-    square.style.background = `oklch(0.78 0.1 ${FIRST_HUE_DEGREES + (leaderNodeId * GOLDEN_RATIO % 1) * HUE_RANGE_DEGREES})`;
-  }
-  return square;
-}
-
-function drawNodes({ nodes }) {
-  const newestVersion = Math.max(...nodes.map((node) => node.catalogVersion));
-  return createTable(
-    ['Node id', 'Address', 'Zone', 'State', 'Catalog', 'Replicas', 'Leaders'],
-    nodes.map((node) => [
-      createElement('span', {}, [createSquare(node.nodeId, { class: 'partition' }), ` ${node.nodeId}`]),
-      `${node.address.host}:${node.address.port}`,
-      node.zone,
-      node.problems.length > 0
-        ? createText('warning', node.problems.join(', '))
-        : createText({ live: '', unreachable: 'error' }[node.state] ?? 'warning', node.state),
-      // A node that did not answer has version 0.
-      ...(node.catalogVersion === 0 ? ['–', '–', '–'] : [
-        createText(node.catalogVersion < newestVersion ? 'warning' : '', node.catalogVersion),
-        node.replicaCount,
-        node.leaderCount,
-      ]),
-    ]),
-  );
-}
+let otherNodes = [];
 
 function drawCascades({ cascades }) {
   if (cascades === null) {
@@ -90,10 +60,10 @@ function drawSchemaChanges({ schemaChanges }) {
     .toSorted((left, right) => isFinished(left) - isFinished(right))
     .slice(0, MAX_SCHEMA_CHANGE_COUNT)
     .map((change) => [
-      createElement('code', { title: change.statement }, [change.statement]),
+      createCode(change.statement),
       createText({ succeeded: 'note', failed: 'error' }[change.state] ?? 'running', change.state),
       isFinished(change) ? '' : createElement('progress', { value: change.progress }),
-      change.error ?? change.waitingFor ?? '',
+      createText('wrapped', change.error ?? change.waitingFor ?? ''),
     ]);
   return createTable(['Statement', 'State', 'Progress', 'Error or cause of delay'], rows);
 }
@@ -135,7 +105,10 @@ function drawStatus(status) {
   updateBanner(describeHealth(status));
   updateSection('summary', `Seen from node ${status.nodeId} at catalog version ${status.catalogVersion}`);
   updateSection('rate', drawChart(status.samples, 'statementsPerSecond', 'a second'));
-  updateSection('latency', drawChart(status.samples, 'p99Millis', 'ms'));
+  updateSection('latency', drawChart(status.samples, 'p99Millis', 'ms', { isLogarithmic: true }));
+  updateSection('errors', drawChart(status.samples, 'errorsPerSecond', 'a second'));
+  updateSection('waits', drawWaits(status));
+  updateSection('queries', drawQueries(status));
   updateSection('nodes', drawNodes(status));
   updateSection('cascades', drawCascades(status));
   updateSection('schema-changes', drawSchemaChanges(status));
@@ -147,7 +120,11 @@ function drawStatus(status) {
 function reportStaleData(error) {
   const cause = error.name === 'TimeoutError' ? 'this node does not answer' : error.message;
   const age = lastUpdateTime === null ? 'No data' : `Stale data from ${lastUpdateTime.toLocaleTimeString()}`;
-  updateBanner({ level: 'error', text: `${age}: ${cause}. Try the page of another node.` });
+  const links = otherNodes.slice(0, MAX_LINK_COUNT).flatMap((node) => [' ', createNodeLink(node)]);
+  updateBanner({
+    level: 'error',
+    text: createElement('span', {}, [`${age}: ${cause}. Try the page of another node${links.length > 0 ? ':' : '.'}`, ...links]),
+  });
   document.querySelector('main').className = 'stale';
 }
 
@@ -156,6 +133,7 @@ async function refreshPage() {
     const status = await fetchDocument('status.json');
     drawStatus(status);
     lastUpdateTime = new Date();
+    otherNodes = status.nodes.filter((node) => node.nodeId !== status.nodeId && node.state === 'live');
     if (graphVersion < status.catalogVersion) {
       const graph = await fetchDocument('graph.json');
       updateSection('graph', drawGraph(graph));

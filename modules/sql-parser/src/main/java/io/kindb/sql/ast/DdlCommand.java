@@ -101,7 +101,10 @@ public sealed interface DdlCommand {
 
     /** A null component was not given. An empty {@code password} removes it. */
     record Attributes(
-        @Nullable Boolean canLogin, @Nullable Boolean superuser, @Nullable String password) {}
+        @Nullable Boolean canLogin,
+        @Nullable Boolean superuser,
+        @Nullable String password,
+        @Nullable Integer connectionLimit) {}
 
     record Create(String name, Attributes attributes, List<String> grantedNames)
         implements RoleCommand {
@@ -113,6 +116,21 @@ public sealed interface DdlCommand {
 
     /** {@code name} is null for CURRENT_USER. */
     record Alter(@Nullable String name, Attributes attributes) implements RoleCommand {
+      @Override
+      public String getCommandTag() {
+        return "ALTER ROLE";
+      }
+    }
+
+    /**
+     * ALTER ROLE with SET or RESET.
+     *
+     * @param name null for CURRENT_USER
+     * @param settingName null for RESET ALL
+     * @param values empty for RESET and DEFAULT
+     */
+    record Configure(@Nullable String name, @Nullable String settingName, List<String> values)
+        implements RoleCommand {
       @Override
       public String getCommandTag() {
         return "ALTER ROLE";

@@ -1,11 +1,16 @@
 package io.kindb.sql.parser;
 
 import io.kindb.catalog.SqlException;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.Token;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
 
 /** Removes users' data from SQL text, for logs and reports. */
 public final class LiteralMasker {
+  private static final Pattern PARAMETER = Pattern.compile("\\$(\\d{1,5})");
+
   private LiteralMasker() {}
 
   /**
@@ -13,6 +18,23 @@ public final class LiteralMasker {
    * An ellipsis replaces everything from an invalid or truncated token on.
    */
   public static String maskLiterals(String sql) {
+    return replaceLiterals(sql, () -> "?");
+  }
+
+  /** As {@link #maskLiterals}, but with parameters that are numbered after those of {@code sql}. */
+  public static String normalizeQuery(String sql) {
+    int lastNumber =
+        PARAMETER
+            .matcher(maskLiterals(sql))
+            .results()
+            .mapToInt(match -> Integer.parseInt(match.group(1)))
+            .max()
+            .orElse(0);
+    var numbers = IntStream.iterate(lastNumber + 1, number -> number + 1).iterator();
+    return replaceLiterals(sql, () -> "$" + numbers.nextInt());
+  }
+
+  private static String replaceLiterals(String sql, Supplier<String> replacement) {
     var tokenizer = new Tokenizer(new SourceCursor(sql));
     var masked = new StringBuilder();
     int previousEnd = 0;
@@ -26,7 +48,7 @@ public final class LiteralMasker {
         }
         masked.append(
             isLiteral(token) || (followsPassword && isIdentifier(token))
-                ? "?"
+                ? replacement.get()
                 : token.getSourceText(token));
         followsPassword = token.getType() == SQLParser.PASSWORD;
         previousEnd = token.getStopIndex() + 1;

@@ -72,10 +72,10 @@ final class ProceduralConverter extends TokenReader {
 
   private DdlStatement readCreateExtension() {
     tokenIndex = 2;
-    if (!(acceptWord("if")
-        && acceptWord("not")
-        && acceptWord("exists")
-        && readName().equals("plpgsql"))) {
+    boolean ifNotExists = acceptWord("if") && acceptWord("not") && acceptWord("exists");
+    String name = readName();
+    boolean isBuiltIn = name.equals("pg_stat_statements");
+    if (!isBuiltIn && !(ifNotExists && name.equals("plpgsql"))) {
       throw tokens.getFirst().addPosition(SqlException.createUnsupported("CREATE EXTENSION"));
     }
     acceptWord("with");
@@ -83,7 +83,11 @@ final class ProceduralConverter extends TokenReader {
       readName(); // PostgreSQL has this extension already, and so ignores the schema too.
     }
     return createStatement(
-        new DdlCommand.Skipped("CREATE EXTENSION", "PL/pgSQL is not available, skipping"));
+        new DdlCommand.Skipped(
+            "CREATE EXTENSION",
+            isBuiltIn
+                ? "extension \"" + name + "\" is built in, skipping"
+                : "PL/pgSQL is not available, skipping"));
   }
 
   private DdlStatement createStatement(DdlCommand command) {

@@ -4,6 +4,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.DdlCommand.RoleCommand;
 import io.kindb.sql.ast.DdlStatement;
+import io.kindb.sql.ast.SessionStatement;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -19,6 +20,7 @@ final class RoleConverter extends TokenReader {
   private @Nullable Boolean canLogin;
   private @Nullable Boolean superuser;
   private @Nullable String password;
+  private @Nullable Integer connectionLimit;
 
   private RoleConverter(List<SqlToken> tokens) {
     super(tokens, "roles");
@@ -63,15 +65,46 @@ final class RoleConverter extends TokenReader {
     return new RoleCommand.Create(
         name,
         new RoleCommand.Attributes(
-            Objects.requireNonNullElse(canLogin, isUser), superuser, password),
+            Objects.requireNonNullElse(canLogin, isUser), superuser, password, connectionLimit),
         grantedNames);
   }
 
   private RoleCommand readAlter() {
     tokenIndex++;
     String name = acceptWord("current_user", "current_role", "session_user") ? null : readName();
+    if (isWord("set", "reset")) {
+      return readSetting(name);
+    }
     readAttributes();
-    return new RoleCommand.Alter(name, new RoleCommand.Attributes(canLogin, superuser, password));
+    return new RoleCommand.Alter(
+        name, new RoleCommand.Attributes(canLogin, superuser, password, connectionLimit));
+  }
+
+  /** The rest of the statement has the syntax of SET or RESET. */
+  private RoleCommand readSetting(@Nullable String roleName) {
+    SqlToken first = tokens.get(tokenIndex);
+    while (hasNext()) {
+      if (isWord("from")) {
+        throw createUnsupportedError();
+      }
+      tokenIndex++;
+    }
+    return switch (SqlParser.parseStatements(first.getSourceText(tokens.get(tokenIndex - 1)))
+        .getFirst()) {
+      case SessionStatement.SetParameter set ->
+          new RoleCommand.Configure(roleName, set.name(), set.values());
+      case SessionStatement.ResetParameter reset ->
+          new RoleCommand.Configure(roleName, reset.name(), List.of());
+      default -> throw createUnsupportedError();
+    };
+  }
+
+  private int readConnectionLimit() {
+    String text = (acceptWord("-") ? "-" : acceptWord("+") ? "+" : "") + readName();
+    if (!text.matches("-0*[01]|\\+?\\d{1,9}")) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "invalid connection limit: " + text);
+    }
+    return Integer.parseInt(text);
   }
 
   private RoleCommand readDrop() {
@@ -105,6 +138,8 @@ final class RoleConverter extends TokenReader {
       } else if (acceptWord("password")) {
         password =
             requireUnset(password, acceptWord("null") ? "" : tokens.get(tokenIndex++).getText());
+      } else if (acceptWord("connection") && acceptWord("limit")) {
+        connectionLimit = requireUnset(connectionLimit, readConnectionLimit());
       } else if (FIXED_ATTRIBUTES.contains(word) || word.equals("encrypted")) {
         tokenIndex++;
       } else {

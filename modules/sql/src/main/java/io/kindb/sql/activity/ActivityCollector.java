@@ -1,33 +1,70 @@
 package io.kindb.sql.activity;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
-import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.Since;
+import io.kindb.runtime.Tag;
 import io.kindb.runtime.codec.RecordCodec;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedSet;
-import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Asks every event loop of every node for its activity, and answers for one loop. */
 public final class ActivityCollector {
-  private static final long TIMEOUT_MILLIS = 1_000;
   private static final int SAMPLE_NODE_COUNT = 16;
+  private static final long COPY_INTERVAL_MILLIS = 5_000;
+
+  /**
+   * The queries that all loops together send for one listing, unless each sends only the minimum.
+   */
+  private static final int MAX_LISTED_QUERY_COUNT = 20_000;
+
+  /** The queries, and the sessions of each kind, that a loop contributes to an overview. */
+  private static final int OVERVIEW_LIMIT = 16;
+
+  private static final long MIN_OVERVIEW_AGE_MICROS = 1_000_000;
   private static final Service<Request, Report> SERVICE =
       new Service<>(90, RecordCodec.create(Request.class), RecordCodec.create(Report.class));
 
-  /** Asks for the sessions, or else for the latency history. */
-  record Request(boolean listsSessions) {}
+  enum Detail {
+    @Tag(0)
+    NONE,
+    /** The history with its errors. */
+    @Tag(1)
+    HISTORY,
+    /** The parts of a {@link ClusterLoad}. */
+    @Tag(2)
+    OVERVIEW,
+    @Tag(3)
+    QUERIES,
+    @Tag(4)
+    QUERY_RESET
+  }
 
+  /** Without a detail, it asks for the sessions, or else for the latency history. */
+  record Request(boolean listsSessions, @Since(5) Detail detail) {}
+
+  /** {@code successorIntervals} is a copy of the history of {@code successorNodeId}. */
   record Report(
-      int loopCount, List<SessionStatus> sessions, List<LatencyHistory.Interval> intervals) {}
+      int loopCount,
+      List<SessionStatus> sessions,
+      List<LatencyHistory.Interval> intervals,
+      @Since(5) List<QueryTotals> queries,
+      @Since(5) int successorNodeId,
+      @Since(5) List<LatencyHistory.Interval> successorIntervals)
+      implements LoopPoll.Answer {}
 
   /**
    * The sessions by process id, apart from those of {@code unreachableNodeIds}.
@@ -37,104 +74,164 @@ public final class ActivityCollector {
   public record SessionList(
       List<SessionStatus> sessions, SortedSet<Integer> unreachableNodeIds, boolean isComplete) {}
 
+  /** The queries by descending total time, apart from those of {@code unreachableNodeIds}. */
+  public record QueryList(List<QueryTotals> queries, SortedSet<Integer> unreachableNodeIds) {}
+
+  private final NodeRuntime runtime;
   private final EventLoop loop;
   private final Supplier<Collection<Integer>> nodeIdLister;
   private final IntPredicate isNodeDeadOrRemoved;
+  private final ActivityMonitor monitor;
+  private int successorNodeId;
+  private LatencyHistory successorHistory = new LatencyHistory();
 
-  /** Registers a handler on {@code loop}, which is one of the node's {@code loopCount}. */
+  /** Registers a handler on {@code loop}. */
   public ActivityCollector(
+      NodeRuntime runtime,
       EventLoop loop,
-      int loopCount,
       Supplier<Collection<Integer>> nodeIdLister,
       IntPredicate isNodeDeadOrRemoved,
       ActivityMonitor monitor,
       Supplier<Promise<List<SessionStatus>>> sessionLister) {
+    this.runtime = runtime;
     this.loop = loop;
     this.isNodeDeadOrRemoved = isNodeDeadOrRemoved;
     this.nodeIdLister = nodeIdLister;
+    this.monitor = monitor;
     loop.getMessenger()
         .serve(
             SERVICE,
             (_, request) ->
-                request.listsSessions
-                    ? sessionLister.get().map(found -> new Report(loopCount, found, List.of()))
-                    : Promise.of(
-                        new Report(loopCount, List.of(), monitor.getHistory().listIntervals())));
+                request.listsSessions || request.detail == Detail.OVERVIEW
+                    ? sessionLister.get().map(sessions -> createReport(request, sessions))
+                    : Promise.of(createReport(request, List.of())));
   }
 
   public Promise<SessionList> listSessions() {
-    var sessions = new ArrayList<SessionStatus>();
-    return collectReports(
-            nodeIdLister.get(), new Request(true), report -> sessions.addAll(report.sessions))
+    return collectReports(nodeIdLister.get(), new Request(true, Detail.NONE))
+        .map(
+            reports ->
+                new SessionList(
+                    reports.listSessions(),
+                    reports.unreachableNodeIds,
+                    reports.unreachableNodeIds.stream().allMatch(isNodeDeadOrRemoved::test)));
+  }
+
+  /** Lists the statistics of the queries, after discarding them if {@code resets}. */
+  public Promise<QueryList> listQueries(boolean resets) {
+    if (!areDetailsActive()) {
+      throw SqlException.createUnsupported("pg_stat_statements during an upgrade");
+    }
+    return collectReports(nodeIdLister.get(), resets ? Detail.QUERY_RESET : Detail.QUERIES)
+        .map(reports -> new QueryList(reports.listQueries(), reports.unreachableNodeIds));
+  }
+
+  public Promise<ClusterLoad> collectLoad() {
+    return collectReports(nodeIdLister.get(), Detail.OVERVIEW)
+        .map(reports -> reports.createLoad(runtime.getWallClockMicros()));
+  }
+
+  /** Yields the sum over the first 16 of {@link #listSuccessorIds}. */
+  public Promise<LatencyHistory> collectSampleHistory() {
+    return collectReports(listSuccessorIds(SAMPLE_NODE_COUNT), Detail.NONE)
+        .map(ReportMerger::sumHistories);
+  }
+
+  /** Copies the next node's history periodically, so that it outlasts that node's process. */
+  public void startHistoryCopies() {
+    loop.schedule(COPY_INTERVAL_MILLIS, this::startHistoryCopies);
+    for (int nodeId : listSuccessorIds(1)) {
+      collectReports(List.of(nodeId), Detail.HISTORY)
+          .onValue(
+              reports -> {
+                LatencyHistory history = reports.getHistory(nodeId);
+                if (nodeId == successorNodeId) {
+                  history.restoreIntervals(successorHistory);
+                }
+                successorNodeId = nodeId;
+                successorHistory = history;
+              });
+    }
+  }
+
+  /** Returns the nodes whose ids follow the local one cyclically. */
+  private List<Integer> listSuccessorIds(int limit) {
+    int localNodeId = runtime.getNetwork().getLocalNodeId();
+    return nodeIdLister.get().stream()
+        .filter(nodeId -> nodeId != localNodeId)
+        .sorted(Comparator.comparingLong(nodeId -> Integer.toUnsignedLong(nodeId - localNodeId)))
+        .limit(limit)
+        .toList();
+  }
+
+  private boolean areDetailsActive() {
+    return runtime.getClusterVersion().isActive(ClusterFeature.QUERY_STATISTICS);
+  }
+
+  private Report createReport(Request request, List<SessionStatus> sessions) {
+    int loopCount = runtime.getEventLoops().size();
+    Detail detail = areDetailsActive() ? request.detail : Detail.NONE;
+    boolean isOverview = detail == Detail.OVERVIEW;
+    List<QueryTotals> queries =
+        switch (detail) {
+          case NONE, HISTORY -> List.of();
+          case OVERVIEW -> QueryTotals.selectRecent(monitor.listQueries(), OVERVIEW_LIMIT);
+          case QUERIES -> {
+            int share = MAX_LISTED_QUERY_COUNT / loopCount / Math.max(1, nodeIdLister.get().size());
+            yield monitor.listQueries().stream()
+                .sorted(QueryTotals.BY_TOTAL_TIME)
+                .limit(Math.max(share, OVERVIEW_LIMIT))
+                .toList();
+          }
+          case QUERY_RESET -> {
+            monitor.resetQueries();
+            yield List.of();
+          }
+        };
+    return new Report(
+        loopCount,
+        isOverview ? selectOldestSessions(sessions) : sessions,
+        request.listsSessions
+            ? List.of()
+            : monitor.getHistory().listIntervals(detail != Detail.NONE),
+        queries,
+        isOverview ? successorNodeId : 0,
+        isOverview ? successorHistory.listIntervals(/* includesErrors= */ true) : List.of());
+  }
+
+  /** The blocker of an old statement is usually among the oldest transactions. */
+  private List<SessionStatus> selectOldestSessions(List<SessionStatus> sessions) {
+    return Stream.concat(
+            streamOldest(
+                sessions, session -> session.isActive() ? session.queryStartMicros() : null),
+            streamOldest(sessions, SessionStatus::transactionStartMicros))
+        .distinct()
+        .toList();
+  }
+
+  private Stream<SessionStatus> streamOldest(
+      List<SessionStatus> sessions, Function<SessionStatus, @Nullable Long> startMicros) {
+    ToLongFunction<SessionStatus> sortKey =
+        session -> Objects.requireNonNullElse(startMicros.apply(session), Long.MAX_VALUE);
+    long maxStartMicros = runtime.getWallClockMicros() - MIN_OVERVIEW_AGE_MICROS;
+    return sessions.stream()
+        .filter(session -> sortKey.applyAsLong(session) <= maxStartMicros)
+        .sorted(Comparator.comparingLong(sortKey))
+        .limit(OVERVIEW_LIMIT);
+  }
+
+  private Promise<ReportMerger> collectReports(Collection<Integer> nodeIds, Detail detail) {
+    return collectReports(nodeIds, new Request(false, areDetailsActive() ? detail : Detail.NONE));
+  }
+
+  private Promise<ReportMerger> collectReports(Collection<Integer> nodeIds, Request request) {
+    var reports = new ReportMerger();
+    return new LoopPoll<>(loop, SERVICE, request)
+        .queryNodes(nodeIds, reports::addReport)
         .map(
             unreachableNodeIds -> {
-              sessions.sort(Comparator.comparingInt(SessionStatus::processId));
-              return new SessionList(
-                  sessions,
-                  unreachableNodeIds,
-                  unreachableNodeIds.stream().allMatch(isNodeDeadOrRemoved::test));
+              reports.unreachableNodeIds.addAll(unreachableNodeIds);
+              return reports;
             });
-  }
-
-  /** Yields the sum over the nodes that answer. */
-  public Promise<LatencyHistory> collectHistory() {
-    return collectHistory(nodeIdLister.get());
-  }
-
-  /** Yields the sum over the nodes whose ids follow {@code localNodeId} cyclically, at most 16. */
-  public Promise<LatencyHistory> collectSampleHistory(int localNodeId) {
-    return collectHistory(
-        nodeIdLister.get().stream()
-            .filter(nodeId -> nodeId != localNodeId)
-            .sorted(
-                Comparator.comparingLong(nodeId -> Integer.toUnsignedLong(nodeId - localNodeId)))
-            .limit(SAMPLE_NODE_COUNT)
-            .toList());
-  }
-
-  private Promise<LatencyHistory> collectHistory(Collection<Integer> nodeIds) {
-    var total = new LatencyHistory();
-    return collectReports(
-            nodeIds, new Request(false), report -> report.intervals.forEach(total::addInterval))
-        .map(_ -> total);
-  }
-
-  /** Yields the nodes of which some loop did not answer. */
-  private Promise<SortedSet<Integer>> collectReports(
-      Collection<Integer> nodeIds, Request request, Consumer<Report> consumer) {
-    SortedSet<Integer> unreachableNodeIds = new TreeSet<>();
-    var queries = new ArrayList<Promise<Boolean>>();
-    for (int nodeId : nodeIds) {
-      queries.add(
-          queryNode(nodeId, request, consumer)
-              .recover(
-                  failure ->
-                      failure instanceof UnreachableException
-                          ? Promise.of(unreachableNodeIds.add(nodeId))
-                          : Promise.failed(failure)));
-    }
-    return Promise.all(queries).map(_ -> unreachableNodeIds);
-  }
-
-  /** The first loop's answer tells how many others there are. */
-  private Promise<Boolean> queryNode(int nodeId, Request request, Consumer<Report> consumer) {
-    return queryLoop(nodeId, 0, request)
-        .then(
-            first -> {
-              consumer.accept(first);
-              return Promise.all(
-                  IntStream.range(1, first.loopCount)
-                      .mapToObj(loopIndex -> queryLoop(nodeId, loopIndex, request))
-                      .toList());
-            })
-        .map(
-            others -> {
-              others.forEach(consumer);
-              return true;
-            });
-  }
-
-  private Promise<Report> queryLoop(int nodeId, int loopIndex, Request request) {
-    return loop.getMessenger().call(SERVICE, nodeId, loopIndex, request, TIMEOUT_MILLIS);
   }
 }

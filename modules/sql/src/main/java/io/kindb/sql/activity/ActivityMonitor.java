@@ -3,6 +3,8 @@ package io.kindb.sql.activity;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.EventLoop;
 import io.kindb.sql.parser.LiteralMasker;
+import java.util.List;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,12 +16,17 @@ public final class ActivityMonitor {
   private static final int MAX_LINES_PER_SECOND = 20;
 
   private final EventLoop loop;
+  private final LongSupplier wallClockMicros;
   private final StatementStatistics statistics = new StatementStatistics();
   private final LatencyHistory history = new LatencyHistory();
+  private final QueryStatistics queries = new QueryStatistics();
+  private final long startNanos;
   private int recentSlowCount;
 
-  public ActivityMonitor(EventLoop loop) {
+  public ActivityMonitor(EventLoop loop, LongSupplier wallClockMicros) {
+    this.wallClockMicros = wallClockMicros;
     this.loop = loop;
+    startNanos = loop.getMonotonicNanos();
   }
 
   /** Returns a copy, which another thread may read. */
@@ -42,7 +49,21 @@ public final class ActivityMonitor {
     }
   }
 
+  void recordQuery(
+      QueryTotals.Key key, long endNanos, long durationMicros, long rowCount, SqlState outcome) {
+    queries.recordQuery(key, (endNanos - startNanos) / 1000, durationMicros, rowCount, outcome);
+  }
+
+  List<QueryTotals> listQueries() {
+    return queries.listTotals((getMonotonicNanos() - startNanos) / 1000);
+  }
+
+  void resetQueries() {
+    queries.clearEntries();
+  }
+
   void recordError(SqlState sqlState) {
+    history.recordError(wallClockMicros.getAsLong());
     statistics.addErrors(sqlState.getCode(), 1);
   }
 

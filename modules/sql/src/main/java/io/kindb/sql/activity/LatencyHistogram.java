@@ -14,6 +14,9 @@ public final class LatencyHistogram {
   private final long[] counts = new long[BUCKET_COUNT];
   private long totalMicros;
 
+  /** The failures of the same interval. Only a {@link LatencyHistory} maintains it. */
+  long errorCount;
+
   /** Returns the inclusive upper bound of a bucket, which is infinite for the last. */
   public static double getBoundSeconds(int bucketIndex) {
     return bucketIndex == BUCKET_COUNT - 1

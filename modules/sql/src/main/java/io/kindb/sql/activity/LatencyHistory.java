@@ -1,5 +1,6 @@
 package io.kindb.sql.activity;
 
+import io.kindb.runtime.Since;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -15,16 +16,25 @@ public final class LatencyHistory {
   private static final int INTERVAL_COUNT = 60;
 
   /** The statements of one interval. {@code number} counts intervals from the Unix epoch. */
-  record Interval(long number, List<Long> bucketCounts) {}
+  record Interval(long number, List<Long> bucketCounts, @Since(5) long errorCount) {}
 
   /** The summary of an interval. */
-  public record Sample(long endMillis, double statementsPerSecond, double p99Millis) {}
+  public record Sample(
+      long endMillis, double statementsPerSecond, double p99Millis, double errorsPerSecond) {}
 
   private final NavigableMap<Long, LatencyHistogram> histograms = new TreeMap<>();
   private LatencyHistogram current = new LatencyHistogram();
   private long currentNumber = Long.MIN_VALUE;
 
   void recordDuration(long endMicros, long durationMicros) {
+    selectHistogram(endMicros).recordDuration(durationMicros);
+  }
+
+  void recordError(long endMicros) {
+    selectHistogram(endMicros).errorCount++;
+  }
+
+  private LatencyHistogram selectHistogram(long endMicros) {
     long number = endMicros / INTERVAL_MICROS;
     if (number != currentNumber) {
       currentNumber = number;
@@ -32,17 +42,36 @@ public final class LatencyHistory {
       // Later intervals exist only after the clock was set back.
       histograms.keySet().removeIf(other -> Math.abs(other - number) > INTERVAL_COUNT);
     }
-    current.recordDuration(durationMicros);
+    return current;
   }
 
-  List<Interval> listIntervals() {
+  List<Interval> listIntervals(boolean includesErrors) {
     return histograms.entrySet().stream()
-        .map(entry -> new Interval(entry.getKey(), entry.getValue().listCounts()))
+        .map(
+            entry ->
+                new Interval(
+                    entry.getKey(),
+                    entry.getValue().listCounts(),
+                    includesErrors ? entry.getValue().errorCount : 0))
         .toList();
   }
 
   void addInterval(Interval interval) {
     getHistogram(interval.number).addCounts(interval.bucketCounts);
+    getHistogram(interval.number).errorCount += interval.errorCount;
+  }
+
+  /** Takes from an earlier copy of this history the intervals that a restart has erased. */
+  void restoreIntervals(LatencyHistory copy) {
+    copy.histograms.forEach(
+        (number, histogram) ->
+            histograms.merge(
+                number,
+                histogram,
+                (own, other) -> own.getTotalCount() >= other.getTotalCount() ? own : other));
+    while (histograms.size() > INTERVAL_COUNT + 1) {
+      histograms.pollFirstEntry();
+    }
   }
 
   /** Lists the intervals that ended in the five minutes before {@code nowMicros}, oldest first. */
@@ -68,7 +97,8 @@ public final class LatencyHistory {
     return new Sample(
         (number + 1) * INTERVAL_SECONDS * 1000,
         (double) histogram.getTotalCount() / INTERVAL_SECONDS,
-        histogram.estimateQuantileSeconds(0.99) * 1000);
+        histogram.estimateQuantileSeconds(0.99) * 1000,
+        (double) histogram.errorCount / INTERVAL_SECONDS);
   }
 
   private LatencyHistogram getHistogram(long number) {

@@ -1,5 +1,6 @@
 package io.kindb.sql.activity;
 
+import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Statement;
@@ -14,14 +15,31 @@ public final class SessionActivity {
 
   private final ActivityMonitor monitor;
   private final int processId;
+  private final int roleId;
+  private final DatabaseEntry database;
   private String query = "";
+
+  /** The text of a running Parse, which counts as a query only if it fails. */
+  private @Nullable String parsedText;
+
+  /** The result of {@link #normalizeQuery} for the running query, if it is already known. */
+  private @Nullable String normalizedQuery;
+
+  private long rowCount;
   private StatementKind kind = StatementKind.OTHER;
   private boolean running;
   private long queryStartMicros;
   private long queryStartNanos;
   private long stateChangeMicros;
 
-  public SessionActivity(ActivityMonitor monitor, int processId, long sessionStartMicros) {
+  public SessionActivity(
+      ActivityMonitor monitor,
+      int processId,
+      int roleId,
+      DatabaseEntry database,
+      long sessionStartMicros) {
+    this.roleId = roleId;
+    this.database = database;
     this.monitor = monitor;
     this.processId = processId;
     stateChangeMicros = sessionStartMicros;
@@ -36,11 +54,35 @@ public final class SessionActivity {
     return sql.substring(0, splitsPair ? MAX_QUERY_LENGTH - 1 : MAX_QUERY_LENGTH);
   }
 
+  /** Returns the text under which the executions of {@code sql} are counted. */
+  public static String normalizeQuery(String sql) {
+    return LiteralMasker.normalizeQuery(truncateQuery(sql));
+  }
+
+  public void startParse(String sql) {
+    parsedText = sql;
+  }
+
+  /** Supplies the cached result of {@link #normalizeQuery} for the running query. */
+  public void setNormalizedQuery(String text) {
+    normalizedQuery = text;
+  }
+
+  /** Counts the rows that {@code commandTag} reports. */
+  public void recordCommand(String commandTag) {
+    if (!commandTag.isEmpty() && Character.isDigit(commandTag.charAt(commandTag.length() - 1))) {
+      rowCount +=
+          Long.parseLong(commandTag, commandTag.lastIndexOf(' ') + 1, commandTag.length(), 10);
+    }
+  }
+
   /** Called for a Query message, which may hold several statements, and for an Execute. */
   public void startQuery(String sql, long wallClockMicros) {
     query = truncateQuery(sql);
     kind = StatementKind.OTHER;
     running = true;
+    normalizedQuery = null;
+    rowCount = 0;
     queryStartMicros = wallClockMicros;
     stateChangeMicros = wallClockMicros;
     queryStartNanos = monitor.getMonotonicNanos();
@@ -68,13 +110,28 @@ public final class SessionActivity {
     }
     if (running) {
       running = false;
-      long durationMicros = (monitor.getMonotonicNanos() - queryStartNanos) / 1000;
+      long endNanos = monitor.getMonotonicNanos();
+      long durationMicros = (endNanos - queryStartNanos) / 1000;
+      String text = normalizedQuery != null ? normalizedQuery : normalizeQuery(query);
+      monitor.recordQuery(createKey(text), endNanos, durationMicros, rowCount, outcome);
       stateChangeMicros = queryStartMicros + durationMicros;
       monitor.recordStatement(kind, stateChangeMicros, durationMicros);
       if (slowThresholdMillis >= 0 && durationMicros >= slowThresholdMillis * 1000) {
         monitor.logSlowStatement(processId, query, durationMicros, outcome);
       }
+    } else if (failure != null && parsedText != null) {
+      monitor.recordQuery(
+          createKey(normalizeQuery(parsedText)),
+          monitor.getMonotonicNanos(),
+          /* durationMicros= */ 0,
+          /* rowCount= */ 0,
+          outcome);
     }
+    parsedText = null;
+  }
+
+  private QueryTotals.Key createKey(String normalizedText) {
+    return new QueryTotals.Key(roleId, database, normalizedText);
   }
 
   /** Returns the query, without its constants if one of them may be a password. */

@@ -26,8 +26,12 @@ public record SessionStatus(
     String state,
     String query,
     List<Integer> blockerProcessIds) {
-  /** Returns the row as a user without the privilege to read it sees it. */
-  public SessionStatus hideQuery() {
+  public boolean isActive() {
+    return state.equals("active");
+  }
+
+  /** Returns the row for a user who may read only {@code visibleQuery}. */
+  public SessionStatus hideQuery(String visibleQuery) {
     return new SessionStatus(
         processId,
         nodeId,
@@ -41,7 +45,7 @@ public record SessionStatus(
         queryStartMicros,
         stateChangeMicros,
         state,
-        "<insufficient privilege>",
+        visibleQuery,
         blockerProcessIds);
   }
 }

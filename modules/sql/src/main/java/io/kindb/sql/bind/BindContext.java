@@ -25,6 +25,7 @@ import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.expression.TypeCoercer;
 import io.kindb.sql.logical.IndexBindings;
 import io.kindb.sql.logical.SlotTable;
+import io.kindb.sql.system.ClusterFunction;
 import io.kindb.sql.system.SystemRelations;
 import io.kindb.sql.system.VirtualTable;
 import io.kindb.sql.type.SqlType;
@@ -156,6 +157,10 @@ public final class BindContext {
 
   @Nullable VirtualTable findSystemFunction(Expression.FunctionCall call) {
     return systemRelations.findTableFunction(call);
+  }
+
+  @Nullable ClusterFunction findClusterFunction(String name) {
+    return systemRelations.findClusterFunction(name);
   }
 
   @Nullable VirtualTable findSystemTable(QualifiedName name) {

@@ -190,7 +190,13 @@ public final class DdlExecutor {
           .checkSchemaChange();
     }
     switch (command) {
-      case RoleCommand role -> roles.bindCommand(role);
+      case RoleCommand role -> {
+        if (RoleCommands.needsRoleOptions(role)) {
+          checkFeature(
+              ClusterFeature.ROLE_OPTIONS, "pg_monitor, or a role's setting or connection limit,");
+        }
+        roles.bindCommand(role);
+      }
       case CreateTable create -> new TableCommands(draft, expressions).createTable(create);
       case AlterTable alter -> new TableCommands(draft, expressions).alterTable(alter);
       case CreateIndex create -> new IndexCommands(draft, expressions).createIndex(create);

@@ -8,6 +8,7 @@ import io.kindb.sql.ast.DdlCommand.RoleCommand;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.role.Privileges;
 import io.kindb.sql.role.ScramSecret;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class RoleCommands {
   private static final int MAX_ROLE_COUNT = 1_000;
   private static final int MAX_PASSWORD_LENGTH = 1_024;
+  private static final int MAX_SETTINGS_LENGTH = 4_096;
 
   private final CatalogDraft draft;
   private final EvaluationContext context;
@@ -27,7 +29,7 @@ final class RoleCommands {
   }
 
   void bindCommand(RoleCommand command) {
-    if (!changesOnlyOwnPassword(command)) {
+    if (!changesOwnPasswordOrSetting(command)) {
       new Privileges(draft.getBase(), context.getRoleId())
           .checkPrivilege(Privilege.SUPERUSER, command.getCommandTag());
     }
@@ -35,19 +37,63 @@ final class RoleCommands {
       case RoleCommand.Create create -> createRole(create);
       case RoleCommand.Alter(String name, RoleCommand.Attributes attributes) ->
           applyAttributes(resolveRole(name == null ? context.getUserName() : name), attributes);
+      case RoleCommand.Configure configure -> changeSetting(configure);
       case RoleCommand.Remove(List<String> names, boolean ifExists) ->
           names.forEach(name -> dropRole(name, ifExists));
       case RoleCommand.SetMembership membership -> setMembership(membership);
     }
   }
 
-  private boolean changesOnlyOwnPassword(RoleCommand command) {
-    return command instanceof RoleCommand.Alter(String name, RoleCommand.Attributes attributes)
-        && attributes.canLogin() == null
-        && attributes.superuser() == null
-        && findRole(name == null ? context.getUserName() : name)
-            .filter(role -> role.id() == context.getRoleId())
-            .isPresent();
+  /** Returns whether {@code command} can store what {@link ClusterFeature#ROLE_OPTIONS} added. */
+  static boolean needsRoleOptions(RoleCommand command) {
+    return switch (command) {
+      case RoleCommand.Create create ->
+          create.attributes().connectionLimit() != null
+              || create.grantedNames().contains("pg_monitor");
+      case RoleCommand.Alter alter -> alter.attributes().connectionLimit() != null;
+      case RoleCommand.SetMembership membership -> membership.grantedNames().contains("pg_monitor");
+      case RoleCommand.Configure _ -> true;
+      case RoleCommand.Remove _ -> false;
+    };
+  }
+
+  /** The session has checked the setting, and joined its values into one. */
+  private void changeSetting(RoleCommand.Configure command) {
+    Role role = resolveRole(Objects.requireNonNullElse(command.name(), context.getUserName()));
+    String settingName = command.settingName();
+    var settings = new ArrayList<>(role.settings());
+    settings.removeIf(
+        setting -> settingName == null || setting.name().equalsIgnoreCase(settingName));
+    if (settingName != null && !command.values().isEmpty()) {
+      settings.add(new Role.SettingValue(settingName, command.values().getFirst()));
+    }
+    if (settings.stream()
+            .mapToLong(setting -> (long) setting.name().length() + setting.value().length())
+            .sum()
+        > MAX_SETTINGS_LENGTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the settings of a role can have at most " + MAX_SETTINGS_LENGTH + " characters");
+    }
+    draft.putObject(role.withSettings(settings));
+  }
+
+  private boolean changesOwnPasswordOrSetting(RoleCommand command) {
+    return switch (command) {
+      case RoleCommand.Alter(String name, RoleCommand.Attributes attributes) ->
+          attributes.canLogin() == null
+              && attributes.superuser() == null
+              && attributes.connectionLimit() == null
+              && isOwnRole(name);
+      case RoleCommand.Configure configure -> isOwnRole(configure.name());
+      default -> false;
+    };
+  }
+
+  private boolean isOwnRole(@Nullable String name) {
+    return findRole(name == null ? context.getUserName() : name)
+        .filter(role -> role.id() == context.getRoleId())
+        .isPresent();
   }
 
   private void createRole(RoleCommand.Create create) {
@@ -72,13 +118,19 @@ final class RoleCommands {
 
   private void applyAttributes(Role role, RoleCommand.Attributes attributes) {
     String password = attributes.password();
+    Integer connectionLimit =
+        attributes.connectionLimit() == null
+            ? role.connectionLimit()
+            : attributes.connectionLimit();
     var changed =
         new Role(
             role.id(),
             role.name(),
             Objects.requireNonNullElse(attributes.canLogin(), role.canLogin()),
             password == null ? role.scramSecret() : convertPassword(password),
-            role.privileges());
+            role.privileges(),
+            Objects.equals(connectionLimit, -1) ? null : connectionLimit,
+            role.settings());
     Boolean superuser = attributes.superuser();
     draft.putObject(
         superuser == null ? changed : changed.withPrivilege(Privilege.SUPERUSER, superuser));

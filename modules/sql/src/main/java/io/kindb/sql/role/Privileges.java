@@ -5,6 +5,7 @@ import io.kindb.catalog.Role;
 import io.kindb.catalog.Role.Privilege;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.expression.EvaluationContext;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
@@ -17,6 +18,9 @@ public final class Privileges {
 
   /** The superuser that owns every table. */
   public static final String OWNER_NAME = "kindb";
+
+  /** Replaces a text that the user may not read. */
+  public static final String HIDDEN_TEXT = "<insufficient privilege>";
 
   private final Set<Privilege> granted = EnumSet.noneOf(Privilege.class);
 
@@ -31,6 +35,10 @@ public final class Privileges {
     }
   }
 
+  public static Privileges of(EvaluationContext context) {
+    return new Privileges(context.getCatalog(), context.getRoleId());
+  }
+
   /** Returns the privilege that membership in a built-in role gives, or null for another name. */
   public static @Nullable Privilege findByRoleName(String roleName) {
     return switch (roleName) {
@@ -38,6 +46,7 @@ public final class Privileges {
       case "pg_read_all_data" -> Privilege.READ_DATA;
       case "pg_write_all_data" -> Privilege.WRITE_DATA;
       case "pg_read_all_stats" -> Privilege.READ_ACTIVITY;
+      case "pg_monitor" -> Privilege.MONITOR;
       case "pg_signal_backend" -> Privilege.SIGNAL_SESSIONS;
       default -> null;
     };
@@ -56,6 +65,13 @@ public final class Privileges {
     }
   }
 
+  /** Throws 42501 unless the user may read data, or may monitor and {@code readsData} is false. */
+  public void checkDatabaseAccess(String databaseName, boolean readsData) {
+    if (!hasPrivilege(Privilege.READ_DATA) && (readsData || !hasPrivilege(Privilege.MONITOR))) {
+      checkPrivilege(Privilege.READ_DATA, "database " + databaseName);
+    }
+  }
+
   private static String describeRequirement(Privilege privilege) {
     return switch (privilege) {
       case READ_DATA -> "membership in pg_read_all_data";
@@ -63,6 +79,7 @@ public final class Privileges {
       case OWN_SCHEMA -> "membership in " + OWNER_NAME;
       case READ_ACTIVITY -> "membership in pg_read_all_stats";
       case SIGNAL_SESSIONS -> "membership in pg_signal_backend";
+      case MONITOR -> "membership in pg_monitor";
       case SUPERUSER -> "a superuser";
     };
   }

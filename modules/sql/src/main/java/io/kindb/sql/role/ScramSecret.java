@@ -4,6 +4,7 @@ import com.ongres.saslprep.SASLprep;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -18,6 +19,7 @@ public record ScramSecret(int iterationCount, byte[] salt, byte[] storedKey, byt
   public static final int SALT_BYTES = 16;
 
   private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
+  private static final int MAX_CHECKED_ITERATION_COUNT = 100_000;
   private static final int KEY_BITS = 256;
   private static final String SALT_PATTERN =
       "((?:[A-Za-z0-9+/]{4}){1,64}(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?)";
@@ -29,15 +31,20 @@ public record ScramSecret(int iterationCount, byte[] salt, byte[] storedKey, byt
 
   /** The SCRAM library has no way to skip its own preparation for a password that is not ASCII. */
   public static ScramSecret deriveSecret(String preparedPassword, byte[] salt) {
+    return deriveSecret(preparedPassword, salt, DEFAULT_ITERATION_COUNT);
+  }
+
+  private static ScramSecret deriveSecret(
+      String preparedPassword, byte[] salt, int iterationCount) {
     var specification =
-        new PBEKeySpec(preparedPassword.toCharArray(), salt, DEFAULT_ITERATION_COUNT, KEY_BITS);
+        new PBEKeySpec(preparedPassword.toCharArray(), salt, iterationCount, KEY_BITS);
     try {
       byte[] saltedPassword =
           SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
               .generateSecret(specification)
               .getEncoded();
       return new ScramSecret(
-          DEFAULT_ITERATION_COUNT,
+          iterationCount,
           salt,
           ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword)),
           ScramFunctions.serverKey(MECHANISM, saltedPassword));
@@ -83,6 +90,13 @@ public record ScramSecret(int iterationCount, byte[] salt, byte[] storedKey, byt
             encoder.encodeToString(salt),
             encoder.encodeToString(storedKey),
             encoder.encodeToString(serverKey));
+  }
+
+  /** Blocks to hash {@code password}. A secret of over 100,000 iterations matches none. */
+  public boolean matchesPassword(String password) {
+    return iterationCount <= MAX_CHECKED_ITERATION_COUNT
+        && MessageDigest.isEqual(
+            storedKey, deriveSecret(preparePassword(password), salt, iterationCount).storedKey);
   }
 
   /** Returns the server's signature if {@code proof} is that of this secret's password. */

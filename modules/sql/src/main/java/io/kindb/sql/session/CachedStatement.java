@@ -2,6 +2,7 @@ package io.kindb.sql.session;
 
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
+import io.kindb.sql.activity.SessionActivity;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.plan.Plan;
@@ -39,6 +40,7 @@ final class CachedStatement {
   private final OperationMemory.TreeSize treeSize;
   private final Consumer<Plan> planListener;
   private @Nullable CachedPlan defaultPlan;
+  private @Nullable String normalizedQuery;
 
   /**
    * The plans for other scopes and types than the default ones, the least recently planned first.
@@ -61,6 +63,14 @@ final class CachedStatement {
 
   OperationMemory.TreeSize getTreeSize() {
     return treeSize;
+  }
+
+  /** {@code sql} is any text of this statement alone. All differ only in their constants. */
+  String getNormalizedQuery(String sql) {
+    if (normalizedQuery == null) {
+      normalizedQuery = SessionActivity.normalizeQuery(sql);
+    }
+    return normalizedQuery;
   }
 
   Statement getStatement() {

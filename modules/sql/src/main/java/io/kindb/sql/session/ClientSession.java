@@ -84,6 +84,7 @@ final class ClientSession implements Session {
     return runOperation(
         interruption,
         () -> {
+          state.getActivity().startParse(sql);
           if (statementName.isEmpty()) {
             objects.removeStatement("");
           }
@@ -314,6 +315,9 @@ final class ClientSession implements Session {
         portal.getStatement(),
         source -> {
           portal.setSource(source);
+          state
+              .getActivity()
+              .setNormalizedQuery(source.getNormalizedQuery(portal.getReportedText()));
           return dispatcher.startStatement(source.getStatement(), portal, portal.getInterruption());
         });
   }

@@ -51,7 +51,9 @@ final class ResultSender {
   }
 
   void completeCommand() {
-    state.getClient().completeCommand(result.tagFormatter().apply(sentRowCount));
+    String commandTag = result.tagFormatter().apply(sentRowCount);
+    state.getActivity().recordCommand(commandTag);
+    state.getClient().completeCommand(commandTag);
   }
 
   /** Yields true if rows may remain. Most results are sent without a wait. */

@@ -4,6 +4,8 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.ast.DdlCommand;
+import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.execution.RowSource;
@@ -180,14 +182,39 @@ final class SessionCommands {
     if (statement.values().isEmpty()) {
       state.changeSetting(statement.name(), null, statement.local());
     } else {
-      boolean listsNames = Setting.findByName(statement.name()) == Setting.SEARCH_PATH;
       state.changeSetting(
-          statement.name(),
-          statement.values().stream()
-              .map(value -> listsNames ? Identifiers.quoteIdentifier(value) : value)
-              .collect(Collectors.joining(", ")),
-          statement.local());
+          statement.name(), joinValues(statement.name(), statement.values()), statement.local());
     }
+  }
+
+  /** Checks the value of an ALTER ROLE ... SET as a login would, and joins its parts. */
+  static DdlStatement resolveRoleSetting(DdlStatement statement) {
+    if (!(statement.command()
+            instanceof
+            DdlCommand.RoleCommand.Configure(String roleName, String name, List<String> values))
+        || name == null
+        || values.isEmpty()) {
+      return statement;
+    }
+    Setting setting = Setting.findByName(name);
+    switch (setting) {
+      case ROLE, SESSION_AUTHORIZATION, TRANSACTION_ISOLATION, TRANSACTION_READ_ONLY ->
+          throw SqlException.createUnsupported("a role's default for " + name);
+      case null, default -> {}
+    }
+    String value = joinValues(name, values);
+    Settings.DEFAULTS.withValue(name, value);
+    return new DdlStatement(
+        new DdlCommand.RoleCommand.Configure(
+            roleName, setting == null ? name : setting.getSqlName(), List.of(value)),
+        statement.sql());
+  }
+
+  private static String joinValues(String name, List<String> values) {
+    boolean listsNames = Setting.findByName(name) == Setting.SEARCH_PATH;
+    return values.stream()
+        .map(value -> listsNames ? Identifiers.quoteIdentifier(value) : value)
+        .collect(Collectors.joining(", "));
   }
 
   private void resetParameter(@Nullable String name) {

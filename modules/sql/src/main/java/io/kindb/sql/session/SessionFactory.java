@@ -18,6 +18,12 @@ public interface SessionFactory {
   @Nullable Role findRole(String userName);
 
   /**
+   * Counts a connection of the authenticated {@code role} until the yielded action runs. Fails with
+   * 53300 above the role's limit.
+   */
+  Promise<Runnable> reserveConnection(Role role);
+
+  /**
    * Opens a session for an authenticated client.
    *
    * @param role the result of {@link #findRole}; if null, the client is an administrator

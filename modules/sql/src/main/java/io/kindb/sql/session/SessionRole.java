@@ -7,7 +7,9 @@ import io.kindb.catalog.Role;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.sql.role.DatabaseAccess;
 import io.kindb.sql.role.Privileges;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,19 @@ final class SessionRole {
       access = DatabaseAccess.create(catalog, databaseId, roleId, token);
     }
     return access;
+  }
+
+  /** Returns {@code defaults} with the values of ALTER ROLE ... SET. */
+  Settings applySettings(Settings defaults) {
+    Settings settings = defaults;
+    for (Role.SettingValue setting : findRole().map(Role::settings).orElse(List.of())) {
+      settings = settings.withValue(setting.name(), setting.value());
+    }
+    return settings;
+  }
+
+  Optional<Role> findRole() {
+    return getCatalog().streamObjects(Role.class).filter(role -> role.id() == roleId).findAny();
   }
 
   /** Applies to another role than this one. Only a superuser may signal a superuser's session. */

@@ -70,7 +70,9 @@ final class SessionState implements SessionContext {
     directory = engine.getDirectory();
     schemas = engine.getSchemas();
     sessionStartMicros = engine.getServices().wallClockMicros().getAsLong();
-    activity = new SessionActivity(engine.getMonitor(), processId, sessionStartMicros);
+    activity =
+        new SessionActivity(
+            engine.getMonitor(), processId, roleId, databaseEntry, sessionStartMicros);
     role = new SessionRole(schemas, roleId);
     userName = startupParameters.getOrDefault("user", "kindb");
     Database database = engine.getServices().database();
@@ -81,8 +83,7 @@ final class SessionState implements SessionContext {
     resultMemory.addHolder(cursors::measureRetainedBytes);
     Settings initial =
         SessionSettings.parseStartupParameters(
-            engine
-                .getClusterDefaults()
+            role.applySettings(engine.getClusterDefaults())
                 .withValue(Setting.SESSION_AUTHORIZATION.getSqlName(), userName),
             startupParameters);
     for (Setting setting : List.of(Setting.ROLE, Setting.SESSION_AUTHORIZATION)) {
@@ -309,7 +310,7 @@ final class SessionState implements SessionContext {
    */
   void checkReadable(Plan plan) {
     getAccess().checkTables(plan.tables(), plan.command().isWrite());
-    role.getPrivileges().checkPrivilege(Role.Privilege.READ_DATA, "database " + getDatabaseName());
+    role.getPrivileges().checkDatabaseAccess(getDatabaseName(), !plan.tables().isEmpty());
   }
 
   /** Throws 25006 in a read-only transaction. */

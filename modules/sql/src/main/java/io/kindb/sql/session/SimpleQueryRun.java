@@ -42,13 +42,22 @@ final class SimpleQueryRun {
     if (template != null && shared != null) {
       state.getOperationMemory().reserveTree(shared);
       state.getOperationMemory().reserveLiterals(template.literals().size());
+      state.getActivity().setNormalizedQuery(shared.getNormalizedQuery(sql));
       var resolver = new TemplateResolver(sql, template, shared, engine.getCache(), state);
       return executeSimple(shared.getStatement(), resolver, true);
     }
     return engine
         .getCache()
         .loadStatements(StatementCache.Key.ofQuery(sql), /* reused= */ false)
-        .then(this::executeSerially);
+        .then(
+            statements -> {
+              if (statements.size() == 1) {
+                state
+                    .getActivity()
+                    .setNormalizedQuery(statements.getFirst().getNormalizedQuery(sql));
+              }
+              return executeSerially(statements);
+            });
   }
 
   private Promise<Unit> executeSerially(List<CachedStatement> statements) {

@@ -16,6 +16,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.activity.ActivityCollector;
 import io.kindb.sql.activity.ActivityMonitor;
+import io.kindb.sql.activity.ConnectionLimiter;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.execution.ExecutionServices;
@@ -48,6 +49,7 @@ public final class SqlEngine implements SessionFactory {
   private final DdlExecutor ddlExecutor;
   private final Supplier<SessionDefaults> defaults;
   private final ActivityMonitor monitor;
+  private final ConnectionLimiter connectionLimiter;
   private final Supplier<Promise<ActivityCollector.SessionList>> sessionLister;
 
   public SqlEngine(
@@ -59,7 +61,9 @@ public final class SqlEngine implements SessionFactory {
       Supplier<SessionDefaults> defaults,
       ActivityMonitor monitor,
       Supplier<Promise<ActivityCollector.SessionList>> sessionLister,
+      ConnectionLimiter connectionLimiter,
       int loopCount) {
+    this.connectionLimiter = connectionLimiter;
     this.sessionLister = sessionLister;
     this.defaults = defaults;
     this.monitor = monitor;
@@ -116,6 +120,11 @@ public final class SqlEngine implements SessionFactory {
   }
 
   @Override
+  public Promise<Runnable> reserveConnection(Role role) {
+    return connectionLimiter.reserveConnection(role);
+  }
+
+  @Override
   public Session openSession(
       @Nullable Role role, Map<String, String> startupParameters, SessionClient client) {
     if (services.loop().getMemoryBudget().isUnderPressure()) {
@@ -128,8 +137,7 @@ public final class SqlEngine implements SessionFactory {
           "role \"%s\" is not permitted to log in".formatted(role.name()));
     }
     String databaseName = startupParameters.getOrDefault("database", "");
-    new Privileges(getCatalog(), roleId)
-        .checkPrivilege(Role.Privilege.READ_DATA, "database " + databaseName);
+    new Privileges(getCatalog(), roleId).checkDatabaseAccess(databaseName, /* readsData= */ false);
     DatabaseEntry database =
         getCatalog()
             .findDatabase(databaseName)

@@ -66,7 +66,7 @@ final class StatementDispatcher {
           case SessionStatement command -> commands.execute(command, interruption);
           case DdlStatement ddl ->
               holdOpenResults(interruption)
-                  .then(_ -> executeDdl(ddl, interruption))
+                  .then(_ -> executeDdl(SessionCommands.resolveRoleSetting(ddl), interruption))
                   .then(this::deliverInNextIteration);
           case Statement.DeclareCursor cursor ->
               state

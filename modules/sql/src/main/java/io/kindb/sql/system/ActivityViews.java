@@ -12,11 +12,14 @@ import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.activity.SessionStatus;
 import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.parser.LiteralMasker;
 import io.kindb.sql.role.Privileges;
 import io.kindb.sql.type.DateTimes;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Defines the views of the sessions of all nodes. */
@@ -31,12 +34,13 @@ final class ActivityViews {
   private ActivityViews() {}
 
   static List<RelationDefinition<?>> defineRelations() {
-    return List.of(defineActivity(), defineLockWaits());
+    return List.of(defineActivity(), defineLockWaits(), QueryStatisticsView.DEFINITION);
   }
 
   private static RelationDefinition<?> defineActivity() {
     return new RelationDefinition<>(
             Namespace.PG_CATALOG, "pg_stat_activity", ActivityViews::listSessions)
+        .allowMonitors()
         .addColumn("datid", OID, row -> Oids.getDatabaseOid(row.database()))
         .addColumn("datname", NAME, row -> row.database().name())
         .addColumn("pid", INTEGER, SessionStatus::processId)
@@ -63,6 +67,7 @@ final class ActivityViews {
             Namespace.KINDB,
             "lock_waits",
             (sources, context) -> listSessions(sources, context).map(ActivityViews::listWaits))
+        .allowMonitors()
         .addColumn("pid", INTEGER, wait -> wait.waiter.processId())
         .addColumn("query_start", TIMESTAMPTZ, wait -> convertTime(wait.waiter.queryStartMicros()))
         .addColumn("query", TEXT, wait -> wait.waiter.query())
@@ -82,24 +87,38 @@ final class ActivityViews {
         .get()
         .map(
             found -> {
-              if (!found.unreachableNodeIds().isEmpty()) {
-                context.sendWarning(
-                    new SqlException(
-                        SqlState.WARNING,
-                        "the sessions of nodes %s are missing, because those nodes did not answer"
-                            .formatted(found.unreachableNodeIds())));
-              }
+              warnOfMissingNodes("sessions", found.unreachableNodeIds(), context);
               return hideForeignQueries(found.sessions(), context);
             });
+  }
+
+  static void warnOfMissingNodes(String subject, Set<Integer> nodeIds, EvaluationContext context) {
+    if (!nodeIds.isEmpty()) {
+      context.sendWarning(
+          new SqlException(
+              SqlState.WARNING,
+              "the %s of nodes %s are missing, because those nodes did not answer"
+                  .formatted(subject, nodeIds)));
+    }
   }
 
   private static List<SessionStatus> hideForeignQueries(
       List<SessionStatus> sessions, EvaluationContext context) {
     int roleId = context.getRoleId();
+    Privileges privileges = Privileges.of(context);
     boolean seesAll =
-        new Privileges(context.getCatalog(), roleId).hasPrivilege(Role.Privilege.READ_ACTIVITY);
+        privileges.hasPrivilege(Role.Privilege.READ_ACTIVITY)
+            && privileges.hasPrivilege(Role.Privilege.READ_DATA);
+    UnaryOperator<String> mask =
+        privileges.hasPrivilege(Role.Privilege.READ_ACTIVITY)
+            ? LiteralMasker::maskLiterals
+            : _ -> Privileges.HIDDEN_TEXT;
     return sessions.stream()
-        .map(session -> seesAll || session.roleId() == roleId ? session : session.hideQuery())
+        .map(
+            session ->
+                seesAll || session.roleId() == roleId
+                    ? session
+                    : session.hideQuery(mask.apply(session.query())))
         .toList();
   }
 

@@ -13,6 +13,7 @@ import io.kindb.control.PartitionStatus;
 import io.kindb.control.SchemaChangeStatus;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.parser.LiteralMasker;
 import io.kindb.transaction.audit.AuditReport;
 import io.kindb.transaction.audit.Finding;
 import java.time.ZoneId;
@@ -22,6 +23,7 @@ import java.util.Locale;
 
 /** Defines the views of the schema {@code kindb}, which report the cluster's current state. */
 final class ClusterViews {
+
   private record CascadeRow(RunningCascade cascade, ZoneId timeZone) {}
 
   private ClusterViews() {}
@@ -40,6 +42,7 @@ final class ClusterViews {
   private static RelationDefinition<?> defineNodes() {
     return new RelationDefinition<NodeStatus>(
             Namespace.KINDB, "nodes", (sources, _) -> sources.inspector().listNodes())
+        .allowMonitors()
         .addColumn("node_id", INTEGER, NodeStatus::nodeId)
         .addColumn("address", TEXT, node -> node.address().toString())
         .addColumn("zone", TEXT, NodeStatus::zone)
@@ -51,12 +54,28 @@ final class ClusterViews {
         .addColumn(
             "problems",
             TEXT,
-            node -> node.problems().isEmpty() ? null : String.join(", ", node.problems()));
+            node -> node.problems().isEmpty() ? null : String.join(", ", node.problems()))
+        .addColumn(
+            "loop_delay_ms",
+            DOUBLE,
+            node ->
+                node.resources() == null
+                    ? null
+                    : (double) node.resources().loopDelayMicros() / 1000)
+        .addColumn(
+            "data_bytes",
+            BIGINT,
+            node -> node.resources() == null ? null : node.resources().dataBytes())
+        .addColumn(
+            "free_bytes",
+            BIGINT,
+            node -> node.resources() == null ? null : node.resources().freeBytes());
   }
 
   private static RelationDefinition<?> definePartitions() {
     return new RelationDefinition<PartitionStatus>(
             Namespace.KINDB, "partitions", (sources, _) -> sources.inspector().listPartitions())
+        .allowMonitors()
         .addColumn("partition_id", INTEGER, PartitionStatus::partitionId)
         .addColumn(
             "leader_node_id",
@@ -70,12 +89,13 @@ final class ClusterViews {
   private static RelationDefinition<?> defineCascades() {
     return new RelationDefinition<CascadeRow>(
             Namespace.KINDB, "cascades", ClusterViews::listCascades)
+        .allowMonitors()
         .addColumn("table_name", TEXT, row -> row.cascade().table().name())
-        .addColumn("key", TEXT, row -> CascadeKeys.formatKey(row.cascade(), row.timeZone()))
+        .addDataColumn("key", row -> CascadeKeys.formatKey(row.cascade(), row.timeZone()))
         .addColumn("catalog_version", BIGINT, row -> row.cascade().catalogVersion())
         .addColumn("age_ms", BIGINT, row -> row.cascade().ageMillis())
         .addColumn("rows_done", BIGINT, row -> row.cascade().rowCount())
-        .addColumn("error", TEXT, row -> row.cascade().failure());
+        .addDataColumn("error", row -> row.cascade().failure());
   }
 
   private static RelationDefinition<?> defineSchemaChanges() {
@@ -83,12 +103,13 @@ final class ClusterViews {
             Namespace.KINDB,
             "schema_changes",
             (sources, _) -> sources.inspector().listSchemaChanges())
+        .allowMonitors()
         .addColumn("job_id", BIGINT, change -> change.jobId() == 0 ? null : change.jobId())
-        .addColumn("statement", TEXT, SchemaChangeStatus::statement)
+        .addDataColumn("statement", SchemaChangeStatus::statement, LiteralMasker::maskLiterals)
         .addColumn("state", TEXT, SchemaChangeStatus::state)
         .addColumn("progress", DOUBLE, SchemaChangeStatus::progress)
-        .addColumn("error", TEXT, SchemaChangeStatus::error)
-        .addColumn("waiting_for", TEXT, SchemaChangeStatus::waitingFor);
+        .addDataColumn("error", SchemaChangeStatus::error)
+        .addDataColumn("waiting_for", SchemaChangeStatus::waitingFor);
   }
 
   private static RelationDefinition<?> defineSequences() {

@@ -1,9 +1,11 @@
 package io.kindb.sql.system;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Role;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.role.Privileges;
 import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.RowAccess;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,9 @@ final class RelationDefinition<R> {
   private final List<BiFunction<R, EvaluationContext, @Nullable Object>> accessors =
       new ArrayList<>();
 
+  /** Whether a role that may not read data may read the relation. */
+  private boolean isMonitorAllowed;
+
   RelationDefinition(Namespace namespace, String name, Source<R> source) {
     this(namespace.qualifyName(name), source);
   }
@@ -59,8 +65,9 @@ final class RelationDefinition<R> {
   /** Starts a relation whose rows are available without I/O. */
   static <R> RelationDefinition<R> defineLocal(
       Namespace namespace, String name, Function<EvaluationContext, Stream<R>> objects) {
-    return new RelationDefinition<>(
-        namespace, name, (_, context) -> Promise.of(objects.apply(context).toList()));
+    return new RelationDefinition<R>(
+            namespace, name, (_, context) -> Promise.of(objects.apply(context).toList()))
+        .allowMonitors();
   }
 
   /** Starts a pg_catalog relation whose rows derive from the statement's catalog. */
@@ -97,6 +104,39 @@ final class RelationDefinition<R> {
     return this;
   }
 
+  /** Declares that only the columns of {@link #addDataColumn} can hold a value of a table. */
+  RelationDefinition<R> allowMonitors() {
+    isMonitorAllowed = true;
+    return this;
+  }
+
+  /**
+   * Adds a text column, whose values pass through {@code mask} for a role that may not read data.
+   */
+  RelationDefinition<R> addDataColumn(
+      String columnName, Function<R, @Nullable String> accessor, UnaryOperator<String> mask) {
+    return addComputedColumn(
+        columnName,
+        SqlType.TEXT,
+        (object, context) -> {
+          String value = accessor.apply(object);
+          return value == null || Privileges.of(context).hasPrivilege(Role.Privilege.READ_DATA)
+              ? value
+              : mask.apply(value);
+        });
+  }
+
+  /** As the other overload, with a mask that hides the whole value. */
+  RelationDefinition<R> addDataColumn(String columnName, Function<R, @Nullable String> accessor) {
+    return addDataColumn(columnName, accessor, _ -> Privileges.HIDDEN_TEXT);
+  }
+
+  private void checkReadable(EvaluationContext context) {
+    if (!isMonitorAllowed) {
+      Privileges.of(context).checkPrivilege(Role.Privilege.READ_DATA, "view " + name);
+    }
+  }
+
   QualifiedName getName() {
     return name;
   }
@@ -122,6 +162,7 @@ final class RelationDefinition<R> {
   }
 
   Promise<List<@Nullable Object[]>> readRows(SystemSources sources, EvaluationContext context) {
+    checkReadable(context);
     return ((Source<R>) source)
         .listObjects(sources, context)
         .map(objects -> computeRows(objects, context));
@@ -129,6 +170,7 @@ final class RelationDefinition<R> {
 
   Supplier<Promise<List<@Nullable Object[]>>> streamRows(
       RowAccess rows, EvaluationContext context) {
+    checkReadable(context);
     Supplier<Promise<List<R>>> scan = ((StreamedSource<R>) source).openScan(rows, context);
     return () -> scan.get().map(objects -> computeRows(objects, context));
   }

@@ -12,8 +12,11 @@ import io.kindb.catalog.Role;
 import io.kindb.catalog.Role.Privilege;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.role.Privileges;
+import io.kindb.sql.type.SqlType;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Defines the pg_catalog relations of roles. None of them shows a password's secret. */
 final class RoleCatalogs {
@@ -24,6 +27,7 @@ final class RoleCatalogs {
       List.of(
           new Role(6181, "pg_read_all_data", false, null, List.of()),
           new Role(6182, "pg_write_all_data", false, null, List.of()),
+          new Role(3373, "pg_monitor", false, null, List.of()),
           new Role(3375, "pg_read_all_stats", false, null, List.of()),
           new Role(4200, "pg_signal_backend", false, null, List.of()));
 
@@ -56,11 +60,19 @@ final class RoleCatalogs {
         .addConstants(BOOLEAN, false, "rolcreaterole", "rolcreatedb")
         .addColumn("rolcanlogin", BOOLEAN, Role::canLogin)
         .addConstants(BOOLEAN, false, "rolreplication")
-        .addConstants(INTEGER, -1, "rolconnlimit")
+        .addColumn(
+            "rolconnlimit", INTEGER, role -> Objects.requireNonNullElse(role.connectionLimit(), -1))
         .addConstants(TEXT, "********", "rolpassword")
         .addConstants(TIMESTAMPTZ, null, "rolvaliduntil")
         .addConstants(BOOLEAN, false, "rolbypassrls")
+        .addColumn("rolconfig", SqlType.TEXT_ARRAY, RoleCatalogs::formatSettings)
         .addColumn("oid", OID, Role::id);
+  }
+
+  private static @Nullable List<String> formatSettings(Role role) {
+    return role.settings().isEmpty()
+        ? null
+        : role.settings().stream().map(setting -> setting.name() + "=" + setting.value()).toList();
   }
 
   private static RelationDefinition<?> defineUsers() {

@@ -60,6 +60,10 @@ public final class SystemRelations {
         : null;
   }
 
+  public @Nullable ClusterFunction findClusterFunction(String name) {
+    return ClusterFunction.findByName(name, sources);
+  }
+
   /** Throws 0A000 if {@code name}, which KinDB has not found, is one of PostgreSQL's relations. */
   public static void refuseUnsupportedRelation(QualifiedName name) {
     QualifiedName qualified =

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
  * Where system relations obtain what the catalog does not hold. It belongs to one event loop.
  *
  * @param auditor takes a check that throws once the statement is cancelled
+ * @param queryLister as {@link ActivityCollector#listQueries}
  * @param settingNames the session parameters that {@code pg_settings} lists
  */
 public record SystemSources(
@@ -23,4 +24,5 @@ public record SystemSources(
     Function<Runnable, Promise<AuditReport>> auditor,
     Function<Sequence, Promise<SequenceCounter>> sequenceReader,
     Supplier<Promise<ActivityCollector.SessionList>> sessionLister,
+    Function<Boolean, Promise<ActivityCollector.QueryList>> queryLister,
     List<String> settingNames) {}

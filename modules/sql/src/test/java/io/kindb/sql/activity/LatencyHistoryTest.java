@@ -27,7 +27,7 @@ class LatencyHistoryTest {
       for (int index = 0; index < 50; index++) {
         node.recordDuration(START_MICROS + index, durationMicros);
       }
-      node.listIntervals().forEach(total::addInterval);
+      node.listIntervals(/* includesErrors= */ true).forEach(total::addInterval);
     }
 
     List<LatencyHistory.Sample> samples = total.listSamples(START_MICROS + 5_000_000);
@@ -43,8 +43,8 @@ class LatencyHistoryTest {
     for (int second = 0; second < 1000; second++) {
       history.recordDuration(START_MICROS + second * 1_000_000L, 1);
     }
-    assertThat(history.listIntervals()).hasSize(61);
+    assertThat(history.listIntervals(/* includesErrors= */ true)).hasSize(61);
     history.recordDuration(START_MICROS, 1);
-    assertThat(history.listIntervals()).hasSize(1);
+    assertThat(history.listIntervals(/* includesErrors= */ true)).hasSize(1);
   }
 }

@@ -105,6 +105,7 @@ class CatalogFunctionsTest {
             _ -> Promise.of(new AuditReport(0, 0, 1, 0, List.of(), 0)),
             _ -> Promise.of(new SequenceCounter(1, true, 0)),
             () -> Promise.of(new ActivityCollector.SessionList(List.of(), new TreeSet<>(), true)),
+            _ -> Promise.of(new ActivityCollector.QueryList(List.of(), new TreeSet<>())),
             List.of());
     int valueCount = 0;
     for (RelationDefinition<?> definition : SystemRelations.getDefinitions()) {
@@ -159,7 +160,8 @@ class CatalogFunctionsTest {
                   true,
                   2,
                   List.of(),
-                  List.of())));
+                  List.of(),
+                  new NodeStatus.Resources(1, 1, 1))));
     }
 
     @Override

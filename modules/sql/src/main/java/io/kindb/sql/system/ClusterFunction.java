@@ -1,0 +1,41 @@
+package io.kindb.sql.system;
+
+import io.kindb.catalog.Role;
+import io.kindb.runtime.Promise;
+import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.role.Privileges;
+import io.kindb.sql.type.SqlType;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A built-in function whose result comes from other nodes. A null argument gives null. */
+public record ClusterFunction(List<SqlType> parameterTypes, SqlType resultType, Body body) {
+  /** Computes the result. */
+  public interface Body {
+    Promise<Optional<Object>> computeResult(List<Object> arguments, EvaluationContext context);
+  }
+
+  static @Nullable ClusterFunction findByName(String name, SystemSources sources) {
+    return switch (name) {
+      case "pg_stat_statements_reset" ->
+          new ClusterFunction(
+              List.of(), SqlType.VOID, (_, context) -> resetQueries(sources, context));
+      default -> null;
+    };
+  }
+
+  private static Promise<Optional<Object>> resetQueries(
+      SystemSources sources, EvaluationContext context) {
+    Privileges.of(context)
+        .checkPrivilege(Role.Privilege.SUPERUSER, "function pg_stat_statements_reset");
+    return sources
+        .queryLister()
+        .apply(/* resets */ true)
+        .map(
+            found -> {
+              ActivityViews.warnOfMissingNodes("resets", found.unreachableNodeIds(), context);
+              return Optional.of("");
+            });
+  }
+}
