@@ -6,6 +6,9 @@ package io.kindb.runtime;
  * order.
  */
 public enum ClusterFeature {
+  /** Other schema changes run during a long backfill or validation. */
+  BACKGROUND_JOBS(5),
+
   /** A group stores its entries with timestamps while a backup or another reader holds its log. */
   CHANGE_LOG(5),
 

@@ -74,7 +74,9 @@ final class BlockChanges implements StagedChanges, MigrationJob {
       Promise<Unit> cancellation) {
     if (job != null) {
       return Promise.start(
-          () -> stageChange(binder.apply(history.getLast().view()), settings, cancellation));
+          () ->
+              stageChange(
+                  getJob().bindChange(history.getLast().view(), binder), settings, cancellation));
     }
     var first = new FirstChange(binder);
     return staging
@@ -208,7 +210,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
     StatementStage.Plan plan = stage.planStatement(staging.listWrittenTableIds(), renamer);
     checkSnapshotFits(plan);
     return getJob()
-        .awaitCascades(plan.batch(), settings)
+        .prepareBatch(plan.batch(), settings)
         .then(_ -> drainWriters(plan, settings))
         .then(_ -> runPlan(plan, settings, cancellation));
   }
@@ -350,7 +352,7 @@ final class BlockChanges implements StagedChanges, MigrationJob {
   /** The block's first change, which is bound while the block has the turn but no job. */
   private final class FirstChange {
     private final Function<Catalog, SchemaChange> binder;
-    private @Nullable Catalog base;
+    private JobClient.@Nullable JobBase base;
     private @Nullable SchemaChange change;
     private @Nullable JobHeader header;
 
@@ -378,10 +380,11 @@ final class BlockChanges implements StagedChanges, MigrationJob {
                           : failure));
     }
 
-    JobClient.PlannedJob planJob(Catalog catalog, JobHeader jobHeader) {
+    JobClient.PlannedJob planJob(JobClient.JobBase jobBase, JobHeader jobHeader) {
       header = jobHeader;
-      base = catalog;
-      change = binder.apply(catalog);
+      base = jobBase;
+      Catalog catalog = jobBase.catalog();
+      change = jobBase.bindChange(catalog, binder);
       List<RolloutStep> steps =
           change.lockedTableIds().isEmpty()
               ? SchemaChangePlanner.planChange(catalog, change)
@@ -398,13 +401,13 @@ final class BlockChanges implements StagedChanges, MigrationJob {
     Promise<Unit> stageChange(StatementSettings settings, Promise<Unit> cancellation) {
       var started = new BlockJob(jobs, requireNonNull(header), requireNonNull(base));
       try {
-        staging.beginStaging(base, BlockChanges.this);
+        staging.beginStaging(base.catalog(), BlockChanges.this);
       } catch (SqlException conflict) {
         started.end();
         return Promise.failed(conflict);
       }
       job = started;
-      history.add(StagedCatalog.create(base));
+      history.add(StagedCatalog.create(base.catalog()));
       return BlockChanges.this.stageChange(requireNonNull(change), settings, cancellation);
     }
   }

@@ -2,6 +2,7 @@ package io.kindb.control.job;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SqlState;
+import io.kindb.control.SchemaChange;
 import io.kindb.control.metadata.Batch;
 import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.JobResult;
@@ -16,6 +17,7 @@ import io.kindb.transaction.StatementSettings;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ final class BlockJob {
   private final JobClient jobs;
   private final JobHeader header;
   private final long jobId;
+  private final JobClient.JobBase base;
 
   /** The cluster's newest version, which only this job can replace. */
   private Catalog published;
@@ -33,11 +36,12 @@ final class BlockJob {
   private int batchNumber;
   private @Nullable Promise<JobResult> result;
 
-  BlockJob(JobClient jobs, JobHeader header, Catalog base) {
+  BlockJob(JobClient jobs, JobHeader header, JobClient.JobBase base) {
+    this.base = base;
     this.jobs = jobs;
     this.header = header;
     jobId = header.jobId();
-    published = base;
+    published = base.catalog();
     scheduleRenewal();
   }
 
@@ -53,14 +57,31 @@ final class BlockJob {
     return published;
   }
 
-  /** Runs {@link #awaitCascades} and then {@link #startBatch}, which cannot be cancelled. */
+  /** Binds a statement against {@code view}, or throws if it conflicts with a background job. */
+  SchemaChange bindChange(Catalog view, Function<Catalog, SchemaChange> binder) {
+    try {
+      return base.bindChange(view, binder);
+    } catch (JobConflictException conflict) {
+      throw conflict.toSqlException();
+    }
+  }
+
+  /** Runs {@link #prepareBatch} and then {@link #startBatch}, which cannot be cancelled. */
   Promise<Unit> runBatch(BatchPlan plan, StatementSettings settings) {
-    return awaitCascades(plan, settings)
+    return prepareBatch(plan, settings)
         .then(_ -> startBatch(plan, settings.timeZone(), new Promise<>()));
   }
 
-  /** Waits for the cascades that {@code plan} affects, until {@code settings} is cancelled. */
-  Promise<Unit> awaitCascades(BatchPlan plan, StatementSettings settings) {
+  /**
+   * Waits for the cascades that {@code plan} affects, until {@code settings} is cancelled. Fails if
+   * {@code plan} conflicts with a background job.
+   */
+  Promise<Unit> prepareBatch(BatchPlan plan, StatementSettings settings) {
+    try {
+      base.checkSteps(listSteps(plan));
+    } catch (JobConflictException conflict) {
+      return Promise.failed(conflict.toSqlException());
+    }
     return hasEnded()
         ? Promise.failed(SchemaStaging.createReversedError())
         : new CascadeBarrier(jobs, settings.cancellation()::isCancelled)

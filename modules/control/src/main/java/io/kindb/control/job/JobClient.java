@@ -4,12 +4,14 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.control.SchemaChange;
 import io.kindb.control.metadata.ImageFetcher;
 import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.JobResult;
 import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.control.plan.PendingChange;
 import io.kindb.control.plan.RolloutStep;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
@@ -23,6 +25,8 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's requests about schema-change jobs. Each fails with a {@link SqlException}. */
@@ -35,6 +39,28 @@ record JobClient(
   /** The request that starts a job, or null if none is needed, and the steps of its statement. */
   record PlannedJob(@Nullable MetadataRequest request, List<RolloutStep> steps) {}
 
+  /** The cluster's catalog and its background jobs, which stay as they are while a job runs. */
+  record JobBase(Catalog catalog, List<PendingChange> pendingChanges) {
+    /** Applies {@code binder} to {@code source}, or throws {@link JobConflictException}. */
+    SchemaChange bindChange(Catalog source, Function<Catalog, SchemaChange> binder) {
+      checkConflicts(change -> change.conflictsWithStatement(source, binder));
+      return binder.apply(source);
+    }
+
+    /** Throws {@link JobConflictException} if {@code steps} may not be published. */
+    void checkSteps(List<RolloutStep> steps) {
+      checkConflicts(change -> change.conflictsWithSteps(steps));
+    }
+
+    private void checkConflicts(Predicate<PendingChange> hasConflict) {
+      for (PendingChange change : pendingChanges) {
+        if (hasConflict.test(change)) {
+          throw new JobConflictException(change.jobId());
+        }
+      }
+    }
+  }
+
   /**
    * Waits for a turn, and starts the job that {@code planner} returns. Yields its id, or nothing if
    * there was none to start.
@@ -46,7 +72,7 @@ record JobClient(
    */
   Promise<Optional<Long>> startJob(
       String statement,
-      BiFunction<Catalog, JobHeader, PlannedJob> planner,
+      BiFunction<JobBase, JobHeader, PlannedJob> planner,
       StatementSettings settings,
       Promise<Unit> cancellation) {
     long timeoutMillis = settings.lockSettings().lockTimeoutMillis();
@@ -77,26 +103,31 @@ record JobClient(
 
   private Promise<Optional<Long>> startUnderDdlLock(
       String statement,
-      BiFunction<Catalog, JobHeader, PlannedJob> planner,
+      BiFunction<JobBase, JobHeader, PlannedJob> planner,
       StatementSettings settings,
       Promise<Unit> cancellation) {
 
     TransactionId requestId = gateway.committer().createTransactionId();
     String text = statement.substring(0, Math.min(statement.length(), MAX_STATEMENT_LENGTH));
     var barrier = new CascadeBarrier(this, cancellation::isDone);
+    long[] awaitedJobId = {0};
     return Promise.repeatUntilPresent(
         () ->
-            acquireDdlLock(requestId, cancellation)
+            acquireDdlLock(
+                    new MetadataRequest.AcquireDdlLock(requestId, awaitedJobId[0]), cancellation)
                 .then(
-                    base ->
-                        base.isEmpty()
-                            ? Promise.of(Optional.empty())
-                            : useDdlLock(
-                                base.get(),
-                                new JobHeader(base.get().version() + 1, requestId, text),
-                                planner,
-                                settings,
-                                barrier)));
+                    base -> {
+                      if (base.isEmpty()) {
+                        return Promise.of(Optional.empty());
+                      }
+                      var header = new JobHeader(base.get().catalog.version() + 1, requestId, text);
+                      try {
+                        return useDdlLock(base.get(), header, planner, settings, barrier);
+                      } catch (JobConflictException conflict) {
+                        awaitedJobId[0] = conflict.getJobId();
+                        return Promise.of(Optional.empty());
+                      }
+                    }));
   }
 
   /**
@@ -148,8 +179,8 @@ record JobClient(
   }
 
   /** Yields the catalog if the statement has the turn, and nothing if it must ask again. */
-  private Promise<Optional<Catalog>> acquireDdlLock(
-      TransactionId requestId, Promise<Unit> cancellation) {
+  private Promise<Optional<JobBase>> acquireDdlLock(
+      MetadataRequest.AcquireDdlLock request, Promise<Unit> cancellation) {
     Runnable cancellationCheck =
         () -> {
           if (cancellation.isDone()) {
@@ -161,17 +192,18 @@ record JobClient(
           cancellationCheck.run();
           return gateway
               .router()
-              .interruptOnCancel(requestDdlLock(requestId, cancellation), cancellationCheck);
+              .interruptOnCancel(requestDdlLock(request, cancellation), cancellationCheck);
         });
   }
 
   /** Releases a turn that is granted after {@code cancellation}. */
-  private Promise<Optional<Catalog>> requestDdlLock(
-      TransactionId requestId, Promise<Unit> cancellation) {
-    return sendRequest(new MetadataRequest.AcquireDdlLock(requestId))
+  private Promise<Optional<JobBase>> requestDdlLock(
+      MetadataRequest.AcquireDdlLock request, Promise<Unit> cancellation) {
+    return sendRequest(request)
         .then(
             response -> {
-              if (!(response instanceof MetadataResponse.DdlLockGranted(long version))) {
+              if (!(response
+                  instanceof MetadataResponse.DdlLockGranted(long version, var pendingChanges))) {
                 return Promise.of(Optional.empty());
               }
               return fetcher
@@ -180,9 +212,9 @@ record JobClient(
                       _ -> {
                         Schema schema = fetcher.getSchemas().findSchema(version);
                         if (schema != null && !cancellation.isDone()) {
-                          return Optional.of(schema.getCatalog());
+                          return Optional.of(new JobBase(schema.getCatalog(), pendingChanges));
                         }
-                        client.sendOnce(new MetadataRequest.ReleaseDdlLock(requestId));
+                        client.sendOnce(new MetadataRequest.ReleaseDdlLock(request.requestId()));
                         return Optional.empty();
                       });
             });
@@ -190,15 +222,16 @@ record JobClient(
 
   /** Yields nothing if the statement must queue and be bound again. */
   private Promise<Optional<Optional<Long>>> useDdlLock(
-      Catalog base,
+      JobBase base,
       JobHeader header,
-      BiFunction<Catalog, JobHeader, PlannedJob> planner,
+      BiFunction<JobBase, JobHeader, PlannedJob> planner,
       StatementSettings settings,
       CascadeBarrier barrier) {
     PlannedJob job = null;
     try {
       PlannedJob planned = planner.apply(base, header);
-      getLimits().checkChange(base, planned.steps(), List.of());
+      base.checkSteps(planned.steps());
+      getLimits().checkChange(base.catalog, planned.steps(), List.of());
       job = planned;
     } finally {
       if (job == null || job.request() == null) {
@@ -210,7 +243,7 @@ record JobClient(
       return Promise.of(Optional.of(Optional.empty()));
     }
     return barrier
-        .awaitCascadeBarrier(header, base, job.steps())
+        .awaitCascadeBarrier(header, base.catalog, job.steps())
         .then(
             clear ->
                 clear

@@ -10,33 +10,50 @@ import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.JobResult;
 import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.control.metadata.MetadataLeadership;
+import io.kindb.control.metadata.MetadataRequest;
+import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.control.metadata.MetadataState;
-import io.kindb.control.metadata.WorkProgress;
 import io.kindb.control.plan.RolloutStep;
 import io.kindb.control.plan.Work;
 import io.kindb.kvclient.Gateway;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives the running job while this node leads the metadata group.
+ * Drives the jobs while this node leads the metadata group.
  *
  * <p>For each step: roll out the version, run its work, then record its completion, which publishes
  * the next version. The last step also retires its predecessor and reclaims dropped data. Work that
  * stopped early counts as complete only if the job's error is recorded first. The job of a
  * transaction block pauses after each batch, and continues according to the block's {@link
  * CommitDecision}.
+ *
+ * <p>A job whose works take long moves to the background, and other jobs run. When its works have
+ * ended it takes a turn and publishes its step again. Only that version is recorded as having its
+ * backfill, so a partition that has lost a part of the backfill refuses the next one.
  */
 public final class JobRunner {
   private static final long IDLE_WAIT_MILLIS = 60_000;
-  private static final long CHECKPOINT_INTERVAL_MILLIS = 2_000;
+
   private static final long DECISION_RETRY_MILLIS = 100;
+
+  /** Shorter works are not worth the additional version. */
+  private static final long FOREGROUND_WORK_MILLIS = 500;
+
+  /** Each backfill buffers up to a sixteenth of the memory budget. */
+  private static final int MAX_BACKGROUND_JOB_COUNT = 3;
 
   /** In a job's progress, a pass over the data counts as this many versions. */
   private static final double WORK_WEIGHT = 20;
@@ -44,33 +61,39 @@ public final class JobRunner {
   private final Gateway gateway;
   private final MetadataLeadership leadership;
   private final PartitionBroadcast broadcast;
-  private @Nullable WorkCoordinator runningWork;
-  private int runningWorkIndex;
-  private long workRestoreCount;
+  private final JobQueue queue;
+  private final Function<MetadataRequest.AcquireDdlLock, Promise<MetadataResponse>> lockService;
+  private final Map<Long, StepWorks> worksByJobId = new HashMap<>();
 
-  /**
-   * Whether a backfill task of the running job may have ended between its write and its recheck.
-   */
-  private boolean backfillInterrupted;
+  /** The jobs with a backfill task that may have ended between its write and its recheck. */
+  private final Set<Long> interruptedJobIds = new HashSet<>();
 
-  public JobRunner(Gateway gateway, MetadataLeadership leadership) {
+  private Promise<Unit> detachment = Promise.done();
+
+  /** {@code lockService} gives a background job its turn, as it does to a statement. */
+  public JobRunner(
+      Gateway gateway,
+      MetadataLeadership leadership,
+      JobQueue queue,
+      Function<MetadataRequest.AcquireDdlLock, Promise<MetadataResponse>> lockService) {
     this.gateway = gateway;
     this.leadership = leadership;
+    this.queue = queue;
+    this.lockService = lockService;
     broadcast = new PartitionBroadcast(leadership, gateway.router());
-    backfillInterrupted = leadership.getState().job() != null;
+    leadership.getState().listJobs().forEach(job -> interruptedJobIds.add(job.header().jobId()));
   }
 
   public void start() {
+    leadership.getState().backgroundJobs().forEach(job -> resumeAfter(job.header(), runWorks(job)));
     leadership.repeatWhileActive(
         () ->
             leadership
                 .waitUntil(this::hasRunnableJob, IDLE_WAIT_MILLIS)
                 .then(_ -> hasRunnableJob() ? advanceJob() : Promise.done()));
-    leadership.repeatWhileActive(
-        () -> leadership.sleep(CHECKPOINT_INTERVAL_MILLIS).then(_ -> recordProgress()));
   }
 
-  /** Returns the recent jobs and the running one. */
+  /** Returns the recent jobs and the unfinished ones. */
   public List<SchemaChangeStatus> listJobs() {
     MetadataState state = leadership.getState();
     var jobs = new ArrayList<SchemaChangeStatus>();
@@ -79,8 +102,7 @@ public final class JobRunner {
           createStatus(
               result.header(), result.error() == null ? "succeeded" : "failed", 1, result.error()));
     }
-    Job job = state.job();
-    if (job != null) {
+    for (Job job : state.listJobs()) {
       jobs.add(createStatus(job.header(), describeState(job), computeProgress(job), job.error()));
     }
     return jobs;
@@ -92,11 +114,14 @@ public final class JobRunner {
 
   private boolean hasRunnableJob() {
     Job job = leadership.getState().job();
-    return job != null && !job.isAwaitingBlock();
+    return job == null ? queue.isAwaitingRetirement() : !job.isAwaitingBlock();
   }
 
   private Promise<Unit> advanceJob() {
-    Job job = getJob();
+    Job job = leadership.getState().job();
+    if (job == null) {
+      return retirePredecessor(leadership.getState().getCatalogVersion());
+    }
     if (job.block() == null || !job.block().idle()) {
       return runStep();
     }
@@ -116,15 +141,77 @@ public final class JobRunner {
 
   private Promise<Unit> runStep() {
     long version = leadership.getState().getCatalogVersion();
-    boolean hasBackfill = getJob().getStep().hasBackfill();
     return broadcast
-        .rollOutVersion(version, hasBackfill)
-        .then(_ -> leadership.runIfActive(() -> runStepWorks(getJob().progress())))
+        .rollOutVersion(version, getJob().getStep().hasBackfill())
+        .then(_ -> leadership.runIfActive(() -> runWorksOrDetach(version)));
+  }
+
+  /** Completes when the step is complete, or its job is in the background. */
+  private Promise<Unit> runWorksOrDetach(long version) {
+    JobHeader header = getJob().header();
+    Promise<Unit> works = runWorks(getJob());
+    BooleanSupplier isDetached =
+        () -> leadership.getState().findBackgroundJob(header.jobId()) != null;
+    return Promise.repeatWhile(
+            () ->
+                leadership
+                    .waitUntil(works::isDone, FOREGROUND_WORK_MILLIS)
+                    .then(
+                        isDone ->
+                            isDone || !canDetachJob(version) ? Promise.done() : detachJob(version))
+                    .map(_ -> !works.isDone() && !isDetached.getAsBoolean()))
         .then(
-            _ ->
-                hasBackfill
-                    ? leadership.runIfActive(() -> broadcast.completeVersion(version))
-                    : Promise.done())
+            _ -> {
+              if (!isDetached.getAsBoolean()) {
+                return works.then(_ -> leadership.runIfActive(() -> completeStep(version)));
+              }
+              resumeAfter(header, works);
+              return Promise.done();
+            });
+  }
+
+  private boolean canDetachJob(long version) {
+    MetadataState state = leadership.getState();
+    return ClusterFeature.BACKGROUND_JOBS.isActiveIn(state.image().topology().clusterVersion())
+        && state.getCatalogVersion() == version
+        && state.backgroundJobs().size() < MAX_BACKGROUND_JOB_COUNT
+        && getJob().canRunInBackground();
+  }
+
+  private Promise<Unit> detachJob(long version) {
+    detachment = leadership.propose(new MetadataCommand.DetachJob(version));
+    return detachment;
+  }
+
+  private void resumeAfter(JobHeader header, Promise<Unit> works) {
+    leadership.superviseDuty(works.then(_ -> queue.resumeJob(header, lockService)));
+  }
+
+  /** The progress of a background job is complete before it is resumed, so no work is repeated. */
+  private Promise<Unit> runWorks(Job job) {
+    long jobId = job.header().jobId();
+    var works = new StepWorks(gateway, leadership, job);
+    worksByJobId.put(jobId, works);
+    Promise<Unit> completion =
+        works
+            .runAll(job.progress())
+            .then(_ -> detachment)
+            .then(
+                _ -> {
+                  if (works.wasBackfillInterrupted()) {
+                    interruptedJobIds.add(jobId);
+                  }
+                  return leadership.getState().findBackgroundJob(jobId) == null
+                      ? Promise.done()
+                      : works.recordProgress();
+                })
+            .andFinally(() -> worksByJobId.remove(jobId));
+    completion.onComplete((_, _) -> gateway.loop().execute(leadership::signalChange));
+    return completion;
+  }
+
+  private Promise<Unit> completeStep(long version) {
+    return (getJob().getStep().hasBackfill() ? broadcast.completeVersion(version) : Promise.done())
         .then(
             _ ->
                 leadership.runIfActive(
@@ -149,62 +236,14 @@ public final class JobRunner {
     return foreignKeyIds.isEmpty() ? Promise.done() : broadcast.awaitCascades(foreignKeyIds);
   }
 
-  /** Starts again if a store was restored meanwhile, since it may have lost finished work. */
-  private Promise<Unit> runStepWorks(WorkProgress progress) {
-    workRestoreCount = leadership.getState().restoreCount();
-    return runWorks(getJob().getStep().works(), progress)
-        .then(
-            _ ->
-                leadership.runIfActive(
-                    () -> isProgressValid() ? Promise.done() : runStepWorks(WorkProgress.INITIAL)));
-  }
-
-  private boolean isWorkCancelled() {
-    Job job = leadership.getState().job();
-    return job == null || job.isWorkCancelled();
-  }
-
-  private boolean isProgressValid() {
-    return workRestoreCount == leadership.getState().restoreCount();
-  }
-
-  private Promise<Unit> runWorks(List<Work> works, WorkProgress progress) {
-    if (progress.workIndex() >= works.size() || getJob().isWorkCancelled()) {
-      return Promise.done();
-    }
-    var coordinator =
-        new WorkCoordinator(
-            gateway,
-            leadership,
-            works.get(progress.workIndex()),
-            BitSet.valueOf(progress.completedPartitions()),
-            this::isWorkCancelled);
-    runningWork = coordinator;
-    runningWorkIndex = progress.workIndex();
-    return coordinator
-        .runWork()
-        .then(
-            _ ->
-                leadership.runIfActive(
-                    () -> {
-                      runningWork = null;
-                      backfillInterrupted |=
-                          coordinator.wasInterrupted()
-                              && coordinator.getWork() instanceof Work.Backfill;
-                      JobError error = coordinator.getError();
-                      return error != null
-                          ? leadership.propose(createFailure(getJob(), error))
-                          : runWorks(
-                              works, new WorkProgress(progress.workIndex() + 1, new byte[0]));
-                    }));
-  }
-
-  /** A block may survive the failure of a statement, through a savepoint. */
-  private static MetadataCommand createFailure(Job job, JobError error) {
-    long jobId = job.header().jobId();
-    return job.block() == null
-        ? new MetadataCommand.FailJob(jobId, error)
-        : new MetadataCommand.FailBatch(jobId, job.block().batchNumber(), error);
+  private Promise<Unit> retirePredecessor(long version) {
+    return broadcast
+        .retirePredecessor(version, leadership.getState().backgroundJobs().isEmpty())
+        .map(
+            done -> {
+              queue.recordSoleLiveVersion(version);
+              return done;
+            });
   }
 
   private Promise<Unit> finishJob(long version) {
@@ -212,18 +251,17 @@ public final class JobRunner {
     Set<Integer> liveIds = leadership.getState().image().catalog().collectRelationIds();
     List<Integer> droppedIds =
         job.droppedRelationIds().stream().filter(id -> !liveIds.contains(id)).distinct().toList();
-    List<Work> cleanups = backfillInterrupted ? listCleanups(job, liveIds) : List.of();
-    backfillInterrupted = false;
-    return Promise.all(
-            List.of(broadcast.retirePredecessor(version), broadcast.dropRelations(droppedIds)))
+    List<Work> cleanups =
+        interruptedJobIds.remove(job.header().jobId()) ? listCleanups(job, liveIds) : List.of();
+
+    return Promise.all(List.of(retirePredecessor(version), broadcast.dropRelations(droppedIds)))
         .then(
             _ ->
                 Parallel.forEach(
                     cleanups,
                     1,
                     work ->
-                        new WorkCoordinator(
-                                gateway, leadership, work, new BitSet(), this::isWorkCancelled)
+                        new WorkCoordinator(gateway, leadership, work, new BitSet(), () -> false)
                             .runWork()));
   }
 
@@ -242,16 +280,6 @@ public final class JobRunner {
     return cleanups;
   }
 
-  private Promise<Unit> recordProgress() {
-    if (runningWork == null || !isProgressValid()) {
-      return Promise.done();
-    }
-    var progress =
-        new WorkProgress(runningWorkIndex, runningWork.getCompletedPartitionIds().toByteArray());
-    return leadership.propose(
-        new MetadataCommand.RecordProgress(leadership.getState().getCatalogVersion(), progress));
-  }
-
   private String describeState(Job job) {
     if (job.error() != null) {
       return "rolling back";
@@ -259,7 +287,8 @@ public final class JobRunner {
     if (job.isAwaitingBlock()) {
       return "staged";
     }
-    return switch (runningWork == null ? null : runningWork.getWork()) {
+    StepWorks works = worksByJobId.get(job.header().jobId());
+    return switch (works == null ? null : works.getRunningWork()) {
       case null -> "running";
       case Work.RemoveStaleEntries _,
           Work.Backfill _,
@@ -280,13 +309,9 @@ public final class JobRunner {
       total += weight;
       completed += index < job.stepIndex() ? weight : 0;
     }
-    if (runningWork != null) {
-      double partitionCount = leadership.getState().image().topology().getPartitionCount();
-      completed +=
-          WORK_WEIGHT
-              * (runningWorkIndex
-                  + runningWork.getCompletedPartitionIds().cardinality() / partitionCount);
-    }
+    StepWorks works = worksByJobId.get(job.header().jobId());
+    completed +=
+        WORK_WEIGHT * (works == null ? job.progress().workIndex() : works.countCompletedWorks());
     return completed / total;
   }
 

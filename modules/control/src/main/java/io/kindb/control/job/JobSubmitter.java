@@ -52,8 +52,9 @@ public final class JobSubmitter implements SchemaChanger {
     Promise<Unit> outcome =
         jobs.startJob(
                 statement,
-                (base, header) -> {
-                  SchemaChange change = binder.apply(base);
+                (jobBase, header) -> {
+                  Catalog base = jobBase.catalog();
+                  SchemaChange change = jobBase.bindChange(base, binder);
 
                   var checks = new PendingChecks(base, change.target(), renamer);
                   List<RolloutStep> steps =

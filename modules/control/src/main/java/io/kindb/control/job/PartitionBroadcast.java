@@ -125,9 +125,12 @@ final class PartitionBroadcast {
     return advanceAllFences(createFence(0, version, version, 0));
   }
 
-  /** Makes {@code version}, which is rolled out and ends its job, the only live one. */
-  Promise<Unit> retirePredecessor(long version) {
-    int nextId = leadership.getState().image().catalog().nextId();
+  /**
+   * Makes {@code version}, which is rolled out, the only live one. If it {@code endsAllJobs}, its
+   * relations are recorded as complete.
+   */
+  Promise<Unit> retirePredecessor(long version, boolean endsAllJobs) {
+    int nextId = endsAllJobs ? leadership.getState().image().catalog().nextId() : 0;
     return advanceAllFences(createFence(version, version, version, nextId));
   }
 

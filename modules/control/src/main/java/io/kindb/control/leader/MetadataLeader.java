@@ -55,7 +55,7 @@ public final class MetadataLeader {
     topologyManager = new TopologyManager(gateway.loop(), leadership);
     version1Cascades = new Version1CascadeMonitor(gateway, leadership, topologyManager);
     jobQueue = new JobQueue(gateway.loop(), leadership);
-    jobRunner = new JobRunner(gateway, leadership);
+    jobRunner = new JobRunner(gateway, leadership, jobQueue, this::acquireDdlLock);
     blockService = new BlockService(gateway.loop(), leadership);
     versionCloser = new LostVersionCloser(gateway, leadership);
     imageAdopter = new ImageAdopter(gateway.loop(), leadership, versionCloser);
@@ -95,7 +95,7 @@ public final class MetadataLeader {
         topologyManager.recordMove(report.groupId(), report.moveCount());
         yield Promise.of(new MetadataResponse.Done());
       }
-      case MetadataRequest.AcquireDdlLock(TransactionId requestId) -> acquireDdlLock(requestId);
+      case MetadataRequest.AcquireDdlLock acquire -> acquireDdlLock(acquire);
       case MetadataRequest.ReleaseDdlLock(TransactionId requestId) ->
           Promise.of(jobQueue.releaseDdlLock(requestId));
       case MetadataRequest.AwaitCascades await -> cascadeGate.awaitCascades(await);
@@ -155,10 +155,10 @@ public final class MetadataLeader {
         : new MetadataResponse.LoggedCatalog(catalog);
   }
 
-  private Promise<MetadataResponse> acquireDdlLock(TransactionId requestId) {
+  private Promise<MetadataResponse> acquireDdlLock(MetadataRequest.AcquireDdlLock request) {
     if (!imageAdopter.isAdopting()) {
       if (!leadership.getState().hasUnresolvedRestore()) {
-        return jobQueue.acquireDdlLock(requestId);
+        return jobQueue.acquireDdlLock(request);
       }
       versionCloser.startResolution();
     }

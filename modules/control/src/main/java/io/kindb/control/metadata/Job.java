@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.control.plan.CatalogDelta;
+import io.kindb.control.plan.PendingChange;
 import io.kindb.control.plan.RolloutStep;
 import io.kindb.control.plan.Work;
 import io.kindb.kvclient.SchemaChangeOwner;
@@ -13,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The running schema change. The cluster's newest catalog version is that of its current step.
+ * A schema change. The cluster's newest catalog version has the definitions of its current step.
  *
  * @param error set when the job fails or is cancelled; it turns back at its next step
  * @param rollingBack whether {@code steps} have been replaced by those of the rollback
@@ -105,6 +106,36 @@ public record Job(
         error != null,
         droppedIds,
         error == null ? block : null);
+  }
+
+  /**
+   * Returns whether the works of the current step may run while other jobs publish versions. Such a
+   * job changes only tables and foreign keys.
+   */
+  public boolean canRunInBackground() {
+    return block == null
+        && error == null
+        && !getStep().works().isEmpty()
+        && !getStep().rollback().isEmpty()
+        && steps.stream()
+            .allMatch(
+                step ->
+                    step.delta().sequences().isEmpty()
+                        && step.delta().objects().isEmpty()
+                        && step.works().stream().allMatch(Work::canRunInBackground));
+  }
+
+  PendingChange describeChange(Catalog catalog) {
+    return PendingChange.create(header.jobId(), catalog, steps.subList(stepIndex, steps.size()));
+  }
+
+  /**
+   * Returns the job whose versions keep the ids that other jobs have taken, up to {@code nextId}.
+   */
+  Job reserveIds(int nextId) {
+    List<RolloutStep> newSteps = steps.stream().map(step -> step.reserveIds(nextId)).toList();
+    return new Job(
+        header, newSteps, stepIndex, progress, error, rollingBack, droppedRelationIds, block);
   }
 
   /** Returns the job with {@code cause} as its error, unless it has one or cannot be undone. */

@@ -82,4 +82,26 @@ public sealed interface MetadataCommand {
   @Tag(31)
   @Since(5)
   record UpdateLogHold(LogHoldUpdate update) implements MetadataCommand {}
+
+  /**
+   * Moves the running job to the background, if {@code catalogVersion} is current. That version
+   * must be rolled out.
+   */
+  @Tag(40)
+  @Since(5)
+  record DetachJob(long catalogVersion) implements MetadataCommand {}
+
+  /** As {@code RecordProgress}, unless a restore has followed the first {@code restoreCount}. */
+  @Tag(41)
+  @Since(5)
+  record RecordBackgroundProgress(long jobId, long restoreCount, WorkProgress progress)
+      implements MetadataCommand {}
+
+  /**
+   * Makes a background job the running one, and publishes its current step again, if no job is
+   * running and {@code catalogVersion} is current.
+   */
+  @Tag(42)
+  @Since(5)
+  record ResumeJob(long jobId, long catalogVersion) implements MetadataCommand {}
 }

@@ -93,14 +93,18 @@ public final class MetadataLeadership {
 
   /** Repeats {@code iteration} until the leadership ends. A defect restarts the leadership. */
   public void repeatWhileActive(Supplier<Promise<Unit>> iteration) {
-    Promise.repeatWhile(() -> iteration.get().map(_ -> !ended))
-        .onComplete(
-            (_, failure) -> {
-              if (failure != null && !(ended && failure instanceof UnreachableException)) {
-                replica.getEventLoop().reportDefect("a duty of the metadata leader", failure);
-                scheduleRestart();
-              }
-            });
+    superviseDuty(Promise.repeatWhile(() -> iteration.get().map(_ -> !ended)));
+  }
+
+  /** Restarts the leadership if {@code duty} fails with a defect. */
+  public void superviseDuty(Promise<Unit> duty) {
+    duty.onComplete(
+        (_, failure) -> {
+          if (failure != null && !(ended && failure instanceof UnreachableException)) {
+            replica.getEventLoop().reportDefect("a duty of the metadata leader", failure);
+            scheduleRestart();
+          }
+        });
   }
 
   /**

@@ -57,9 +57,12 @@ public sealed interface MetadataRequest {
   /**
    * Queues a DDL statement, in the order of {@code requestId}. Yields {@code Pending}, or {@code
    * DdlLockGranted} when it is first and no job is running.
+   *
+   * @param awaitedJobId a background job that must end first, or 0
    */
   @Tag(4)
-  record AcquireDdlLock(TransactionId requestId) implements MetadataRequest {}
+  record AcquireDdlLock(TransactionId requestId, @Since(5) long awaitedJobId)
+      implements MetadataRequest {}
 
   /**
    * Yields {@code Pending} until the cascades that were running at the statement's first request,

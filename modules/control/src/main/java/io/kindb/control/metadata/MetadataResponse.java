@@ -4,6 +4,7 @@ import io.kindb.catalog.Catalog;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.SchemaChangeStatus;
 import io.kindb.control.image.ImageUpdate;
+import io.kindb.control.plan.PendingChange;
 import io.kindb.kvclient.SchemaChangeOwner;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
@@ -31,7 +32,8 @@ public sealed interface MetadataResponse {
 
   /** {@code catalogVersion} was the cluster's only live version during the request. */
   @Tag(6)
-  record DdlLockGranted(long catalogVersion) implements MetadataResponse {}
+  record DdlLockGranted(long catalogVersion, @Since(5) List<PendingChange> pendingChanges)
+      implements MetadataResponse {}
 
   @Tag(7)
   record JobFinished(JobResult result) implements MetadataResponse {}

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -49,6 +50,31 @@ public record CatalogDelta(
         && sequences.isEmpty()
         && objects.isEmpty()
         && removedIds.isEmpty();
+  }
+
+  /** Returns this delta with a next id of at least {@code minNextId}. */
+  public CatalogDelta reserveIds(int minNextId) {
+    return new CatalogDelta(
+        Math.max(nextId, minNextId), tables, foreignKeys, sequences, removedIds, objects);
+  }
+
+  /** Returns the ids of the new, the changed and the removed elements. */
+  public Set<Integer> collectElementIds() {
+    var ids = new TreeSet<>(removedIds);
+    tables.forEach(table -> ids.add(table.id()));
+    foreignKeys.forEach(key -> ids.add(key.id()));
+    sequences.forEach(sequence -> ids.add(sequence.id()));
+    objects.forEach(object -> ids.add(object.id()));
+    return ids;
+  }
+
+  /** As {@link #collectElementIds}, with the tables at both ends of each foreign key. */
+  Set<Integer> collectAffectedIds(Catalog source) {
+    Set<Integer> ids = collectElementIds();
+    Stream.concat(foreignKeys.stream(), source.foreignKeys().stream())
+        .filter(key -> ids.contains(key.id()))
+        .forEach(key -> ids.addAll(List.of(key.childTableId(), key.parentTableId())));
+    return ids;
   }
 
   /** Returns the version that follows {@code source}. */

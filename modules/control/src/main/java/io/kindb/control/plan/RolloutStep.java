@@ -30,6 +30,14 @@ public record RolloutStep(CatalogDelta delta, List<Work> works, List<CatalogDelt
         .anyMatch(work -> work instanceof Work.Backfill || work instanceof Work.CopyRows);
   }
 
+  /** Returns this step with a next id of at least {@code minNextId} in all its versions. */
+  public RolloutStep reserveIds(int minNextId) {
+    return new RolloutStep(
+        delta.reserveIds(minNextId),
+        works,
+        rollback.stream().map(undo -> undo.reserveIds(minNextId)).toList());
+  }
+
   /** Returns the steps that undo the change from this version on. */
   public List<RolloutStep> createRollbackSteps() {
     return rollback.stream().map(undo -> new RolloutStep(undo, List.of(), List.of())).toList();

@@ -1,5 +1,6 @@
 package io.kindb.control.plan;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.RowConversion;
@@ -8,6 +9,7 @@ import io.kindb.runtime.Tag;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,32 @@ public sealed interface Work {
   /** Returns this work with the time zone of its session. */
   default Work withTimeZone(ZoneId timeZone) {
     return this;
+  }
+
+  /** Returns the tables and foreign keys of {@code catalog} whose definitions this work uses. */
+  default List<Integer> listElementIds(Catalog catalog) {
+    return switch (this) {
+      case Backfill work -> List.of(work.tableId);
+      case ValidateRows work -> List.of(work.tableId);
+      case ValidateUnique work -> List.of(work.tableId);
+      case RemoveStaleEntries work -> List.of(work.tableId);
+      case RepairEntries work -> List.of(work.tableId);
+      case CopyRows work -> List.of(work.sourceTableId, work.targetTableId);
+      case RepairRows work -> work.rewrite.copy().listElementIds(catalog);
+      case ValidateReferences work ->
+          catalog.foreignKeys().stream()
+              .filter(key -> key.id() == work.foreignKeyId)
+              .flatMap(key -> Stream.of(key.id(), key.childTableId(), key.parentTableId()))
+              .toList();
+    };
+  }
+
+  /** Returns whether this work may continue under the versions that other jobs publish. */
+  default boolean canRunInBackground() {
+    return switch (this) {
+      case Backfill _, ValidateRows _, ValidateUnique _, ValidateReferences _ -> true;
+      case CopyRows _, RemoveStaleEntries _, RepairEntries _, RepairRows _ -> false;
+    };
   }
 
   /** Adds the entries that existing rows have in the indexes {@code indexIds}. */

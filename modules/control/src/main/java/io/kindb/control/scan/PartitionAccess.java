@@ -43,8 +43,8 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 
 /**
- * Reads the newest state, and writes, under one catalog version. An operation that cannot finish
- * fails with {@link UnreachableException}, and the coordinator repeats the task.
+ * Reads the newest state, and writes, under the version of a {@link TaskFence}. An operation that
+ * cannot finish fails with {@link UnreachableException}, and the coordinator repeats the task.
  */
 final class PartitionAccess {
   /** The keys of one request. A partition's event loop handles that many in about a millisecond. */
@@ -61,7 +61,7 @@ final class PartitionAccess {
   private static final int MAX_ROW_BYTES = RowCodec.MAX_PAYLOAD_LENGTH + LARGE_PAGE_BYTES;
 
   private final Gateway gateway;
-  private final FenceTag tag;
+  private final TaskFence fence;
 
   private final long bufferBytes;
 
@@ -74,11 +74,11 @@ final class PartitionAccess {
   /** The limit on the rows of a response. It grows once a response has reached it. */
   private int responseBytes = MemoryReservation.UNRESERVED_BYTES;
 
-  PartitionAccess(Gateway gateway, FenceTag tag, long bufferBytes) {
+  PartitionAccess(Gateway gateway, TaskFence fence, long bufferBytes) {
     this.bufferBytes = bufferBytes;
 
     this.gateway = gateway;
-    this.tag = tag;
+    this.fence = fence;
   }
 
   /** Returns the cursor after {@code page}, unless that was the last page. */
@@ -141,9 +141,10 @@ final class PartitionAccess {
   }
 
   private Promise<Page> scanRows(byte[] startKey, byte[] endKey, int limit, int maxBytes) {
-    var request =
-        new PartitionRequest.ScanRows(
-            tag, ReadTime.LATEST, startKey, endKey, false, limit, maxBytes);
+    Function<FenceTag, PartitionRequest.Read<Page>> request =
+        tag ->
+            new PartitionRequest.ScanRows(
+                tag, ReadTime.LATEST, startKey, endKey, false, limit, maxBytes);
     return readWithMemory(maxBytes, () -> readPage(Keys.getPartitionId(startKey), request))
         .then(
             page -> {
@@ -170,9 +171,16 @@ final class PartitionAccess {
 
   /** Reads the entries from {@code startKey} on that start with {@code prefix}. */
   Promise<Page> scanEntries(byte[] startKey, byte[] prefix) {
-    var request =
-        new PartitionRequest.ScanEntries(
-            tag, ReadTime.LATEST, startKey, Bytes.computePrefixEnd(prefix), false, PAGE_SIZE, 0);
+    Function<FenceTag, PartitionRequest.Read<Page>> request =
+        tag ->
+            new PartitionRequest.ScanEntries(
+                tag,
+                ReadTime.LATEST,
+                startKey,
+                Bytes.computePrefixEnd(prefix),
+                false,
+                PAGE_SIZE,
+                0);
     return readPage(Keys.getPartitionId(prefix), request);
   }
 
@@ -201,9 +209,15 @@ final class PartitionAccess {
   }
 
   private Promise<Rows> getFirstRows(List<byte[]> keys, int maxBytes) {
-    var request = new PartitionRequest.GetRows(tag, ReadTime.LATEST, keys, maxBytes);
+
     int partitionId = Keys.getPartitionId(keys.getFirst());
-    return readWithMemory(maxBytes, () -> sendRead(partitionId, request, keys.size()))
+    return readWithMemory(
+            maxBytes,
+            () ->
+                sendRead(
+                    partitionId,
+                    tag -> new PartitionRequest.GetRows(tag, ReadTime.LATEST, keys, maxBytes),
+                    keys.size()))
         .then(
             result ->
                 switch (result) {
@@ -243,27 +257,39 @@ final class PartitionAccess {
    * not.
    */
   Promise<Boolean> commitWrites(List<Condition> conditions, List<Write> writes) {
-    var request = new CommitRequest(tag, WorkClass.BACKFILL);
-    conditions.forEach(request::addCondition);
-    writes.forEach(request::addWrite);
-    if (!tag.cascadeStep()) {
-      DiskSpaceCheck.checkRequest(gateway.cluster(), request);
-    }
     TransactionId age = gateway.committer().createTransactionId();
     int partitionId =
         Keys.getPartitionId(
             (writes.isEmpty() ? conditions.getFirst().key() : writes.getFirst().key()));
     return retry(
         1,
-        () ->
-            gateway
-                .router()
-                .runInWindow(
-                    partitionId,
-                    WorkClass.BACKFILL,
-                    writes.size(),
-                    () -> gateway.committer().commit(request, age))
-                .map(PartitionAccess::interpretOutcome));
+        tag -> {
+          CommitRequest request = createCommitRequest(tag, conditions, writes);
+          return gateway
+              .router()
+              .runInWindow(
+                  partitionId,
+                  WorkClass.BACKFILL,
+                  writes.size(),
+                  () -> gateway.committer().commit(request, age))
+              .then(
+                  outcome ->
+                      outcome instanceof CommitOutcome.Aborted aborted
+                              && aborted.reason() == AbortReason.SENDER_BEHIND
+                          ? fence.advanceBeyond(tag).map(_ -> Optional.empty())
+                          : Promise.of(interpretOutcome(outcome)));
+        });
+  }
+
+  private CommitRequest createCommitRequest(
+      FenceTag tag, List<Condition> conditions, List<Write> writes) {
+    var request = new CommitRequest(tag, WorkClass.BACKFILL);
+    conditions.forEach(request::addCondition);
+    writes.forEach(request::addWrite);
+    if (!tag.cascadeStep()) {
+      DiskSpaceCheck.checkRequest(gateway.cluster(), request);
+    }
+    return request;
   }
 
   /**
@@ -322,15 +348,15 @@ final class PartitionAccess {
           Optional.of(false);
       case CommitOutcome.Aborted aborted when aborted.reason() == AbortReason.INCOMPLETE_RELATION ->
           throw RetryException.forAbort(aborted.reason(), null);
-      case CommitOutcome.Aborted aborted when aborted.reason() != AbortReason.SENDER_BEHIND ->
-          Optional.empty();
-      case CommitOutcome.Aborted _, CommitOutcome.Unknown _ ->
+      case CommitOutcome.Aborted _ -> Optional.empty();
+      case CommitOutcome.Unknown _ ->
           throw new UnreachableException("the write ended with " + outcome);
     };
   }
 
-  private Promise<Page> readPage(int partitionId, PartitionRequest.Scan request) {
-    return sendRead(partitionId, request, lastPageSize)
+  private Promise<Page> readPage(
+      int partitionId, Function<FenceTag, PartitionRequest.Read<Page>> requestFactory) {
+    return sendRead(partitionId, requestFactory, lastPageSize)
         .map(
             page -> {
               lastPageSize = page.keys().size();
@@ -339,23 +365,28 @@ final class PartitionAccess {
   }
 
   private <T extends ReadResult> Promise<T> sendRead(
-      int partitionId, PartitionRequest.Read<T> request, int keyCount) {
+      int partitionId, Function<FenceTag, PartitionRequest.Read<T>> requestFactory, int keyCount) {
     return retry(
         1,
-        () ->
-            gateway
-                .router()
-                .sendInBackground(partitionId, request, WorkClass.BACKFILL, keyCount)
-                .map(response -> findResult(request, response)));
+        tag -> {
+          PartitionRequest.Read<T> request = requestFactory.apply(tag);
+          return gateway
+              .router()
+              .sendInBackground(partitionId, request, WorkClass.BACKFILL, keyCount)
+              .then(
+                  response ->
+                      response instanceof PartitionResponse.SenderBehind
+                          ? fence.advanceBeyond(tag).map(_ -> Optional.empty())
+                          : Promise.of(findResult(request, response)));
+        });
   }
 
   /** Returns nothing if {@code request} is to be sent again. */
-  private <T extends ReadResult> Optional<T> findResult(
+  private static <T extends ReadResult> Optional<T> findResult(
       PartitionRequest.Read<T> request, PartitionResponse.ReadResponse response) {
     return switch (response) {
       case ReadResult result -> Optional.of(request.narrowResult(result));
-      case PartitionResponse.SenderBehind _ ->
-          throw new UnreachableException("catalog version %d is closed".formatted(tag.version()));
+
       case PartitionResponse.IncompleteRelation refusal -> throw RetryException.forRefusal(refusal);
       default -> Optional.empty();
     };
@@ -365,9 +396,10 @@ final class PartitionAccess {
     return gateway.loop().sleep(RETRY_DELAY_MILLIS);
   }
 
-  private <T> Promise<T> retry(int attemptNumber, Supplier<Promise<Optional<T>>> attempt) {
+  private <T> Promise<T> retry(
+      int attemptNumber, Function<FenceTag, Promise<Optional<T>>> attempt) {
     return attempt
-        .get()
+        .apply(fence.getTag())
         .then(
             result -> {
               if (result.isPresent()) {

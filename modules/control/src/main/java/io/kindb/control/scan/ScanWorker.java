@@ -9,7 +9,6 @@ import io.kindb.control.metadata.JobError;
 import io.kindb.control.plan.Work;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.kvclient.Gateway;
-import io.kindb.partition.protocol.FenceTag;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
@@ -33,8 +32,6 @@ public final class ScanWorker {
 
   /** A backfill task then writes and rechecks what it has read, which takes a few times longer. */
   private static final long READ_DURATION_MILLIS = 1_500;
-
-  private static final long CATALOG_TIMEOUT_MILLIS = 2_000;
 
   private final Gateway gateway;
   private final ImageFetcher fetcher;
@@ -66,17 +63,9 @@ public final class ScanWorker {
 
   private Promise<ScanTask.Result> executeTask(ScanTask task) {
 
-    // A repair is work for committed cascades, so incomplete relations admit it.
-    boolean isRepair =
-        task.work() instanceof Work.RepairEntries || task.work() instanceof Work.RepairRows;
-    var access =
-        new PartitionAccess(
-            gateway,
-            new FenceTag(task.catalogVersion(), isRepair),
-            Math.min(maxBufferBytes, task.bufferBytes()));
     return fetcher
-        .waitForCatalog(gateway.loop(), task.catalogVersion(), CATALOG_TIMEOUT_MILLIS)
-        .then(_ -> processCursors(createProcessor(task, access), task))
+        .waitForCatalog(gateway.loop(), task.catalogVersion(), TaskFence.CATALOG_TIMEOUT_MILLIS)
+        .then(_ -> processCursors(createProcessor(task), task))
         .map(remainingCursors -> new ScanTask.Result(remainingCursors, null))
         .reportDefect(gateway.loop(), "a scan of a schema change")
         .recover(
@@ -124,11 +113,16 @@ public final class ScanWorker {
                         }));
   }
 
-  private PageProcessor createProcessor(ScanTask task, PartitionAccess access) {
+  private PageProcessor createProcessor(ScanTask task) {
     Schema schema = fetcher.getSchemas().findSchema(task.catalogVersion());
     if (schema == null) {
       throw new UnreachableException("this node lacks catalog version " + task.catalogVersion());
     }
+    var access =
+        new PartitionAccess(
+            gateway,
+            new TaskFence(gateway.loop(), fetcher, task.work(), schema.getCatalog()),
+            Math.min(maxBufferBytes, task.bufferBytes()));
     return switch (task.work()) {
       case Work.Backfill work ->
           new Backfiller(

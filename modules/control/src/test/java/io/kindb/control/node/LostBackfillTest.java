@@ -11,6 +11,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.CatalogEditor;
+import io.kindb.control.scan.ScanTask;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
@@ -463,6 +464,37 @@ class LostBackfillTest {
   }
 
   @Test
+  void partitionDetectsTheLossOfABackfillThatRanBesideAnotherJob() {
+    TestCluster cluster = createUnreplicatedCluster();
+    TestNode damagedNode = findNonVoter(cluster);
+    Promise<Unit> build = startBackgroundIndexBuild(cluster);
+    cluster.changeSchema(editor -> editor.createTable("new_table", "id"));
+    DiskImage copy = damagedNode.machine.copyDisk();
+    assertThat(build.isDone()).isFalse();
+    cluster.await(build);
+
+    truncateLogs(cluster, List.of(damagedNode), List.of(copy));
+
+    assertIncomplete(cluster, readThroughIndex(cluster.selectServingNode()));
+  }
+
+  @Test
+  void backgroundJobEndsAfterTheLossOfAnotherJob() {
+    TestCluster cluster = createCluster(3);
+    var _ = startBackgroundIndexBuild(cluster);
+    List<DiskImage> copies = copyDisks(cluster.nodes);
+    cluster.changeSchema(editor -> editor.createTable("new_table", "id"));
+
+    truncateLogs(cluster, List.copyOf(cluster.nodes), copies);
+
+    cluster.assertConsistent();
+    assertThat(listIndexStates(cluster)).containsExactly(ElementState.PUBLIC);
+    assertThat(cluster.nodes)
+        .extracting(node -> node.schemas.findLatestSchema().getCatalog())
+        .containsOnly(cluster.getSchema().getCatalog());
+  }
+
+  @Test
   void backfillIsRepeatedIfTheLogRecordsProgressThatAPartitionHasLost() {
     TestCluster cluster = createUnreplicatedCluster();
     TestNode damagedNode = findNonVoter(cluster);
@@ -677,6 +709,14 @@ class LostBackfillTest {
 
   private static Promise<Unit> startIndexBuild(TestCluster cluster) {
     return cluster.selectServingNode().changeSchema(LostBackfillTest::addIndex);
+  }
+
+  private static Promise<Unit> startBackgroundIndexBuild(TestCluster cluster) {
+    cluster.simulation.setCallDelay(call -> call instanceof ScanTask ? 10_000 : 0);
+    Promise<Unit> build = startIndexBuild(cluster);
+    cluster.simulation.runFor(1_000);
+    cluster.simulation.setCallDelay(_ -> 0);
+    return build;
   }
 
   private static CatalogEditor addIndex(CatalogEditor editor) {

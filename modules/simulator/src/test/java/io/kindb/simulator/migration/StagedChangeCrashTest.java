@@ -3,6 +3,7 @@ package io.kindb.simulator.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.ElementState;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -10,7 +11,9 @@ import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -180,6 +183,7 @@ class StagedChangeCrashTest {
     final Promise<SqlResult> lastResult;
     private final SimulatedConnection observer;
     private final long initialVersion;
+    private final Set<TransactionId> decidedIds = new HashSet<>();
     private int commitEntryCount;
     boolean rowsCommitted;
     private int startedStatementCount;
@@ -208,12 +212,17 @@ class StagedChangeCrashTest {
       initialVersion = cluster.getLatestSchema().getVersion();
       cluster.addEffectListener(
           effect -> {
+            // A follower may apply an earlier statement's commit during the last statement.
+            boolean isNewOutcome =
+                switch (effect) {
+                  case Effect.Commit commit -> decidedIds.add(commit.id());
+                  case Effect.Resolve resolve -> decidedIds.add(resolve.id());
+                  default -> false;
+                };
             if (startedStatementCount == statements.size()
                 && !(effect instanceof Effect.AdvanceFence)) {
               commitEntryCount++;
-              rowsCommitted |=
-                  hasCommitStarted()
-                      && (effect instanceof Effect.Commit || effect instanceof Effect.Resolve);
+              rowsCommitted |= hasCommitStarted() && isNewOutcome;
             }
           });
       lastResult = executeStatements(statements);
