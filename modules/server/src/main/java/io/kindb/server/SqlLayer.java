@@ -23,6 +23,8 @@ import io.kindb.sql.session.SessionDefaults;
 import io.kindb.sql.session.SessionDirectory;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.sql.session.SqlEngine;
+import io.kindb.sql.statistics.StatisticsCache;
+import io.kindb.sql.statistics.StatisticsCollector;
 import io.kindb.sql.system.CatalogFunctions;
 import io.kindb.sql.system.SystemRelations;
 import io.kindb.sql.system.SystemSources;
@@ -48,6 +50,7 @@ final class SqlLayer {
   private final NodeRuntime runtime;
   private final SchemaRegistry schemas;
   private final ControlNode control;
+  private final StatisticsCache tableStatistics = new StatisticsCache();
   private final RowEvaluator rowEvaluator;
   private final NodeResources resources;
 
@@ -97,7 +100,10 @@ final class SqlLayer {
             new ExecutionServices(loop, runtime::getWallClockMicros, database),
             directory,
             schemas,
-            new Planner(FUNCTIONS, new SystemRelations(sources)),
+            new Planner(
+                FUNCTIONS,
+                new SystemRelations(sources),
+                new StatisticsCollector(gateway, tableStatistics)),
             new DdlExecutor(
                 schemaChanger,
                 FUNCTIONS,

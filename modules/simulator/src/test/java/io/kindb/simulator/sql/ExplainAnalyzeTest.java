@@ -23,7 +23,7 @@ class ExplainAnalyzeTest {
   void countsTheRowsAndLoopsOfEachStep() {
     assertThat(
             explain(
-                "(ANALYZE, TIMING OFF, SUMMARY OFF) SELECT n, (SELECT id FROM t u WHERE u.id = t.n)"
+                "(ANALYZE, COSTS OFF, TIMING OFF, SUMMARY OFF) SELECT n, (SELECT id FROM t u WHERE u.id = t.n)"
                     + " FROM t WHERE n IN (1, 2) GROUP BY n ORDER BY n"))
         .containsExactly(
             "Sort (actual rows=2 loops=1)",
@@ -37,10 +37,24 @@ class ExplainAnalyzeTest {
 
   @Test
   void reportsTheTimeOfAStepThatWaits() {
-    assertThat(explain("ANALYZE SELECT pg_sleep(2)"))
+    assertThat(explain("(ANALYZE, COSTS OFF) SELECT pg_sleep(2)"))
         .satisfiesExactly(
             line -> assertThat(line).matches("Result \\(actual time=2\\d{3}\\.\\d+\\.\\.2\\d{3}.*"),
             line -> assertThat(line).matches("Execution Time: 2\\d{3}\\.\\d{3} ms"));
+  }
+
+  @Test
+  void showsEstimatesAsTextAndJson() {
+    client.executeQuery("ANALYZE");
+    assertThat(explain("SELECT * FROM t WHERE n = 3").getFirst())
+        .matches("Filter  \\(cost=0.00..1\\d{3}.\\d\\d rows=(9\\d|10\\d) width=0\\)");
+    String json =
+        explain("(ANALYZE, FORMAT JSON) SELECT * FROM t WHERE id > 900 AND n = 3").getFirst();
+    assertThat(
+            client.executeQuery(
+                "SELECT p ->> 'Actual Rows', p #>> '{Plans,0,Index Cond}', p #>> '{Plans,0,Partitions}', p ? 'Plan Rows' FROM (SELECT '%s'::jsonb #> '{0,Plan}' AS p) s"
+                    .formatted(json)))
+        .containsExactly(List.of("10", "id > ?", "all", "t"));
   }
 
   @Test

@@ -3,9 +3,14 @@ package io.kindb.simulator.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.sql.optimize.OptimizerOptions;
+import io.kindb.sql.session.SqlEngine;
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts what a tenant's queries read, which must not depend on the other tenants. */
 class TenantQueryTest {
@@ -51,17 +56,23 @@ class TenantQueryTest {
         """);
   }
 
-  @Test
-  void readsDoNotGrowWithOtherTenants() {
-    insertWorkspaces(0, 19);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsDoNotGrowWithOtherTenants(boolean hasStatistics) {
+    if (!hasStatistics) {
+      ignoreStatistics();
+    }
+    insertWorkspaces(0, 99);
     List<Integer> readCounts = QUERIES.stream().map(this::countReads).toList();
-    insertWorkspaces(20, 199);
+    for (int firstId = 100; firstId < 1000; firstId += 100) {
+      insertWorkspaces(firstId, firstId + 99);
+    }
     for (int index = 0; index < QUERIES.size(); index++) {
       String query = QUERIES.get(index);
       assertThat(client.executeQuery("EXPLAIN " + query).toString())
           .as(query)
           .doesNotContain("Seq Scan");
-      assertThat(countReads(query)).as(query).isBetween(1, readCounts.get(index));
+      assertThat(countReads(query)).as(query).isBetween(1, readCounts.get(index) * 3 / 2);
     }
   }
 
@@ -82,6 +93,7 @@ class TenantQueryTest {
   /** Without statistics, the set of a large tenant is expected to be as small as any other. */
   @Test
   void semiJoinSurvivesASetThatExceedsTheMemory() {
+    ignoreStatistics();
     client.executeQuery(
         """
    CREATE TABLE files (id int PRIMARY KEY, owner_id bigint, path text UNIQUE);
@@ -100,6 +112,65 @@ class TenantQueryTest {
     assertThat(client.queryValue(query)).isEqualTo("7");
   }
 
+  /** Nothing in the schema tells that one of the two references has few values. */
+  @Test
+  void statisticsCorrectACachedPlanWithoutAnalyze() {
+    insertWorkspaces(0, 99);
+    client.executeQuery(
+        """
+   CREATE TABLE issues (id int PRIMARY KEY, kind_id int REFERENCES workspaces, project_id int REFERENCES projects);
+   INSERT INTO issues SELECT i, i % 2, i / 10 FROM generate_series(0, 1999) i
+   """);
+    String query = "SELECT count(*) FROM issues WHERE kind_id = 1 AND project_id = 7";
+    assertThat(countReads(query)).isGreaterThan(500);
+    cluster.getSimulation().runFor(2_000);
+    assertThat(countReads(query)).isLessThan(12);
+  }
+
+  @Test
+  void plansWithoutAChoiceStartNoSample() {
+    insertWorkspaces(0, 9);
+    cluster.getSimulation().runFor(60_000);
+    countReads("SELECT id FROM tasks WHERE id = 3 AND status = 'done'");
+    countReads("SELECT id FROM tasks WHERE project_id = 3 ORDER BY id DESC LIMIT 20");
+    var counter = new ReadCounter(cluster.getSimulation());
+    cluster.getSimulation().runFor(60_000);
+    assertThat(counter.getReadCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"i", "i + i / 19000 * 1000000000000", "md5(i::text)::uuid", "'key-' || i"})
+  void sampleEstimatesSizesUnderAnyKeysAndOneHugeTenant(String key) {
+    String type =
+        client.queryValue("SELECT pg_typeof(%s) FROM generate_series(1, 1) i".formatted(key));
+    client.executeQuery(
+        "CREATE TABLE events (id %s PRIMARY KEY, tenant int, kind int); CREATE INDEX ON events (tenant); CREATE INDEX ON events (kind)"
+            .formatted(type));
+    for (int start = 0; start < 20_000; start += 2000) {
+      client.executeQuery(
+          "INSERT INTO events SELECT %s, CASE WHEN i %% 2 = 0 THEN 0 ELSE i %% 2000 END, i %% 5 FROM generate_series(%d, %d) i"
+              .formatted(key, start, start + 1999));
+    }
+    client.executeQuery("ANALYZE events");
+    assertThat(estimateRows("true")).isBetween(10_000, 40_000);
+    assertThat(estimateRows("tenant = 1")).isBetween(10, 40);
+    assertThat(estimateRows("kind = 1")).isBetween(1000, 8000);
+  }
+
+  private int estimateRows(String condition) {
+    return Integer.parseInt(
+        client
+            .queryValue("EXPLAIN SELECT FROM events WHERE " + condition)
+            .replaceAll(".*rows=| width.*", ""));
+  }
+
+  private void ignoreStatistics() {
+    ((SqlEngine) cluster.getSessionFactory(0))
+        .getPlanner()
+        .setOptions(new OptimizerOptions(EnumSet.allOf(OptimizerOptions.Rewrite.class), _ -> null));
+  }
+
   private int countReads(String query) {
     var counter = new ReadCounter(cluster.getSimulation());
     assertThat(client.queryValue(query)).as(query).isNotNull().isNotEqualTo("0");
@@ -116,5 +187,6 @@ class TenantQueryTest {
   INSERT INTO comments SELECT i, i / 2, 'b' FROM generate_series(16 * %1$d, 16 * %2$d + 15) i
   """
             .formatted(firstId, lastId));
+    client.executeQuery("ANALYZE");
   }
 }

@@ -35,6 +35,8 @@ public sealed interface Statement
   /** EXPLAIN. The keywords ANALYZE and VERBOSE appear among the options. */
   record Explain(Statement statement, List<Option> options) implements Statement {}
 
-  /** VACUUM or ANALYZE, as {@code commandTag} says. Both only check that the tables exist. */
+  /**
+   * VACUUM or ANALYZE, as {@code commandTag} says. Both sample the tables, whatever their options.
+   */
   record Maintenance(String commandTag, List<QualifiedName> tables) implements Statement {}
 }

@@ -56,14 +56,12 @@ final class UtilityConverter {
     return new DdlCommand.Skipped("COMMENT", "comments are not stored, skipping");
   }
 
-  /** VACUUM is a storage hint with no effect, whatever its options. */
   static Maintenance readVacuum(SyntaxNode node) {
     node.requireTokens(VACUUM);
     node.acceptRule(RULE_vacuum_mode);
     return new Maintenance("VACUUM", readTables(node));
   }
 
-  /** ANALYZE is a storage hint with no effect, whatever its options. */
   static Maintenance readAnalyze(SyntaxNode node) {
     node.acceptRule(RULE_analyze_keyword);
     node.acceptTokens(VERBOSE);

@@ -187,6 +187,10 @@ public final class BindContext {
     return table;
   }
 
+  void resolveAllTables() {
+    getCatalog().tables().forEach(table -> resolvedTables.add(getSchema().getTable(table.id())));
+  }
+
   BoundSlot addSlot(Slot slot, SqlType type, int typeModifier) {
 
     effectCount += Effects.isCall(slot) ? 1 : 0;

@@ -51,6 +51,9 @@ public final class StatementBinder {
 
       case Statement.Maintenance maintenance -> {
         maintenance.tables().forEach(context::resolveTable);
+        if (maintenance.tables().isEmpty()) {
+          context.resolveAllTables();
+        }
         yield new BoundStatement(
             Command.valueOf(maintenance.commandTag()), new ValuesNode(List.of()), null, null);
       }

@@ -4,12 +4,11 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a plan, discards its rows, and emits the lines of {@code description} with measurements. */
+/** Runs a plan, discards its rows, and emits those of {@code formatter} with measurements. */
 public record ExplainAnalyze(
-    Operator root, PlanDescription description, boolean showsTimes, boolean showsSummary)
+    Operator root, PlanFormatter formatter, boolean showsTimes, boolean showsSummary)
     implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
@@ -24,18 +23,16 @@ public record ExplainAnalyze(
 
   @Override
   public PlanDescription describe() {
-    return description;
+    return formatter.root();
   }
 
   private List<@Nullable Object[]> formatRows(OperatorProfile profile, long elapsedNanos) {
     var rows = new ArrayList<@Nullable Object[]>();
-    description
-        .formatLines(operator -> profile.formatMeasurement(operator, showsTimes))
+    formatter
+        .formatRows(
+            operator -> profile.findActuals(operator, showsTimes),
+            showsSummary ? Double.valueOf((double) elapsedNanos / 1e6) : null)
         .forEach(line -> rows.add(new Object[] {line}));
-    if (showsSummary) {
-      double millis = (double) elapsedNanos / 1e6;
-      rows.add(new Object[] {String.format(Locale.ROOT, "Execution Time: %.3f ms", millis)});
-    }
     return rows;
   }
 }

@@ -297,12 +297,15 @@ public record IndexScan(
       return PlanDescription.of("Seq Scan on " + tableName);
     }
     String method = order == ScanRange.Order.DESCENDING ? "Index Scan Backward" : "Index Scan";
+    var details = new ArrayList<String>();
+    if (!conditions.isEmpty()) {
+      details.add("Index Cond: " + String.join(" AND ", conditions));
+    }
+    if (spansPartitions()) {
+      details.add("Partitions: all");
+    }
     return new PlanDescription(
-            method + " using " + getIndexName() + " on " + tableName,
-            conditions.isEmpty()
-                ? List.of()
-                : List.of("Index Cond: " + String.join(" AND ", conditions)),
-            List.of())
+            method + " using " + getIndexName() + " on " + tableName, details, List.of())
         .withConditions(prefix.listArrays());
   }
 

@@ -161,8 +161,7 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
         .toList();
   }
 
-  private Promise<List<RowSource>> readTogether(
-      Frame frame, List<List<@Nullable Object[]>> keyLists) {
+  Promise<List<RowSource>> readTogether(Frame frame, List<List<@Nullable Object[]>> keyLists) {
     var keys = new ArrayList<@Nullable Object[]>();
     keyLists.forEach(keys::addAll);
     return readRows(frame, source, source, keys, Long.MAX_VALUE)

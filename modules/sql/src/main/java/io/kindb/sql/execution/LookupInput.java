@@ -13,6 +13,11 @@ public record LookupInput(AccessPath path, ColumnRange columns) implements Join.
 
   /** The consumer probably needs {@code expectedRowCount} candidates of each left row. */
   Join.Matcher openExpecting(Frame frame, long expectedRowCount) {
+    if (isKeyLookup()) {
+      var cache = new LookupCache(frame, (KeyLookup) path);
+      return leftRows ->
+          cache.openForRows(leftRows).map(sources -> mergeSources(leftRows, sources));
+    }
     return leftRows ->
         path.openForRows(frame, leftRows, expectedRowCount)
             .map(sources -> mergeSources(leftRows, sources));
@@ -39,6 +44,6 @@ public record LookupInput(AccessPath path, ColumnRange columns) implements Join.
 
   @Override
   public PlanDescription describe() {
-    return path.describe();
+    return path.describeMeasured();
   }
 }

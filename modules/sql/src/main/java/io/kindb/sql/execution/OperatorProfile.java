@@ -2,7 +2,6 @@ package io.kindb.sql.execution;
 
 import io.kindb.runtime.EventLoop;
 import java.util.IdentityHashMap;
-import java.util.Locale;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,24 +44,19 @@ final class OperatorProfile {
     };
   }
 
-  /** Returns PostgreSQL's means for one loop, or nothing if the operator did not run by itself. */
-  String formatMeasurement(@Nullable Operator operator, boolean showsTimes) {
+  /** Returns null if the operator did not run by itself. */
+  PlanFormatter.@Nullable Actuals findActuals(Operator operator, boolean showsTimes) {
     Measurement total = measurements.get(operator);
     if (total == null) {
-      return "";
+      return null;
     }
     double loopCount = (double) total.loopCount;
-    String times =
-        String.format(
-            Locale.ROOT,
-            " time=%.3f..%.3f",
-            (double) total.firstRowNanos / 1e6 / loopCount,
-            (double) total.totalNanos / 1e6 / loopCount);
-    return " (actual%s rows=%d loops=%d)"
-        .formatted(
-            showsTimes ? times : "",
-            Math.round((double) total.rowCount / loopCount),
-            total.loopCount);
+    double millisPerTotalNano = showsTimes ? 1e-6 / loopCount : Double.NaN;
+    return new PlanFormatter.Actuals(
+        (double) total.firstRowNanos * millisPerTotalNano,
+        (double) total.totalNanos * millisPerTotalNano,
+        Math.round((double) total.rowCount / loopCount),
+        total.loopCount);
   }
 
   private void addTime(Measurement measurement, long startNanos, boolean precedesFirstRow) {

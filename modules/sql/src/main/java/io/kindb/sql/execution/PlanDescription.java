@@ -1,9 +1,7 @@
 package io.kindb.sql.execution;
 
 import io.kindb.sql.expression.BoundExpression;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,17 +43,5 @@ public record PlanDescription(
   public Stream<BoundExpression> collectConditions() {
     return Stream.concat(
         conditions.stream(), children.stream().flatMap(PlanDescription::collectConditions));
-  }
-
-  /** Formats the tree in PostgreSQL's layout. {@code annotator} supplies each title's suffix. */
-  public List<String> formatLines(Function<@Nullable Operator, String> annotator) {
-    var lines = new ArrayList<>(List.of(title + annotator.apply(operator)));
-    details.forEach(detail -> lines.add("  " + detail));
-    for (PlanDescription child : children) {
-      List<String> childLines = child.formatLines(annotator);
-      lines.add("  ->  " + childLines.getFirst());
-      childLines.stream().skip(1).forEach(line -> lines.add("      " + line));
-    }
-    return lines;
   }
 }

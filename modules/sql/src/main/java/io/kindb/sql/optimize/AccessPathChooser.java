@@ -20,6 +20,7 @@ import io.kindb.sql.logical.JoinTree;
 import io.kindb.sql.logical.Predicates;
 import io.kindb.transaction.ScanRange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -85,15 +86,29 @@ final class AccessPathChooser {
             .limit(MAX_COMPARED_UNION_COUNT)
             .map(disjunction -> createUnion(restrictions, disjunction));
     return selectCheapest(
-        Stream.concat(Stream.of(chooseIndex(restrictions, order)), unions), order);
+        Stream.concat(Stream.of(chooseIndex(restrictions, order)), unions).toList(), order);
   }
 
-  private static Choice selectCheapest(Stream<Choice> choices, DesiredOrder order) {
-    return choices
-        .min(
+  private Choice selectCheapest(List<Choice> choices, DesiredOrder order) {
+    Choice best =
+        Collections.min(
+            choices,
             Comparator.comparingDouble(
-                choice -> choice.order.presort().computeCost(choice.estimate, order)))
-        .orElseThrow();
+                choice -> choice.order.presort().computeCost(choice.estimate, order)));
+    if (!choices.stream().allMatch(other -> dominates(best, other))) {
+      context.recordComparison();
+    }
+    return best;
+  }
+
+  /** Returns whether {@code choice} is good enough beside {@code other} under any statistics. */
+  private static boolean dominates(Choice choice, Choice other) {
+    return choice.path instanceof KeyLookup
+        || (choice.path instanceof IndexScan scan && scan.hasUniquePrefix())
+        || (choice.appliedConjuncts.containsAll(other.appliedConjuncts)
+            && (choice.order.presort().isComplete()
+                || other.order.presort().equals(Presort.NONE)
+                || other.order.presort().equals(choice.order.presort())));
   }
 
   private Choice chooseIndex(Restrictions restrictions, DesiredOrder order) {
@@ -110,7 +125,7 @@ final class AccessPathChooser {
         needsLiterals |= !index.getIndex().isPlain() && matcher.needsLiterals(index);
       }
     }
-    Choice best = selectCheapest(choices.stream(), order);
+    Choice best = selectCheapest(choices, order);
     if (needsLiterals
         && best.path instanceof IndexScan
         && best.estimate.rowCount() > MAX_GENERIC_ROW_COUNT) {

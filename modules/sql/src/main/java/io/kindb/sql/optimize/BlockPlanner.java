@@ -39,6 +39,7 @@ record BlockPlanner(OptimizerContext context, Optimizer optimizer, SemiJoinRewri
             .limit(MAX_SEMI_JOIN_COUNT)
             .toList()) {
       for (BoundExpression form : semiJoins.listOtherForms(condition, original)) {
+        context.recordComparison();
         if (context.canTryAlternative() && isPromising(condition, form)) {
           JoinBlock block =
               reduceOuterJoins(

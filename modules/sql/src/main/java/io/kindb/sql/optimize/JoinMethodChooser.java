@@ -3,6 +3,7 @@ package io.kindb.sql.optimize;
 import io.kindb.sql.execution.HashInput;
 import io.kindb.sql.execution.IndexScan;
 import io.kindb.sql.execution.Join;
+import io.kindb.sql.execution.KeyLookup;
 import io.kindb.sql.execution.LateralInput;
 import io.kindb.sql.execution.LookupInput;
 import io.kindb.sql.execution.Project;
@@ -31,6 +32,9 @@ record JoinMethodChooser(
     List<BoundExpression> conditions) {
   /** A lookup that reads less of its table is always chosen, since it holds no rows. */
   private static final double MAX_LOOKUP_FRACTION = 0.02;
+
+  /** A table of this size fits the cache of a join by primary key. */
+  private static final double MAX_CACHED_ROW_COUNT = 20_000;
 
   private static final double HASHED_ROW_COST = 3;
 
@@ -106,12 +110,16 @@ record JoinMethodChooser(
       AccessPathChooser.Choice choice, Restrictions restrictions, Selectivity selectivity) {
     List<BoundExpression> filters = Conjuncts.removeAll(conditions, choice.appliedConjuncts());
     Estimate candidates = repeatForLeftRows(choice.estimate());
+    if (choice.path() instanceof KeyLookup && selectivity.getRowCount() <= MAX_CACHED_ROW_COUNT) {
+      double cacheHitCount = Math.max(0, left.estimate().rowCount() - selectivity.getRowCount());
+      candidates = candidates.addCost(cacheHitCount * (Estimate.ROW_COST - Estimate.KEY_COST));
+    }
     boolean hasRuns =
         choice.path() instanceof IndexScan scan
             && !scan.hasUniquePrefix()
             && choice.order().presort().scope() == RunLimit.Scope.INPUT;
     return new Method(
-        new LookupInput(choice.path(), right.range()),
+        new LookupInput(context.recordEstimate(choice.path(), choice.estimate()), right.range()),
         filters,
         hasRuns
             ? new Presort(RunLimit.Scope.RANGE, choice.order().presort().tieOrder())

@@ -179,16 +179,20 @@ final class JoinPlanner {
     List<BoundExpression> filters = selectConjuncts(pending, table.getColumns());
     double fraction =
         new Selectivity(context, table.source().table()).estimateFilters(restrictions, filters);
+    Operator scan =
+        context.recordEstimate(
+            Widen.of(createScan(table, restrictions, choice), table.range(), columnCount),
+            choice.estimate());
+    Estimate estimate =
+        context
+            .addSubqueryCosts(choice.estimate(), filters)
+            .withRowCount(choice.estimate().rowCount() * fraction);
     return new PartialPlan(
-            Filter.of(
-                Widen.of(createScan(table, restrictions, choice), table.range(), columnCount),
-                filters),
+            context.recordEstimate(Filter.of(scan, filters), estimate),
             table.getColumns(),
             Conjuncts.removeAll(pending, filters),
             choice.order().presort(),
-            context
-                .addSubqueryCosts(choice.estimate(), filters)
-                .withRowCount(choice.estimate().rowCount() * fraction))
+            estimate)
         .limitRuns(RunLimit.Scope.RANGE);
   }
 
@@ -300,12 +304,15 @@ final class JoinPlanner {
 
   private PartialPlan applyFilters(PartialPlan plan) {
     List<BoundExpression> filters = selectConjuncts(plan.pendingConjuncts(), plan.columns());
+    Estimate estimate = context.estimateFilters(plan.estimate(), filters);
+    Operator filtered =
+        Filter.of(context.recordEstimate(plan.operator(), plan.estimate()), filters);
     return new PartialPlan(
-        Filter.of(plan.operator(), filters),
+        context.recordEstimate(filtered, estimate),
         plan.columns(),
         Conjuncts.removeAll(plan.pendingConjuncts(), filters),
         plan.presort(),
-        context.estimateFilters(plan.estimate(), filters));
+        estimate);
   }
 
   /**

@@ -15,6 +15,7 @@ import io.kindb.sql.execution.Limit;
 import io.kindb.sql.execution.LockRows;
 import io.kindb.sql.execution.Materialize;
 import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.PlanFormatter;
 import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.ProjectSet;
 import io.kindb.sql.execution.RecursiveUnion;
@@ -62,6 +63,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the operators for the logical plans of one statement. */
 public final class Optimizer {
@@ -107,7 +109,23 @@ public final class Optimizer {
     return estimator.estimateNode(plan);
   }
 
+  /** Returns whether an estimate has decided between plans, so that statistics matter. */
+  public boolean hasComparedPlans() {
+    return context.hasComparedPlans();
+  }
+
+  public PlanFormatter.@Nullable Costs findEstimate(Operator operator) {
+    Estimate estimate = context.findEstimate(operator);
+    return estimate == null
+        ? null
+        : new PlanFormatter.Costs(estimate.getTotalCost(), Math.round(estimate.rowCount()));
+  }
+
   public Operator createOperator(LogicalPlan plan) {
+    return context.recordEstimate(chooseOperator(plan), estimateNode(plan));
+  }
+
+  private Operator chooseOperator(LogicalPlan plan) {
     return switch (plan) {
       case JoinBlock block -> planBlock(block).operator();
       case ValuesNode node -> new Values(node.rows());

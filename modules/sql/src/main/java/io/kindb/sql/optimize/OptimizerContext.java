@@ -4,12 +4,14 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
+import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Subquery;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.logical.IndexBindings;
 import io.kindb.sql.logical.LogicalPlan;
 import io.kindb.sql.logical.SlotTable;
 import io.kindb.sql.statistics.TableStatistics;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -23,6 +25,8 @@ final class OptimizerContext {
   private static final int MAX_OPTIONAL_STEP_COUNT = 1000;
 
   private int joinStepCount;
+  private boolean hasComparedPlans;
+  private final IdentityHashMap<Operator, Estimate> estimates = new IdentityHashMap<>(4);
   private final IndexBindings indexes;
   private final SlotTable slots;
   private final Supplier<Schema> schemaSupplier;
@@ -102,5 +106,23 @@ final class OptimizerContext {
         ? input
         : addSubqueryCosts(input, filters)
             .withRowCount(input.rowCount() * Selectivity.FILTER_FRACTION);
+  }
+
+  void recordComparison() {
+    hasComparedPlans = true;
+  }
+
+  boolean hasComparedPlans() {
+    return hasComparedPlans || joinStepCount > 0;
+  }
+
+  /** Keeps {@code estimate} for EXPLAIN, and returns {@code operator}. */
+  <T extends Operator> T recordEstimate(T operator, Estimate estimate) {
+    estimates.putIfAbsent(operator, estimate);
+    return operator;
+  }
+
+  @Nullable Estimate findEstimate(Operator operator) {
+    return estimates.get(operator);
   }
 }

@@ -9,6 +9,7 @@ import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.statistics.TableStatistics;
 import io.kindb.sql.type.SqlType;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,9 @@ final class Selectivity {
   double estimateFilters(Restrictions restrictions, List<BoundExpression> filters) {
     double fraction = 1;
     for (BoundExpression filter : filters) {
+      if (context.getSlots().readsOnly(filter, new BitSet())) {
+        continue;
+      }
       Restrictions.Equality equality = restrictions.findEqualityOf(filter);
       fraction *=
           equality == null

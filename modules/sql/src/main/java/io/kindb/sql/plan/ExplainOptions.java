@@ -8,7 +8,12 @@ import java.util.List;
 import java.util.Locale;
 
 /** The options of EXPLAIN. Any other is accepted only if it is turned off. */
-record ExplainOptions(boolean analyzes, boolean showsTimes, boolean showsSummary) {
+record ExplainOptions(
+    boolean analyzes,
+    boolean showsTimes,
+    boolean showsSummary,
+    boolean showsCosts,
+    boolean isJson) {
   static ExplainOptions parseOptions(List<Option> options) {
     var flags = new HashMap<String, Boolean>();
     for (Option option : options) {
@@ -17,15 +22,15 @@ record ExplainOptions(boolean analyzes, boolean showsTimes, boolean showsSummary
       boolean off = List.of("off", "false", "0").contains(value);
       boolean supported =
           switch (option.name()) {
-            case "format" -> value.equals("text");
-            case "analyze", "timing", "summary" -> on || off;
+            case "format" -> value.equals("text") || value.equals("json");
+            case "analyze", "timing", "summary", "costs" -> on || off;
             default -> off;
           };
       if (!supported) {
         throw SqlException.createUnsupported(
             ("EXPLAIN " + option.name() + " " + value).strip().toUpperCase(Locale.ROOT));
       }
-      flags.put(option.name(), on);
+      flags.put(option.name(), on || value.equals("json"));
     }
     boolean analyzes = flags.getOrDefault("analyze", false);
     if (!analyzes && flags.getOrDefault("timing", false)) {
@@ -36,6 +41,10 @@ record ExplainOptions(boolean analyzes, boolean showsTimes, boolean showsSummary
       throw SqlException.createUnsupported("EXPLAIN SUMMARY without ANALYZE");
     }
     return new ExplainOptions(
-        analyzes, flags.getOrDefault("timing", true), flags.getOrDefault("summary", true));
+        analyzes,
+        flags.getOrDefault("timing", true),
+        flags.getOrDefault("summary", true),
+        flags.getOrDefault("costs", true),
+        flags.getOrDefault("format", false));
   }
 }

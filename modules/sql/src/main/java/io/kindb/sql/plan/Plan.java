@@ -13,6 +13,7 @@ import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.execution.Values;
 import io.kindb.sql.logical.Command;
+import io.kindb.sql.statistics.StatisticsView;
 import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.TableAccess;
 import io.kindb.transaction.UnlockedReads;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param usesTables whether the statement names a stored table
  * @param changesSettings whether the statement calls {@code set_config}
  * @param tables the stored tables that are no system relations
+ * @param statistics null if other statistics would give the same plan
  */
 public record Plan(
     Command command,
@@ -50,7 +52,8 @@ public record Plan(
     boolean changesSettings,
     List<TableSchema> tables,
     int lockingClauseCount,
-    UnlockedReads unlockedReads) {
+    UnlockedReads unlockedReads,
+    @Nullable StatisticsView statistics) {
   /**
    * Returns whether rows are locked, and only by subqueries that can wait for a client's demand.
    */
@@ -92,9 +95,11 @@ public record Plan(
   }
 
   /**
-   * Returns whether this plan applies to the supplied schema, which is requested only if needed.
+   * Returns whether this plan applies to the current statistics and to the supplied schema, which
+   * is requested only if needed.
    */
   public boolean isValid(Supplier<Schema> schemaSupplier) {
-    return schema == null || schema.equals(schemaSupplier.get());
+    return (schema == null || schema.equals(schemaSupplier.get()))
+        && (statistics == null || statistics.validateStatistics());
   }
 }

@@ -7,10 +7,12 @@ import io.kindb.sql.bind.OutputColumn;
 import io.kindb.sql.bind.StatementBinder;
 import io.kindb.sql.bind.WithItem;
 import io.kindb.sql.copy.CopyFormat;
+import io.kindb.sql.execution.Analyze;
 import io.kindb.sql.execution.ExplainAnalyze;
 import io.kindb.sql.execution.LockRows;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.PlanDescription;
+import io.kindb.sql.execution.PlanFormatter;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.execution.Subquery;
 import io.kindb.sql.execution.Values;
@@ -22,10 +24,13 @@ import io.kindb.sql.logical.LogicalPlan;
 import io.kindb.sql.logical.SlotTable;
 import io.kindb.sql.optimize.Optimizer;
 import io.kindb.sql.optimize.OptimizerOptions;
+import io.kindb.sql.statistics.StatisticsCollector;
+import io.kindb.sql.statistics.StatisticsView;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -37,10 +42,27 @@ final class PlanBuilder {
   private final @Nullable ExplainOptions explainOptions;
   private final BoundStatement bound;
 
-  PlanBuilder(BindContext context, Statement statement, OptimizerOptions options) {
+  private final StatisticsCollector collector;
+  private final StatisticsView statistics;
+
+  /** Without {@code options}, all rewrites apply, with the statistics of {@code collector}. */
+  PlanBuilder(
+      BindContext context,
+      Statement statement,
+      StatisticsCollector collector,
+      @Nullable OptimizerOptions options) {
+    this.collector = collector;
+    statistics = new StatisticsView(collector);
     this.context = context;
     optimizer =
-        new Optimizer(context.getIndexes(), context.getSlots(), context::getSchema, options);
+        new Optimizer(
+            context.getIndexes(),
+            context.getSlots(),
+            context::getSchema,
+            options != null
+                ? options
+                : new OptimizerOptions(
+                    EnumSet.allOf(OptimizerOptions.Rewrite.class), statistics::findStatistics));
     explainOptions =
         statement instanceof Statement.Explain explain
             ? ExplainOptions.parseOptions(explain.options())
@@ -52,6 +74,10 @@ final class PlanBuilder {
   }
 
   Plan buildPlan() {
+    if (bound.command() == Command.ANALYZE || bound.command() == Command.VACUUM) {
+      return createPlan(
+          bound.command(), new Analyze(collector, context.listTables()), List.of(), null, null);
+    }
     var subplans = new ArrayList<Operator>(0);
     // Inner subqueries come first, so that planning an outer one does not deepen the stack.
     optimizer.addSubplanOperators(subplans);
@@ -65,18 +91,24 @@ final class PlanBuilder {
   private Plan planExplain(ExplainOptions options, Operator root, List<Operator> subplans) {
     PlanDescription description = describePlan(root, subplans);
     boolean isWrite = bound.command().isWrite();
-    var columns = List.of(OutputColumn.of("QUERY PLAN", new BoundColumn(0, SqlType.TEXT, -1)));
+    SqlType type = options.isJson() ? SqlType.JSON : SqlType.TEXT;
+    var columns = List.of(OutputColumn.of("QUERY PLAN", new BoundColumn(0, type, -1)));
+    var formatter =
+        new PlanFormatter(
+            description,
+            options.isJson(),
+            operator -> options.showsCosts() ? optimizer.findEstimate(operator) : null);
     if (options.analyzes()) {
       return createPlan(
           isWrite ? Command.EXPLAIN_WRITE : Command.EXPLAIN,
-          new ExplainAnalyze(root, description, options.showsTimes(), options.showsSummary()),
+          new ExplainAnalyze(root, formatter, options.showsTimes(), options.showsSummary()),
           subplans,
           columns,
           null);
     }
     List<List<BoundExpression>> rows =
-        description.formatLines(_ -> "").stream()
-            .map(line -> List.<BoundExpression>of(new BoundConstant(line, SqlType.TEXT)))
+        formatter.formatRows().stream()
+            .map(line -> List.<BoundExpression>of(new BoundConstant(line, type)))
             .toList();
     return createPlan(
         isWrite ? Command.EXPLAIN_WRITE_PLAN : Command.EXPLAIN,
@@ -141,6 +173,10 @@ final class PlanBuilder {
       List<Operator> subplans,
       @Nullable List<OutputColumn> columns,
       @Nullable CopyFormat copyFormat) {
+    boolean needsStatistics = explainOptions != null || optimizer.hasComparedPlans();
+    if (needsStatistics) {
+      statistics.validateStatistics();
+    }
     return new Plan(
         command,
         context.findUsedSchema(),
@@ -156,6 +192,7 @@ final class PlanBuilder {
         context.changesSettings(),
         context.listTables(),
         context.getLockingClauseCount(),
-        context.getUnlockedReads());
+        context.getUnlockedReads(),
+        needsStatistics ? statistics : null);
   }
 }

@@ -12,19 +12,22 @@ import io.kindb.sql.bind.WithItem;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.optimize.OptimizerOptions;
+import io.kindb.sql.statistics.StatisticsCollector;
 import io.kindb.sql.system.SystemRelations;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Plans the statements that read or write rows. It holds no state of any statement. */
 public final class Planner {
   private final FunctionRegistry functions;
   private final SystemRelations systemRelations;
-  private OptimizerOptions options =
-      new OptimizerOptions(EnumSet.allOf(OptimizerOptions.Rewrite.class), _ -> null);
+  private final StatisticsCollector collector;
+  private @Nullable OptimizerOptions options;
 
-  public Planner(FunctionRegistry functions, SystemRelations systemRelations) {
+  public Planner(
+      FunctionRegistry functions, SystemRelations systemRelations, StatisticsCollector collector) {
+    this.collector = collector;
     this.functions = functions;
     this.systemRelations = systemRelations;
   }
@@ -49,7 +52,7 @@ public final class Planner {
       Supplier<Schema> schemaSupplier) {
     var context =
         new BindContext(functions, systemRelations, parameterTypes, scope, schemaSupplier);
-    var builder = new PlanBuilder(context, statement, options);
+    var builder = new PlanBuilder(context, statement, collector, options);
     return context.getWithItems().isEmpty()
         ? builder.buildPlan()
         : inlineItems(statement, context, builder);
@@ -69,7 +72,8 @@ public final class Planner {
     try {
       return inlined.isEmpty()
           ? builder.buildPlan()
-          : new PlanBuilder(context.createInliningContext(inlined), statement, options).buildPlan();
+          : new PlanBuilder(context.createInliningContext(inlined), statement, collector, options)
+              .buildPlan();
     } catch (SqlException error) {
       // Inlining nests the items, and can so exceed a limit that they meet one by one.
       if (error.getSqlState() != SqlState.STATEMENT_TOO_COMPLEX

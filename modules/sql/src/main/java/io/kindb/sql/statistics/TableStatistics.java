@@ -8,4 +8,20 @@ public record TableStatistics(double rowCount, Map<Integer, Distribution> distri
    * {@code valueFraction} is the mean fraction of the rows that share one value other than NULL.
    */
   public record Distribution(double nullFraction, double valueFraction) {}
+
+  /** Returns whether no estimate differs enough from that of {@code other} to plan again. */
+  boolean isCloseTo(TableStatistics other) {
+    return isClose(rowCount, other.rowCount)
+        && distributions.entrySet().stream()
+            .allMatch(
+                entry ->
+                    isClose(
+                        entry.getValue().valueFraction,
+                        other.distributions.getOrDefault(entry.getKey(), entry.getValue())
+                            .valueFraction));
+  }
+
+  private static boolean isClose(double left, double right) {
+    return left <= 2 * right && right <= 2 * left;
+  }
 }
