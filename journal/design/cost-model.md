@@ -24,5 +24,6 @@ benchmark's are, holds no statistics and starts no sample. Sharing one sample th
 | Distinct values of an indexed column | The same walk counts the entries of 16 sampled values, and each sampled row stands for 1/count values | Estimators on the sample alone: among 1,000 of 3 billion rows no project repeats, whether it has 10 rows or 10,000 |
 
 The rejected options were reasoned about, not measured. `TenantQueryTest` bounds the errors for four kinds of keys with one huge tenant.
+One walk for each value was not enough: across a gap in the ids it estimated 992 rows for 4,000, since a mean of reciprocals follows the lowest count. A column now gets 48 walks.
 
 **Not done.** There are no histograms and no common values, since plans do not see their parameters.

@@ -47,7 +47,11 @@ public record Index(
     LOCAL,
     /** A row with NULL in any indexed column has no entry. */
     @Tag(3)
-    REVERSE
+    REVERSE,
+    /** All entries are in one partition, so that a range of the first column is one read. */
+    @Tag(4)
+    @Since(5)
+    ORDERED
   }
 
   /**

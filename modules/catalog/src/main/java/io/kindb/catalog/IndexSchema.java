@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class IndexSchema {
   private final Index index;
   private final KeyCodec keyCodec;
-  private final boolean local;
+  private final KeyCodec.Placement placement;
   private final List<Column> keyColumns;
   private final @Nullable ComputedKey computedKey;
 
@@ -23,10 +23,15 @@ public final class IndexSchema {
     this.index = index;
     IndexExpressions expressions = index.expressions();
     keyColumns = listKeyColumns(table, index);
-    local =
-        index.kind() == Index.Kind.LOCAL
-            || (index.kind() == Index.Kind.SECONDARY
-                && keyColumns.getFirst().type().dataType().hasFewValues());
+    if (index.kind() == Index.Kind.ORDERED) {
+      placement = KeyCodec.Placement.RELATION;
+    } else if (index.kind() == Index.Kind.LOCAL
+        || (index.kind() == Index.Kind.SECONDARY
+            && keyColumns.getFirst().type().dataType().hasFewValues())) {
+      placement = KeyCodec.Placement.ROW;
+    } else {
+      placement = KeyCodec.Placement.FIRST_COLUMN;
+    }
     computedKey = expressions == null ? null : new ComputedKey(expressions, compiler);
     keyCodec =
         new KeyCodec(
@@ -35,7 +40,7 @@ public final class IndexSchema {
             index.columnIds(),
             computedKey,
             index.kind() != Index.Kind.REVERSE,
-            local,
+            placement,
             partitionCount);
   }
 
@@ -116,7 +121,12 @@ public final class IndexSchema {
 
   /** Returns whether each entry lies in its row's partition. */
   public boolean isLocal() {
-    return local;
+    return placement == KeyCodec.Placement.ROW;
+  }
+
+  /** Returns whether all entries lie in one partition. */
+  public boolean isOrdered() {
+    return placement == KeyCodec.Placement.RELATION;
   }
 
   public boolean isUnique() {

@@ -10,11 +10,19 @@ import org.jspecify.annotations.Nullable;
  * Encodes the columns of a primary key or an index as a key prefix, and chooses its partition.
  *
  * <p>The partition is a hash of the first column alone, whatever the relation and the integer
- * width. In a nullable key, each column starts with a marker byte that sorts NULL last.
+ * width, unless {@link Placement} says otherwise. In a nullable key, each column starts with a
+ * marker byte that sorts NULL last.
  */
 public final class KeyCodec {
   /** The partition id of a prefix whose entries may be in any partition. */
   public static final int ANY_PARTITION = 0;
+
+  /** What determines the partition of a key. */
+  enum Placement {
+    FIRST_COLUMN,
+    ROW,
+    RELATION
+  }
 
   private static final Hasher64 HASHER = Hashing.xxh3_64();
   private static final int VALUE_MARKER = 1;
@@ -25,7 +33,7 @@ public final class KeyCodec {
   private final int[] columnIds;
   private final DataType[] dataTypes;
   private final boolean nullable;
-  private final boolean local;
+  private final Placement placement;
   private final @Nullable ComputedKey computedKey;
 
   /**
@@ -38,7 +46,7 @@ public final class KeyCodec {
       List<Integer> columnIds,
       @Nullable ComputedKey computedKey,
       boolean nullable,
-      boolean local,
+      Placement placement,
       int partitionCount) {
     this.computedKey = computedKey;
     this.relationId = relationId;
@@ -47,7 +55,7 @@ public final class KeyCodec {
     this.dataTypes =
         keyColumns.stream().map(column -> column.type().dataType()).toArray(DataType[]::new);
     this.nullable = nullable;
-    this.local = local;
+    this.placement = placement;
   }
 
   public int getRelationId() {
@@ -86,7 +94,10 @@ public final class KeyCodec {
    */
   public byte @Nullable [] encodePrefix(@Nullable Object[] keyValues) {
     var writer = new ByteWriter(40);
-    int partitionId = ANY_PARTITION;
+    int partitionId =
+        placement == Placement.RELATION
+            ? 1 + Math.floorMod(relationId, partitionCount)
+            : ANY_PARTITION;
     for (int index = 0; index < keyValues.length; index++) {
       Object value = keyValues[index];
       if (nullable) {
@@ -95,7 +106,7 @@ public final class KeyCodec {
       if (value != null) {
         int start = writer.getSize();
         ValueCodec.writeKey(writer, dataTypes[index], value);
-        if (index == 0 && !local) {
+        if (index == 0 && placement == Placement.FIRST_COLUMN) {
           long hash = HASHER.hashBytesToLong(writer.getBuffer(), start, writer.getSize() - start);
           partitionId = 1 + (int) Long.remainderUnsigned(hash, partitionCount);
         }

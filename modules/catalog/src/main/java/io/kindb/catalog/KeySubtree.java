@@ -15,7 +15,7 @@ import java.util.Set;
  * <ul>
  *   <li>Every row whose primary key starts with the prefix is a descendant of that root, through
  *       validated CASCADE references that cannot be NULL.
- *   <li>All its indexes start with the prefix.
+ *   <li>All its indexes start with the prefix, and lie in the root's partition.
  *   <li>Its rows have no cascade steps outside the ranges.
  * </ul>
  */
@@ -73,7 +73,10 @@ public final class KeySubtree {
 
   private boolean hasOtherIndex(TableSchema table) {
     return table.getTable().indexes().stream()
-        .anyMatch(index -> !startsWithPrefix(table, index.listKeyColumnIds()));
+        .anyMatch(
+            index ->
+                index.kind() == Index.Kind.ORDERED
+                    || !startsWithPrefix(table, index.listKeyColumnIds()));
   }
 
   /**

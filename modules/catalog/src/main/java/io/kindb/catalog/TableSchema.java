@@ -52,7 +52,7 @@ public final class TableSchema {
             table.primaryKeyColumnIds(),
             null,
             false,
-            false,
+            KeyCodec.Placement.FIRST_COLUMN,
             partitionCount);
     indexes =
         table.indexes().stream()

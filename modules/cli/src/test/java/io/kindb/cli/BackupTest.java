@@ -142,7 +142,8 @@ class BackupTest {
     runSql(
         kindb,
         SCHEMA
-            + "CREATE INDEX by_ticket ON notes (ticket) WITH (local = true); CREATE INDEX by_sum ON notes ((a + b)) WITH (local = true) WHERE a > 0;");
+            + "CREATE INDEX by_ticket ON notes (ticket) WITH (local = true); CREATE INDEX by_sum ON notes ((a + b)) WITH (local = true) WHERE a > 0;"
+            + "CREATE INDEX by_a ON notes (a) WITH (ordered = true);");
     runBackupCommand("dump");
     String dump = Files.readString(dumpFile);
     String expectedContents = runSql(kindb, CONTENTS_QUERY);

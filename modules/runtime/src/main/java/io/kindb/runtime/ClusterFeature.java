@@ -24,6 +24,8 @@ public enum ClusterFeature {
   /** A leadership transfer passes the before-images that snapshots need to the next leader. */
   HISTORY_HANDOVER(5),
 
+  /** An index can keep all its entries in one partition. */
+  ORDERED_INDEXES(5),
   /** The status of a cluster includes the warnings about its placement. */
   PLACEMENT_WARNINGS(5),
 

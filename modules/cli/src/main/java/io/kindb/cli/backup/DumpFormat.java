@@ -1,5 +1,6 @@
 package io.kindb.cli.backup;
 
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -10,18 +11,30 @@ final class DumpFormat {
   static final String FOOTER = "-- KinDB dump complete";
   static final String END_OF_ROWS = "\\.";
 
-  private static final String LOCAL_INDEX_CLAUSE = "WITH (local='true')";
-  private static final String LOCAL_INDEX_COMMENT = "/* KinDB: " + LOCAL_INDEX_CLAUSE + " */";
+  private static final List<String> PLACEMENT_CLAUSES =
+      List.of("WITH (local='true')", "WITH (ordered='true')");
 
   private DumpFormat() {}
 
-  /** Turns the clause of a local index, which PostgreSQL refuses, into a comment. */
-  static String hideLocalClause(String statement) {
-    return replaceClause(statement, LOCAL_INDEX_CLAUSE, LOCAL_INDEX_COMMENT);
+  /** Turns the placement clause of an index, which PostgreSQL refuses, into a comment. */
+  static String hidePlacementClause(String statement) {
+    String result = statement;
+    for (String clause : PLACEMENT_CLAUSES) {
+      result = replaceClause(result, clause, formatComment(clause));
+    }
+    return result;
   }
 
-  static String revealLocalClause(String statement) {
-    return replaceClause(statement, LOCAL_INDEX_COMMENT, LOCAL_INDEX_CLAUSE);
+  static String revealPlacementClause(String statement) {
+    String result = statement;
+    for (String clause : PLACEMENT_CLAUSES) {
+      result = replaceClause(result, formatComment(clause), clause);
+    }
+    return result;
+  }
+
+  private static String formatComment(String clause) {
+    return "/* KinDB: " + clause + " */";
   }
 
   /** Replaces {@code clause} in a CREATE INDEX, but not in its quoted names and strings. */

@@ -166,7 +166,7 @@ public final class Restore {
     for (String sql : statements) {
       progress.printStep("%s", sql.lines().findFirst().orElse(""));
       try {
-        runStatement(DumpFormat.revealLocalClause(sql));
+        runStatement(DumpFormat.revealPlacementClause(sql));
       } catch (SQLException exception) {
         handleFailure(sql, exception);
       }

@@ -265,7 +265,10 @@ final class SchemaReader {
     constraints.stream()
         .filter(constraint -> !constraint.isForeignKey())
         .forEach(constraint -> definitionsByOid.remove(constraint.indexOid()));
-    return definitionsByOid.values().stream().sorted().map(DumpFormat::hideLocalClause).toList();
+    return definitionsByOid.values().stream()
+        .sorted()
+        .map(DumpFormat::hidePlacementClause)
+        .toList();
   }
 
   private static boolean isSetLast(String expression) {

@@ -39,7 +39,7 @@ final class SupportCheck {
       plan.addStatement(sql);
       switch (ScriptStatementKind.classifyStatement(sql)) {
         case DEFINITION, SETTING ->
-            definitions.add(new Definition(DumpFormat.revealLocalClause(sql), lineNumber));
+            definitions.add(new Definition(DumpFormat.revealPlacementClause(sql), lineNumber));
         case QUERY -> {
           // A dump can call one function for each of very many objects.
           if (queryPrefixes.add(sql.split("\\(", 2)[0])) {

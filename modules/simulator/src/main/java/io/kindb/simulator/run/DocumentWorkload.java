@@ -46,6 +46,11 @@ final class DocumentWorkload implements Workload {
           INSERT INTO archive.documents (state) VALUES ('l000')""",
           "DROP SCHEMA IF EXISTS archive CASCADE");
 
+  private static final List<String> ORDERED_INDEXES =
+      List.of(
+          "CREATE INDEX IF NOT EXISTS documents_estimate ON documents (estimate, due) WITH (ordered = true)",
+          "CREATE INDEX IF NOT EXISTS documents_unassigned ON documents (slug) WITH (ordered = true) WHERE author_id IS NULL");
+
   private static final Set<SqlState> WRITE_ERRORS =
       Set.of(SqlState.FOREIGN_KEY_VIOLATION, SqlState.UNIQUE_VIOLATION);
 
@@ -201,7 +206,25 @@ final class DocumentWorkload implements Workload {
         .formatted(condition);
   }
 
+  /** The statement is refused during a rolling upgrade. */
+  private Promise<Unit> createOrderedIndex(Client client) {
+    String sql = choices.drawElement(ORDERED_INDEXES);
+    return client
+        .changeSchema(sql)
+        .map(
+            result -> {
+              if (result.error() == null
+                  || result.getSqlState() != SqlState.FEATURE_NOT_SUPPORTED) {
+                statistics.countSchemaChange(sql, result.requireSuccess());
+              }
+              return Unit.VALUE;
+            });
+  }
+
   private Promise<Unit> changeSchema(Client client) {
+    if (choices.drawChance(20)) {
+      return createOrderedIndex(client);
+    }
     String label = "l%03d".formatted(choices.drawIndex(999));
     if (choices.drawChance(50) || acknowledgedLabels.contains(label)) {
       return client.applySchemaChange(choices.drawElement(SCHEMA_CHANGES), statistics);

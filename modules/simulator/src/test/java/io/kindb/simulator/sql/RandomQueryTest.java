@@ -46,7 +46,13 @@ class RandomQueryTest {
   @MethodSource("listSeeds")
   void resultsEqualThoseOfPostgres(long seed) throws SQLException {
     try (var postgres = new PostgresTarget(POSTGRES.getJdbcUrl())) {
-      List<String> expected = runStatements(seed, postgres, RandomScript.TABLES_WITH_KEYS);
+      List<String> expected =
+          runStatements(
+              seed,
+              postgres,
+              RandomScript.TABLES_WITH_KEYS.stream()
+                  .map(sql -> sql.replace("WITH (ordered = true)", ""))
+                  .toList());
       assertMatchesCluster(
           seed, expected, new OptimizerOptions(EnumSet.allOf(Rewrite.class), _ -> null));
       var random = new SplittableRandom(seed);
@@ -82,6 +88,7 @@ class RandomQueryTest {
   private static void assertMatchesCluster(
       long seed, List<String> expected, @Nullable OptimizerOptions options) {
     SimulatedCluster cluster = SimulatedCluster.start(seed, 1, 4);
+    cluster.waitUntilLatestVersionIsActive();
     if (options != null) {
       ((SqlEngine) cluster.getSessionFactory(0)).getPlanner().setOptions(options);
     }

@@ -29,7 +29,8 @@ final class RandomScript {
           "CREATE TABLE c (id integer, k bigint REFERENCES b, x integer, y integer, PRIMARY KEY (k, id))",
           "CREATE INDEX ON a (x)",
           "CREATE INDEX ON b (x, y)",
-          "CREATE INDEX ON c (k, y)");
+          "CREATE INDEX ON c (k, y)",
+          "CREATE INDEX ON c (x, y) WITH (ordered = true)");
 
   private static final int VALUE_COUNT = 7;
 
@@ -98,7 +99,15 @@ final class RandomScript {
   private String generateFeed() {
     List<String> key =
         List.of(
-            pick("a x id y", "a k id x", "b x y id", "b k id y", "c k y id", "c k id x", "b x y k")
+            pick(
+                    "a x id y",
+                    "a k id x",
+                    "b x y id",
+                    "b k id y",
+                    "c k y id",
+                    "c x y k",
+                    "c k id x",
+                    "b x y k")
                 .split(" "));
     String parent = "t." + key.get(1);
     List<String> columns = key.subList(1 + random.nextInt(2), key.size());

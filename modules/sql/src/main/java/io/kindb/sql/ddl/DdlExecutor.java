@@ -2,6 +2,7 @@ package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.DatabaseLock;
+import io.kindb.catalog.Index;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
@@ -199,7 +200,12 @@ public final class DdlExecutor {
       }
       case CreateTable create -> new TableCommands(draft, expressions).createTable(create);
       case AlterTable alter -> new TableCommands(draft, expressions).alterTable(alter);
-      case CreateIndex create -> new IndexCommands(draft, expressions).createIndex(create);
+      case CreateIndex create -> {
+        new IndexCommands(draft, expressions).createIndex(create);
+        if (IndexCommands.chooseKind(create) == Index.Kind.ORDERED) {
+          checkFeature(ClusterFeature.ORDERED_INDEXES, "an ordered index");
+        }
+      }
       case CreateSequence create -> new SequenceCommands(draft).createSequence(create);
       case DdlCommand.AlterSequence alter -> new SequenceCommands(draft).alterSequence(alter);
       case CreateSchema create -> namespaces.createSchema(create);

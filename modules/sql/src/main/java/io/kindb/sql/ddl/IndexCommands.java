@@ -61,13 +61,12 @@ final class IndexCommands {
     }
   }
 
-  private static Index.Kind chooseKind(CreateIndex command) {
-    if (!StorageParameters.isLocalIndex(command.storageParameters())) {
-      return command.unique() ? Index.Kind.UNIQUE : Index.Kind.SECONDARY;
+  static Index.Kind chooseKind(CreateIndex command) {
+    Index.Kind kind = StorageParameters.parseIndexKind(command.storageParameters());
+    if (command.unique() && kind != Index.Kind.SECONDARY) {
+      throw SqlException.createUnsupported(
+          (kind == Index.Kind.LOCAL ? "a local" : "an ordered") + " UNIQUE index");
     }
-    if (command.unique()) {
-      throw SqlException.createUnsupported("a local UNIQUE index");
-    }
-    return Index.Kind.LOCAL;
+    return command.unique() ? Index.Kind.UNIQUE : kind;
   }
 }

@@ -1,5 +1,6 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.catalog.Index;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Option;
@@ -33,18 +34,25 @@ final class StorageParameters {
     }
   }
 
-  /** Checks an index's parameters, and returns whether they include {@code local = true}. */
-  static boolean isLocalIndex(List<Option> parameters) {
+  /**
+   * Checks an index's parameters, and returns the kind that {@code local} or {@code ordered}
+   * selects, or SECONDARY.
+   */
+  static Index.Kind parseIndexKind(List<Option> parameters) {
     checkDistinct(parameters);
-    boolean local = false;
+    Index.Kind kind = Index.Kind.SECONDARY;
     for (Option parameter : parameters) {
-      if (parameter.name().equals("local")) {
-        local = isEnabled(parameter);
-      } else {
+      if (!List.of("local", "ordered").contains(parameter.name())) {
         checkHint(parameter, INDEX_HINTS);
+      } else if (isEnabled(parameter)) {
+        if (kind != Index.Kind.SECONDARY) {
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE, "an index cannot be both local and ordered");
+        }
+        kind = parameter.name().equals("local") ? Index.Kind.LOCAL : Index.Kind.ORDERED;
       }
     }
-    return local;
+    return kind;
   }
 
   private static boolean isEnabled(Option parameter) {

@@ -2,7 +2,6 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.HeapSizes;
-import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.ValueCodec;
@@ -120,6 +119,9 @@ public record IndexScan(
 
   /** Returns whether each range asks all partitions. */
   public boolean spansPartitions() {
+    if (index != null && index.isOrdered()) {
+      return false;
+    }
     return prefix.values().isEmpty()
         || prefix.values().getFirst() instanceof KeyValues.Null
         || (index != null && index.isLocal());
@@ -216,7 +218,7 @@ public record IndexScan(
   private @Nullable List<@Nullable Object[]> listFirstValues(
       Frame frame, ScanRange.Bound lower, ScanRange.Bound upper) {
     if (!prefix.values().isEmpty()
-        || (index != null && index.getIndex().kind() == Index.Kind.LOCAL)
+        || (index != null && (index.isLocal() || index.isOrdered()))
         || !(lower.value() instanceof Long low && upper.value() instanceof Long high)
         || Long.compareUnsigned(high - low, frame.getRowAccess().getSchema().getPartitionCount())
             >= 0

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Formats the output of EXPLAIN in PostgreSQL's layouts. {@code estimator} may yield null. */
 public record PlanFormatter(
-    PlanDescription root, boolean isJson, Function<Operator, @Nullable Costs> estimator) {
+    PlanDescription root, boolean isJson, Function<@Nullable Operator, @Nullable Costs> estimator) {
   /** The estimates for one run of an operator. */
   public record Costs(double totalCost, long rowCount) {}
 
@@ -24,7 +24,7 @@ public record PlanFormatter(
   }
 
   List<String> formatRows(
-      Function<Operator, @Nullable Actuals> profile, @Nullable Double executionMillis) {
+      Function<@Nullable Operator, @Nullable Actuals> profile, @Nullable Double executionMillis) {
     if (isJson) {
       return List.of(
           "[{\"Plan\": "
@@ -42,14 +42,16 @@ public record PlanFormatter(
   }
 
   private List<String> formatLines(
-      PlanDescription node, Function<Operator, @Nullable Actuals> profile) {
+      PlanDescription node, Function<@Nullable Operator, @Nullable Actuals> profile) {
     var title = new StringBuilder(node.title());
-    if (node.operator() != null && estimator.apply(node.operator()) instanceof Costs costs) {
+    Costs costs = estimator.apply(node.operator());
+    if (costs != null) {
       title.append(
           String.format(
               Locale.ROOT, "  (cost=0.00..%.2f rows=%d width=0)", costs.totalCost, costs.rowCount));
     }
-    if (node.operator() != null && profile.apply(node.operator()) instanceof Actuals actuals) {
+    Actuals actuals = profile.apply(node.operator());
+    if (actuals != null) {
       title.append(" (actual");
       if (!Double.isNaN(actuals.totalMillis)) {
         title.append(
@@ -69,10 +71,12 @@ public record PlanFormatter(
   }
 
   /** Each detail has the form {@code name: value}. */
-  private String formatObject(PlanDescription node, Function<Operator, @Nullable Actuals> profile) {
+  private String formatObject(
+      PlanDescription node, Function<@Nullable Operator, @Nullable Actuals> profile) {
     var fields = new StringJoiner(", ", "{", "}");
     fields.add("\"Node Type\": " + quoteString(node.title()));
-    if (node.operator() != null && estimator.apply(node.operator()) instanceof Costs costs) {
+    Costs costs = estimator.apply(node.operator());
+    if (costs != null) {
       fields.add(
           String.format(
               Locale.ROOT,
@@ -80,7 +84,8 @@ public record PlanFormatter(
               costs.totalCost,
               costs.rowCount));
     }
-    if (node.operator() != null && profile.apply(node.operator()) instanceof Actuals actuals) {
+    Actuals actuals = profile.apply(node.operator());
+    if (actuals != null) {
       if (!Double.isNaN(actuals.totalMillis)) {
         fields.add(
             String.format(

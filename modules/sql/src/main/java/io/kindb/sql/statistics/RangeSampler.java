@@ -36,6 +36,17 @@ final class RangeSampler {
     return sampleRange(range, MAX_STEP_COUNT);
   }
 
+  /** Yields the mean of {@code walkCount} estimates, or the first one if that has read all keys. */
+  Promise<Double> estimateKeyCount(KeyRange range, int walkCount) {
+    return sampleRange(range)
+        .then(
+            sample ->
+                walkCount == 1 || sample.keyCount < 2 * PAGE_SIZE
+                    ? Promise.of(sample.keyCount)
+                    : estimateKeyCount(range, walkCount - 1)
+                        .map(mean -> mean + (sample.keyCount - mean) / walkCount));
+  }
+
   private Promise<Sample> sampleRange(KeyRange range, int stepCount) {
     return reader
         .readPage(range, PAGE_SIZE)

@@ -47,6 +47,8 @@ final class TableSampler {
   /** For how many values of a column the keys are counted. */
   private static final int COUNTED_VALUE_COUNT = 16;
 
+  private static final int WALKS_PER_COLUMN = 48;
+
   private final TableSchema table;
   private final int partitionCount;
   private final RandomGenerator random;
@@ -195,14 +197,15 @@ final class TableSampler {
                                   .count()
                               - 1);
               return ranges
-                  .sampleRange(
+                  .estimateKeyCount(
                       KeyRange.forPrefix(
-                          prefix, key.getRelationId() == table.getId() ? 0 : table.getId()))
+                          prefix, key.getRelationId() == table.getId() ? 0 : table.getId()),
+                      WALKS_PER_COLUMN / Math.min(groups.size(), COUNTED_VALUE_COUNT))
                   .map(
-                      sample ->
+                      keyCount ->
                           rowsPerSampledRow
                               * rows.size()
-                              / Math.max(Math.max(1, minRowCount), sample.keyCount()));
+                              / Math.max(Math.max(1, minRowCount), keyCount));
             })
         .map(
             counts ->

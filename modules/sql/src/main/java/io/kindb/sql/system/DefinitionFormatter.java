@@ -36,7 +36,11 @@ final class DefinitionFormatter {
                 : quoteIdentifier(relation.getNamespace().schemaName()) + ".",
             quoteIdentifier(relation.table().name()),
             String.join(", ", listKeyParts(relation)),
-            index.kind() == Index.Kind.LOCAL ? " WITH (local='true')" : "",
+            switch (index.kind()) {
+              case LOCAL -> " WITH (local='true')";
+              case ORDERED -> " WITH (ordered='true')";
+              case SECONDARY, UNIQUE, REVERSE -> "";
+            },
             predicate == null
                 ? ""
                 : " WHERE " + ImplicitCasts.addArrayCasts(relation.table(), predicate));
