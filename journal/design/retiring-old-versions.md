@@ -44,3 +44,6 @@ rule. The restore continues, lists the definition and fails at its end.
 ## Cascades of format 1
 
 Each commit of a delete asked whether cascades of 0.1.0 might be running. A node now waits for their end before it serves. That upgrade needs a stop of all nodes anyway.
+
+The wait is as long as the cascade. With a chain of 40,000 rows, three nodes on three shared CPUs accepted SQL after 60 s in one run, and not within 90 s in another.
+The same chain took 50 s after a restart without an upgrade. Serving everything but deletes would bring back the check in each commit, for an upgrade whose operator can wait for the cascades first.

@@ -93,6 +93,8 @@ class ReleasedDataTest {
       Path logPath = directory.resolve("node0.log");
       TestCluster.waitUntil(() -> Files.readString(logPath).contains("activating it"));
       assertThat(logPath).content().doesNotContain("internal error");
+      assertThat(Files.readString(logPath).contains("No node accepts SQL until"))
+          .isEqualTo(formatVersion == 1);
     } finally {
       cluster.stop();
     }

@@ -9,9 +9,12 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Ends {@link Topology#mayHaveVersion1Cascades}, during which no node serves clients. */
 final class Version1CascadeMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Version1CascadeMonitor.class);
   private static final long POLL_MILLIS = 200;
 
   private final Gateway gateway;
@@ -27,6 +30,8 @@ final class Version1CascadeMonitor {
 
   void start() {
     if (getTopology().mayHaveVersion1Cascades()) {
+      LOGGER.warn(
+          "No node accepts SQL until every partition has completed its cascades of release 0.1.0");
       leadership.repeatWhileActive(() -> leadership.sleep(POLL_MILLIS).then(_ -> awaitCascades()));
     }
   }
