@@ -25,7 +25,9 @@ public record TableAccess(List<TableSchema> tables, @Nullable Modification modif
   public enum Kind {
     UPDATE,
     UPSERT,
-    DELETE
+    DELETE,
+    /** Several writes. The statement's tables include those that their actions can reach. */
+    COMBINED
   }
 
   /** {@code isAssigned} tests a column id of {@code table}, and is true for all in a delete. */

@@ -21,13 +21,14 @@ public record Query(
    * One WITH item.
    *
    * @param columnNames empty if the statement lists none
+   * @param statement a {@link Query} or a {@link DmlStatement}
    * @param recursive whether its clause is WITH RECURSIVE
    * @param materialized true for AS MATERIALIZED
    */
   public record CommonTable(
       String name,
       List<String> columnNames,
-      Query query,
+      Statement statement,
       boolean recursive,
       boolean materialized) {}
 

@@ -62,6 +62,7 @@ import io.kindb.sql.ast.Query.SetOperation;
 import io.kindb.sql.ast.Query.Values;
 import io.kindb.sql.ast.SelectItem;
 import io.kindb.sql.ast.SortKey;
+import io.kindb.sql.ast.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -152,17 +153,9 @@ final class QueryConverter {
     List<String> names = NameConverter.readIdentifiers(node);
     node.requireTokens(AS);
     boolean materialized = !node.acceptTokens(NOT, MATERIALIZED) && node.acceptTokens(MATERIALIZED);
-    Query query =
-        node.readRule(
-            RULE_data_statement,
-            statement -> {
-              if (statement.peekRule() != RULE_select_stmt) {
-                throw statement.createUnsupportedError("a data-modifying statement in WITH");
-              }
-              return readQuery(statement);
-            });
+    Statement statement = node.readRule(RULE_data_statement, DmlConverter::convertDataStatement);
     return new CommonTable(
-        names.getFirst(), names.subList(1, names.size()), query, recursive, materialized);
+        names.getFirst(), names.subList(1, names.size()), statement, recursive, materialized);
   }
 
   /** The grammar groups all set operators from the left, but INTERSECT must bind tighter. */

@@ -16,7 +16,7 @@ class ParseErrorTest {
       quoteCharacter = '`',
       textBlock =
           """
-      WITH w AS (DELETE FROM t) SELECT 1 => a data-modifying statement in WITH
+      COPY (DELETE FROM t RETURNING a) TO STDOUT => a data-modifying statement in COPY
       SELECT a INTO u FROM t => INTO
       SELECT * FROM a NATURAL JOIN b => NATURAL JOIN
       SELECT * FROM t TABLESAMPLE system (1) => TABLESAMPLE

@@ -61,6 +61,8 @@ public final class BindContext {
   private final List<WithItem> withItems = new ArrayList<>();
   private final Set<Query.CommonTable> inlinedItems =
       Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<Query.CommonTable> writeItems =
+      Collections.newSetFromMap(new IdentityHashMap<>(0));
   private final RecursionState recursion = new RecursionState();
 
   private final SemiJoinKeys semiJoinKeys = new SemiJoinKeys(slots);
@@ -219,8 +221,10 @@ public final class BindContext {
     }
   }
 
+  /** A statement with several targets cannot select them again at another snapshot either. */
   public UnlockedReads getUnlockedReads() {
-    return new UnlockedReads(readsUnlockedRows, Set.copyOf(usedUnlockedColumns));
+    return new UnlockedReads(
+        readsUnlockedRows || !writeItems.isEmpty(), Set.copyOf(usedUnlockedColumns));
   }
 
   public IndexBindings getIndexes() {
@@ -229,6 +233,11 @@ public final class BindContext {
 
   public SlotTable getSlots() {
     return slots;
+  }
+
+  /** Returns the items of the statement's outermost WITH clause that insert, update or delete. */
+  Set<Query.CommonTable> getWriteItems() {
+    return writeItems;
   }
 
   void addWithItem(WithItem item) {

@@ -31,8 +31,7 @@ final class RecursiveBinder implements CommonTable {
     context = outer.context();
   }
 
-  BoundQuery planItem() {
-    Query query = item.query();
+  BoundQuery planItem(Query query) {
     if (!(query.body() instanceof Query.SetOperation union
         && union.operator() == Query.SetOperation.Operator.UNION)) {
       return QueryBinder.planQuery(outer.addCommonTable(this), query);

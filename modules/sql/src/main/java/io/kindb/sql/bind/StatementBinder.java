@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.Expression;
@@ -38,15 +39,20 @@ public final class StatementBinder {
   public BoundStatement planStatement(Statement statement) {
     return switch (statement) {
       case Query query -> {
+        recordWriteItems(query.with());
         BoundQuery plan = QueryBinder.planQuery(root, query).resolveUnknownTypes(context);
+        Command read = context.locksRows() ? Command.SELECT_FOR_UPDATE : Command.SELECT;
         yield new BoundStatement(
-            context.locksRows() ? Command.SELECT_FOR_UPDATE : Command.SELECT,
+            context.getWriteItems().isEmpty() ? read : Command.SELECT_WRITE,
             plan.root(),
             plan.columns(),
             null);
       }
       case Statement.DeclareCursor cursor -> planCursor(cursor);
-      case DmlStatement write -> planWrite(write);
+      case DmlStatement write -> {
+        recordWriteItems(write.with());
+        yield planWrite(root, write);
+      }
       case Statement.Copy copy -> copy.from() ? planCopyFrom(copy) : planCopyTo(copy);
 
       case Statement.Maintenance maintenance -> {
@@ -64,14 +70,27 @@ public final class StatementBinder {
 
   private BoundStatement planCursor(Statement.DeclareCursor cursor) {
     BoundStatement plan = planStatement(cursor.query());
+    if (plan.command() == Command.SELECT_WRITE) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "DECLARE CURSOR must not contain data-modifying statements in WITH");
+    }
     if (cursor.holdable() && context.locksRows()) {
       throw SqlException.createUnsupported("DECLARE CURSOR WITH HOLD with a locking clause");
     }
     return plan;
   }
 
-  private BoundStatement planWrite(DmlStatement statement) {
-    Environment environment = root.addCommonTables(statement.with());
+  private void recordWriteItems(List<Query.CommonTable> items) {
+    items.stream()
+        .filter(item -> item.statement() instanceof DmlStatement)
+        .forEach(context.getWriteItems()::add);
+  }
+
+  BoundStatement planWrite(Environment enclosing, DmlStatement statement) {
+    Environment environment = enclosing.addCommonTables(statement.with());
+    // A write that does not read its row must be the only one of its statement.
+    boolean returnsRows = !statement.returning().isEmpty() || !context.getWriteItems().isEmpty();
     return switch (statement) {
       case DmlStatement.Insert insert ->
           planReturning(
@@ -80,7 +99,7 @@ public final class StatementBinder {
         var planner = new ModifyBinder(environment, update, update.from(), update.where());
         // As in PostgreSQL, RETURNING precedes SET in deciding the types of parameters.
         List<OutputColumn> outputs = bindReturning(statement, planner.getScope());
-        BoundWrite write = planner.planUpdate(update.assignments(), !update.returning().isEmpty());
+        BoundWrite write = planner.planUpdate(update.assignments(), returnsRows);
         yield planReturning(Command.UPDATE, statement, write, outputs);
       }
       case DmlStatement.Delete delete ->
@@ -88,7 +107,7 @@ public final class StatementBinder {
               Command.DELETE,
               statement,
               new ModifyBinder(environment, delete, delete.using(), delete.where())
-                  .planDelete(!delete.returning().isEmpty()));
+                  .planDelete(returnsRows));
     };
   }
 

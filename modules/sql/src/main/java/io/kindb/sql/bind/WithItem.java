@@ -3,9 +3,12 @@ package io.kindb.sql.bind;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.logical.LogicalPlan;
 import io.kindb.sql.logical.LogicalPlan.MaterializeNode;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -48,13 +51,31 @@ public final class WithItem implements CommonTable {
 
   @Override
   public BoundQuery planReference(Environment referrer) {
+    if (item.statement() instanceof DmlStatement write && write.returning().isEmpty()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "WITH query \"" + item.name() + "\" does not have a RETURNING clause");
+    }
     referenceCount++;
     hasNestedReference |=
         !Objects.equals(referrer.correlation(), environment.correlation())
             || referrer.context().getRecursion().getDepth() != recursionDepth;
     return definition == null
         ? planDefinition(environment)
-        : new BoundQuery(requireNonNull(sharedRows), definition.columns());
+        : new BoundQuery(getSharedRows(), definition.columns());
+  }
+
+  public boolean isWrite() {
+    return item.statement() instanceof DmlStatement;
+  }
+
+  /** Returns the node that all references read. The item must not be inlined. */
+  public LogicalPlan getSharedRows() {
+    return requireNonNull(sharedRows);
+  }
+
+  public boolean isReferenced() {
+    return referenceCount > 0;
   }
 
   Query.CommonTable getItem() {
@@ -89,12 +110,27 @@ public final class WithItem implements CommonTable {
             .getRecursion()
             .excludeWorkingTable(
                 SqlException.createUnsupported("a recursive reference in a nested WITH item"),
-                () ->
-                    item.recursive()
-                        ? new RecursiveBinder(item, outer).planItem()
-                        : QueryBinder.planQuery(outer, item.query()))
+                () -> bindStatement(outer))
             .resolveUnknownTypes(context);
     return new BoundQuery(
         plan.root(), Scope.renameColumns(item.name(), plan.columns(), item.columnNames()));
+  }
+
+  private BoundQuery bindStatement(Environment outer) {
+    if (item.statement() instanceof Query query) {
+      return item.recursive()
+          ? new RecursiveBinder(item, outer).planItem(query)
+          : QueryBinder.planQuery(outer, query);
+    }
+    BindContext context = outer.context();
+    if (!context.getWriteItems().contains(item)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "WITH clause containing a data-modifying statement must be at the top level");
+    }
+    context.countEffect();
+    BoundStatement write =
+        new StatementBinder(context).planWrite(outer, (DmlStatement) item.statement());
+    return new BoundQuery(write.root(), Objects.requireNonNullElse(write.columns(), List.of()));
   }
 }

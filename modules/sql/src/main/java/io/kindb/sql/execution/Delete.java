@@ -1,15 +1,19 @@
 package io.kindb.sql.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.runtime.Promise;
 import io.kindb.transaction.WaitPolicy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the target row of each input row, and emits the input row. The layout is {@link
@@ -30,10 +34,17 @@ public record Delete(Operator input, RowLocker locker, TableSchema table) implem
                     RowSource.ofBatch(
                         locker.lockRows(frame, rows, RowLockMode.DELETE, WaitPolicy.WAIT)))
             : input.openMeasured(frame, NO_LIMIT);
-    return source.mapRows(
-        row -> {
-          frame.getRowWrites().deleteRow(table, (Row) row[handleIndex]);
-          return row;
+    return source.mapBatches(
+        batch -> {
+          var deletedRows = new ArrayList<@Nullable Object[]>(batch.size());
+          for (@Nullable Object[] row : batch) {
+            var handle = (Row) requireNonNull(row[handleIndex]);
+            if (!frame.getExecution().isWrittenByOtherPart(handle)) {
+              frame.getRowWrites().deleteRow(table, handle);
+              deletedRows.add(row);
+            }
+          }
+          return Promise.of(deletedRows);
         });
   }
 

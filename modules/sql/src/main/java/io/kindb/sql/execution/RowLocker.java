@@ -89,7 +89,7 @@ public record RowLocker(
     Operator scan = removeFilter(input);
     boolean readsOnlyTargets =
         (scan instanceof IndexScan || scan instanceof KeyLookup)
-            && frame.getExecution().getSlots().isEmpty();
+            && !frame.getExecution().hasOtherReaders();
     boolean[] isExhausted = {false};
     RowSource observed =
         () ->
@@ -123,7 +123,7 @@ public record RowLocker(
   private static @Nullable KeyLookup findSingleLookup(Frame frame, Operator input) {
     return removeFilter(input) instanceof KeyLookup lookup
             && !lookup.key().hasMultipleValues()
-            && frame.getExecution().getSlots().isEmpty()
+            && !frame.getExecution().hasOtherReaders()
         ? lookup
         : null;
   }

@@ -1,6 +1,7 @@
 package io.kindb.sql.execution;
 
 import io.kindb.catalog.MemoryRefusals;
+import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryAccount;
@@ -43,6 +44,7 @@ public final class StatementExecution {
   private @Nullable RowDemand demand;
   private @Nullable LockRows soleReader;
   private boolean locksSubqueriesOnDemand;
+  private boolean hasCombinedWrites;
   private Runnable lockListener = () -> {};
   private long iterationWork;
   private @Nullable Promise<Unit> nextIteration;
@@ -102,6 +104,25 @@ public final class StatementExecution {
   @SuppressWarnings("ReferenceEquality") // Equal operators at two positions of a plan are distinct.
   @Nullable RowDemand findDemand(LockRows operator) {
     return operator == demandedOperator ? demand : null;
+  }
+
+  void recordCombinedWrites() {
+    hasCombinedWrites = true;
+  }
+
+  /**
+   * Returns whether a subquery or another part of the statement may read rows beside an operator's
+   * input.
+   */
+  boolean hasOtherReaders() {
+    return hasCombinedWrites || !slots.isEmpty();
+  }
+
+  /**
+   * Returns whether an earlier part of a {@link CombinedWrites} has updated or deleted {@code row}.
+   */
+  boolean isWrittenByOtherPart(Row row) {
+    return hasCombinedWrites && invocation.rows().getWrites().isWrittenByStatement(row);
   }
 
   SessionInputs getInputs() {

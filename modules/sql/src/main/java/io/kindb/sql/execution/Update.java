@@ -43,13 +43,9 @@ public record Update(
     }
     RowSource source =
         RowWindow.splitForCalls(frame, newValues, input.openMeasured(frame, NO_LIMIT));
-    return () ->
-        source
-            .readBatch()
-            .then(
-                batch ->
-                    frame.evaluateRows(
-                        batch, row -> updateRow(frame, row, computeValues(frame, row))));
+    return source.mapBatches(
+        batch ->
+            frame.evaluateRows(batch, row -> updateRow(frame, row, computeValues(frame, row))));
   }
 
   /**
@@ -128,8 +124,11 @@ public record Update(
     return constraints.validateRow(frame, frame.evaluateAll(newValues, row));
   }
 
-  private @Nullable Object[] updateRow(
+  private @Nullable Object @Nullable [] updateRow(
       Frame frame, @Nullable Object[] row, @Nullable Object[] values) {
+    if (frame.getExecution().isWrittenByOtherPart((Row) row[values.length])) {
+      return null;
+    }
     frame.getRowWrites().updateRow(constraints.table(), (Row) row[values.length], values);
     return new ColumnRange(0, values.length).mergeRow(row, values, 0);
   }

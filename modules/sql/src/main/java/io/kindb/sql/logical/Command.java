@@ -4,6 +4,8 @@ package io.kindb.sql.logical;
 public enum Command {
   SELECT("SELECT ", false),
   SELECT_FOR_UPDATE("SELECT ", true),
+  /** A query whose WITH clause writes. */
+  SELECT_WRITE("SELECT ", true),
   INSERT("INSERT 0 ", true),
   UPDATE("UPDATE ", true),
   DELETE("DELETE ", true),

@@ -1,9 +1,12 @@
 package io.kindb.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.sql.bind.OutputColumn;
 import io.kindb.sql.copy.CopyFormat;
+import io.kindb.sql.execution.CombinedWrites;
 import io.kindb.sql.execution.Effects;
 import io.kindb.sql.execution.ExplainAnalyze;
 import io.kindb.sql.execution.LockRows;
@@ -59,6 +62,7 @@ public record Plan(
    */
   public boolean canLockSubqueriesOnDemand() {
     return lockingClauseCount > 0
+        && !(root instanceof CombinedWrites)
         && Effects.countClausesOnDemand(slots, root) == lockingClauseCount;
   }
 
@@ -83,12 +87,23 @@ public record Plan(
     return !slots.isEmpty() && slots.stream().anyMatch(Slot::isIrreversible);
   }
 
+  /** Returns whether the statement or one of its WITH items is an UPDATE or a DELETE. */
+  public boolean updatesOrDeletes() {
+    return command == Command.UPDATE
+        || command == Command.DELETE
+        || (root instanceof CombinedWrites writes && writes.updatesOrDeletes());
+  }
+
   public TableAccess describeAccess() {
     boolean accessesRows =
         switch (command) {
           case EXPLAIN, EXPLAIN_WRITE_PLAN, VACUUM, ANALYZE -> root instanceof ExplainAnalyze;
           default -> true;
         };
+    if ((root instanceof ExplainAnalyze explain ? explain.root() : root)
+        instanceof CombinedWrites writes) {
+      return CombinedWritesPlanner.describeAccess(writes, tables, requireNonNull(schema));
+    }
     return accessesRows
         ? new TableAccess(tables, Modifications.findModification(root))
         : TableAccess.NONE;

@@ -81,7 +81,9 @@ final class PlanBuilder {
     var subplans = new ArrayList<Operator>(0);
     // Inner subqueries come first, so that planning an outer one does not deepen the stack.
     optimizer.addSubplanOperators(subplans);
-    Operator root = optimizer.createOperator(bound.root());
+    Operator root =
+        CombinedWritesPlanner.addWriteItems(
+            optimizer.createOperator(bound.root()), context.getWithItems(), optimizer);
     optimizer.addSubplanOperators(subplans);
     return explainOptions == null
         ? createPlan(bound.command(), root, subplans, bound.columns(), bound.copyFormat())

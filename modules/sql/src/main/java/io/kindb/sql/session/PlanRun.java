@@ -189,7 +189,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     } else if (!plan.hasSideEffects()) {
       rows.getReads().allowUncertainScans();
     }
-    if (plan.command() == Command.UPDATE || plan.command() == Command.DELETE) {
+    if (plan.updatesOrDeletes()) {
       rows.getReads().beginModification(plan.unlockedReads());
     }
     cachedPlan = resolved.cached;
