@@ -66,6 +66,7 @@ final class RandomScript {
           switch (random.nextInt(12)) {
             case 0 -> generateWrite();
             case 1, 2 -> generateFeed();
+            case 3 -> random.nextBoolean() ? generateWindowQuery() : generateGroupingSets();
             default -> generateQuery();
           });
     }
@@ -134,6 +135,67 @@ final class RandomScript {
                 .collect(Collectors.joining(", ")),
             1 + random.nextInt(random.nextBoolean() ? 3 : 25),
             random.nextInt(2));
+  }
+
+  /** Functions that tell peers apart get an order without ties. */
+  private String generateWindowQuery() {
+    String mode = pick("ROWS", "GROUPS", "RANGE");
+    boolean hasPeers = !mode.equals("ROWS") && random.nextBoolean();
+    List<String> bounds =
+        List.of(
+            "UNBOUNDED PRECEDING",
+            mode.equals("RANGE") ? "CURRENT ROW" : "%d PRECEDING",
+            "CURRENT ROW",
+            mode.equals("RANGE") ? "CURRENT ROW" : "%d FOLLOWING",
+            "UNBOUNDED FOLLOWING");
+    int start = random.nextInt(4);
+    return "SELECT k, id, %s OVER w FROM c WINDOW w AS (%sORDER BY x%s%s %s BETWEEN %s AND %s) ORDER BY 1, 2"
+        .formatted(
+            hasPeers
+                ? pick(
+                    "rank()",
+                    "dense_rank()",
+                    "percent_rank()",
+                    "cume_dist()",
+                    "sum(y)",
+                    "count(*) FILTER (WHERE y > 2)")
+                : pick(
+                    "lag(y)",
+                    "lead(y, id - 3)",
+                    "lag(y, x, k)",
+                    "first_value(y)",
+                    "last_value(y)",
+                    "nth_value(y, 1 + id)",
+                    "array_agg(y)",
+                    "min(y)",
+                    "ntile(" + random.nextInt(1, 9) + ")"),
+            pick("", "PARTITION BY k ", "PARTITION BY y > 2 "),
+            pick("", " DESC", " NULLS FIRST"),
+            hasPeers ? "" : ", k, id",
+            mode,
+            bounds.get(start).formatted(random.nextInt(4)),
+            bounds.get(random.nextInt(Math.max(1, start), 5)).formatted(random.nextInt(4)));
+  }
+
+  private String generateGroupingSets() {
+    return "SELECT * FROM (SELECT k, x, y + 1 AS y, grouping(k, y + 1) AS id, %s AS z FROM c t WHERE %s GROUP BY %s) t WHERE %s"
+        .formatted(
+            pick(
+                "count(*)",
+                "sum(x)",
+                "sum(count(*)) OVER (PARTITION BY x)",
+                "(SELECT t.x)",
+                "mode() WITHIN GROUP (ORDER /**/ BY x DESC)",
+                "percentile_%s(0.%d) WITHIN GROUP (ORDER /**/ BY x)"
+                    .formatted(pick("cont", "disc"), random.nextInt(10))),
+            generateCondition(List.of("t"), 0),
+            pick(
+                "ROLLUP (k, x, y + 1)",
+                "CUBE (k, (x, y + 1))",
+                "k, ROLLUP (k, x), ROLLUP (3)",
+                "GROUPING SETS ((k, x), (), y + 1, (), (k))",
+                "(k, x), y + 1"),
+            generateCondition(List.of("t"), 0));
   }
 
   private String generateQuery() {

@@ -51,6 +51,7 @@ final class Aggregates {
     registry.addAggregate(Signature.of("count", BIGINT), _ -> new Count());
     registry.addAggregate(Signature.of("count", BIGINT, ANY), _ -> new Count());
     registerSums(registry);
+    OrderedSetAggregates.register(registry);
     for (SqlType type : ORDERED_TYPES) {
       registry.addAggregate(
           Signature.of("min", type, type),

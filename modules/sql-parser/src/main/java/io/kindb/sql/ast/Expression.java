@@ -137,7 +137,8 @@ public sealed interface Expression {
    *
    * @param name without its schema if that is {@code pg_catalog}
    * @param star true for {@code name(*)}, which has no arguments
-   * @param orderBy the ORDER BY among an aggregate's arguments
+   * @param orderBy the ORDER BY among an aggregate's arguments or, if {@code withinGroup}, in
+   *     WITHIN GROUP
    */
   record FunctionCall(
       QualifiedName name,
@@ -145,16 +146,24 @@ public sealed interface Expression {
       boolean star,
       boolean distinct,
       List<SortKey> orderBy,
+      boolean withinGroup,
       @Nullable Expression filter,
       @Nullable Window window)
       implements Expression {
-    /** An OVER clause with the default frame. */
-    public record Window(List<Expression> partitionBy, List<SortKey> orderBy) {}
+    /**
+     * An OVER clause, which may extend the window {@code baseName}. A null {@code frame} is the
+     * default one.
+     */
+    public record Window(
+        @Nullable String baseName,
+        List<Expression> partitionBy,
+        List<SortKey> orderBy,
+        @Nullable WindowFrame<Expression> frame) {}
 
     /** Returns a call with no aggregate or window clauses. */
     public static FunctionCall of(String name, List<Expression> arguments) {
       return new FunctionCall(
-          QualifiedName.of(name), arguments, false, false, List.of(), null, null);
+          QualifiedName.of(name), arguments, false, false, List.of(), false, null, null);
     }
   }
 }

@@ -66,6 +66,9 @@ final class ExpressionChildren {
     if (call.window() != null) {
       children.addAll(call.window().partitionBy());
       call.window().orderBy().forEach(key -> children.add(key.expression()));
+      if (call.window().frame() != null) {
+        children.addAll(call.window().frame().listOffsets());
+      }
     }
     return children;
   }

@@ -58,6 +58,7 @@ public record Query(
    *
    * @param distinct true for DISTINCT without ON
    * @param from the comma-separated items; empty without a FROM clause
+   * @param groupingSets sets of indexes into {@code groupBy}; empty if all keys form the only set
    */
   public record Select(
       boolean distinct,
@@ -66,8 +67,18 @@ public record Query(
       List<FromItem> from,
       @Nullable Expression where,
       List<Expression> groupBy,
-      @Nullable Expression having)
-      implements Body {}
+      List<List<Integer>> groupingSets,
+      @Nullable Expression having,
+      List<NamedWindow> windows)
+      implements Body {
+    /** Returns a block without further clauses. */
+    public static Select of(List<SelectItem> items, List<FromItem> from) {
+      return new Select(false, List.of(), items, from, null, List.of(), List.of(), null, List.of());
+    }
+  }
+
+  /** An item of a WINDOW clause. */
+  public record NamedWindow(String name, Expression.FunctionCall.Window definition) {}
 
   /** A VALUES list. All rows have the same length. */
   public record Values(List<List<Expression>> rows) implements Body {}

@@ -5,7 +5,6 @@ import static io.kindb.sql.parser.ExpressionConverter.readExpression;
 import static io.kindb.sql.parser.ExpressionConverter.readExpressions;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.AS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BOTH;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CAST;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COALESCE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CURRENT_TIME;
@@ -16,32 +15,31 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FILTER;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FOR;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FROM;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.GREATEST;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.GROUP;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.GROUPING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.IN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LEADING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LEAST;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LOCALTIME;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NULLIF;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.OVER;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.PARTITION;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.POSITION;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ROW;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_cast_specification;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_date_time_function;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_extract_function;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_filter_clause;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_frame_clause;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_function_construct;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_partition_by_columns;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_pointer;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_schema_qualified_name_nontype;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_string_value_function;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_system_function;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_vex_or_named_notation;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_window_definition;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SUBSTRING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TRAILING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TRIM;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WHERE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WITHIN;
 
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.Cast;
@@ -86,13 +84,18 @@ final class FunctionConverter {
       throw node.createSyntaxError("DISTINCT cannot be applied to *");
     }
     List<SortKey> orderBy = QueryConverter.readOrderBy(node);
+    boolean withinGroup = node.acceptTokens(WITHIN, GROUP);
+    if (withinGroup) {
+      if (distinct || !orderBy.isEmpty()) {
+        throw node.createSyntaxError("cannot use DISTINCT or a second ORDER BY with WITHIN GROUP");
+      }
+      orderBy = QueryConverter.readOrderBy(node);
+    }
     Expression filter = node.readOptionalRule(RULE_filter_clause, FunctionConverter::convertFilter);
     FunctionCall.Window window =
-        node.acceptTokens(OVER)
-            ? node.readRule(RULE_window_definition, FunctionConverter::convertWindow)
-            : null;
+        node.acceptTokens(OVER) ? WindowConverter.readOverClause(node) : null;
     return new FunctionCall(
-        name, star ? List.of() : arguments, star, distinct, orderBy, filter, window);
+        name, star ? List.of() : arguments, star, distinct, orderBy, withinGroup, filter, window);
   }
 
   private static NamedArguments.Argument convertArgument(SyntaxNode node) {
@@ -107,25 +110,10 @@ final class FunctionConverter {
     return readExpression(node);
   }
 
-  private static FunctionCall.Window convertWindow(SyntaxNode node) {
-    List<Expression> partitionBy =
-        node.readOptionalList(
-            RULE_partition_by_columns,
-            clause -> {
-              clause.requireTokens(PARTITION, BY);
-              return readExpressions(clause);
-            });
-    List<SortKey> orderBy = QueryConverter.readOrderBy(node);
-    if (node.hasNext()) {
-      throw node.createUnsupportedError(
-          node.peekRule() == RULE_frame_clause ? "window frame" : "named window");
-    }
-    return new FunctionCall.Window(partitionBy, orderBy);
-  }
-
   private static Expression convertConstruct(SyntaxNode node) {
     return switch (node.peekToken()) {
-      case COALESCE, GREATEST, LEAST -> FunctionCall.of(node.readText(), readExpressions(node));
+      case COALESCE, GREATEST, LEAST, GROUPING ->
+          FunctionCall.of(node.readText(), readExpressions(node));
       case NULLIF -> {
         FunctionCall call = FunctionCall.of(node.readText(), readExpressions(node));
         if (call.arguments().size() != 2) {

@@ -5,13 +5,11 @@ import static io.kindb.sql.parser.ExpressionConverter.readExpression;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ALL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.AS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BY;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CUBE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEFAULT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DESC;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DISTINCT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FIRST;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FROM;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.GROUP;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.HAVING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MATERIALIZED;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NOT;
@@ -19,12 +17,8 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NULLS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ON;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ORDER;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RECURSIVE;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ROLLUP;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_after_ops;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_data_statement;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_groupby_clause;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_grouping_element;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_grouping_element_list;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_null_ordering;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_order_specification;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_orderby_clause;
@@ -39,7 +33,6 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_so
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_table_subquery;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_values_stmt;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_values_values;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_vex;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_with_clause;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_with_query;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SELECT;
@@ -50,7 +43,6 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WITH;
 
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.Default;
-import io.kindb.sql.ast.Expression.FunctionCall;
 import io.kindb.sql.ast.Expression.Star;
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.FromItem.Relation;
@@ -193,14 +185,7 @@ final class QueryConverter {
     }
     if (node.acceptTokens(TABLE)) {
       List<FromItem> from = List.of(new Relation(NameConverter.readTableName(node), null));
-      return new Select(
-          false,
-          List.of(),
-          List.of(new SelectItem(new Star(null), null)),
-          from,
-          null,
-          List.of(),
-          null);
+      return Select.of(List.of(new SelectItem(new Star(null), null)), from);
     }
     node.requireTokens(SELECT);
     boolean distinct = readQuantifier(node, DISTINCT);
@@ -210,14 +195,19 @@ final class QueryConverter {
     if (distinct && items.isEmpty()) {
       throw node.createSyntaxError("SELECT DISTINCT requires a select list");
     }
+    List<FromItem> from = FromConverter.readFromList(node, FROM);
+    Expression where = readClause(node, WHERE);
+    GroupByConverter groupBy = GroupByConverter.readClause(node);
     return new Select(
         distinct && distinctOn.isEmpty(),
         distinctOn,
         items,
-        FromConverter.readFromList(node, FROM),
-        readClause(node, WHERE),
-        node.readOptionalList(RULE_groupby_clause, QueryConverter::convertGroupBy),
-        readClause(node, HAVING));
+        from,
+        where,
+        groupBy.getKeys(),
+        groupBy.getSets(),
+        readClause(node, HAVING),
+        WindowConverter.readWindowClause(node));
   }
 
   private static Values convertValues(SyntaxNode node) {
@@ -251,25 +241,5 @@ final class QueryConverter {
     }
     node.acceptTokens(AS);
     return new SelectItem(expression, node.hasNext() ? node.readText() : null);
-  }
-
-  private static List<Expression> convertGroupBy(SyntaxNode node) {
-    node.requireTokens(GROUP, BY);
-    return node.readRule(
-        RULE_grouping_element_list,
-        list -> list.readRules(RULE_grouping_element, QueryConverter::convertGroupingKey));
-  }
-
-  private static Expression convertGroupingKey(SyntaxNode node) {
-    int firstToken = node.getFirstToken().getType();
-    Expression key = node.readOptionalRule(RULE_vex, ExpressionConverter::convertExpression);
-    if (key == null
-        || (key instanceof FunctionCall && (firstToken == ROLLUP || firstToken == CUBE))) {
-      throw node.createUnsupportedError("grouping sets");
-    }
-    if (key instanceof Expression.RowConstructor) {
-      throw node.createUnsupportedError("a parenthesized list in GROUP BY");
-    }
-    return key;
   }
 }

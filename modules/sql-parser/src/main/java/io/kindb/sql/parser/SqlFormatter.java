@@ -34,6 +34,7 @@ import io.kindb.sql.ast.Expression.UnaryOperation;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.SortKey;
 import io.kindb.sql.ast.TypeName;
+import io.kindb.sql.ast.WindowFrame;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -199,18 +200,36 @@ public final class SqlFormatter {
             CONDITIONAL_FUNCTIONS.contains(name)
                 ? name.toUpperCase(Locale.ROOT)
                 : formatName(call.name()));
-    text.append(joinParts(arguments + formatOrderBy(call.orderBy())));
+    String orderBy = formatOrderBy(call.orderBy());
+    text.append(
+        call.withinGroup()
+            ? joinParts(arguments) + " WITHIN GROUP " + joinParts(orderBy.strip())
+            : joinParts(arguments + orderBy));
     if (call.filter() != null) {
       text.append(" FILTER ").append(joinParts("WHERE", formatNode(call.filter())));
     }
     if (call.window() != null) {
-      List<Expression> partitionBy = call.window().partitionBy();
-      String partitions =
-          partitionBy.isEmpty() ? "" : "PARTITION BY " + formatList(partitionBy, ", ");
-      text.append(" OVER ")
-          .append(joinParts((partitions + formatOrderBy(call.window().orderBy())).strip()));
+      text.append(" OVER ").append(joinParts(formatWindow(call.window()).strip()));
     }
     return text.toString();
+  }
+
+  private String formatWindow(FunctionCall.Window window) {
+    WindowFrame<Expression> frame = window.frame();
+    return (window.baseName() == null ? "" : formatName(QualifiedName.of(window.baseName())))
+        + (window.partitionBy().isEmpty()
+            ? ""
+            : " PARTITION BY " + formatList(window.partitionBy(), ", "))
+        + formatOrderBy(window.orderBy())
+        + (frame == null
+            ? ""
+            : " %s BETWEEN %s AND %s"
+                .formatted(frame.mode(), formatBound(frame.start()), formatBound(frame.end())));
+  }
+
+  private String formatBound(WindowFrame.Bound<Expression> bound) {
+    return (bound.offset() == null ? "" : formatNode(bound.offset()) + " ")
+        + bound.kind().name().replace('_', ' ');
   }
 
   private String formatOrderBy(List<SortKey> keys) {

@@ -16,6 +16,8 @@ import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.CastContext;
 import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.expression.OrderedSetAggregates;
+import io.kindb.sql.logical.SlotTable;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -58,6 +60,9 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
     if (name.equals("set_config")) {
       context.recordSettingChange();
     }
+    if (call.withinGroup() && !context.getFunctions().isAggregate(name)) {
+      throw SqlException.createUnsupported(name + " WITHIN GROUP");
+    }
     if (call.window() != null) {
       if (clause.equals(AGGREGATE_ARGUMENTS)) {
         throw new SqlException(
@@ -65,7 +70,13 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
             "aggregate function calls cannot contain window function calls");
       }
       context.countStackedOperator();
-      return bindWindow(call, call.window(), createArgumentBinder(Kind.WINDOW));
+      return bindWindow(
+          call,
+          calls.getNamedWindows().resolveWindow(call.window()),
+          createArgumentBinder(Kind.WINDOW));
+    }
+    if (name.equals("grouping")) {
+      return calls.addGroupingCall(bindArguments(call, createArgumentBinder(Kind.AGGREGATE)));
     }
     if (context.getFunctions().isAggregate(name)) {
       return bindAggregateAtItsLevel(call);
@@ -148,6 +159,9 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
 
   private static AggregateCall bindAggregate(Expression.FunctionCall call, ClauseBinder binder) {
     BindContext context = binder.getContext();
+    if (call.withinGroup() || OrderedSetAggregates.NAMES.contains(call.name().toString())) {
+      return bindOrderedSet(call, binder);
+    }
     List<BoundExpression> arguments = bindArguments(call, binder);
     BoundAggregate aggregate =
         context.getCalls().resolveAggregate(call.name().toString(), arguments);
@@ -161,10 +175,7 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
       inputs.forEach(context::requireComparable);
     }
     RowOrder order = appendSortKeys(call.orderBy(), binder, inputs);
-    BoundExpression filter =
-        call.filter() == null
-            ? BoundConstant.TRUE
-            : binder.bindArgument(call.filter(), SqlType.BOOLEAN, "FILTER");
+    BoundExpression filter = bindFilter(call, binder);
     List<BoundExpression> sortKeys = inputs.subList(arguments.size(), inputs.size());
     if (call.distinct()
         && IntStream.range(0, sortKeys.size())
@@ -184,6 +195,39 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
       order = new RowOrder(keys);
     }
     return new AggregateCall(aggregate, inputs, call.distinct(), order, filter);
+  }
+
+  private static BoundExpression bindFilter(Expression.FunctionCall call, ClauseBinder binder) {
+    return call.filter() == null
+        ? BoundConstant.TRUE
+        : binder.bindArgument(call.filter(), SqlType.BOOLEAN, "FILTER");
+  }
+
+  /** The sorted value of WITHIN GROUP becomes the aggregate's last argument. */
+  private static AggregateCall bindOrderedSet(Expression.FunctionCall call, ClauseBinder binder) {
+    String name = call.name().toString();
+    if (!call.withinGroup() || !OrderedSetAggregates.NAMES.contains(name)) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION,
+          "aggregate %s does not exist %s WITHIN GROUP"
+              .formatted(name, call.withinGroup() ? "with" : "without"));
+    }
+    SlotTable slots = binder.getContext().getSlots();
+    var arguments = new ArrayList<>(bindArguments(call, binder));
+    if (call.orderBy().size() != 1
+        || !slots.collectColumns(arguments).isEmpty()
+        || arguments.stream().anyMatch(slots::isVolatile)) {
+      throw SqlException.createUnsupported(
+          "WITHIN GROUP with several sort keys, or with a direct argument that varies");
+    }
+    arguments.addAll(bindSortKeys(call.orderBy(), binder));
+    BoundAggregate aggregate = binder.getContext().getCalls().resolveAggregate(name, arguments);
+    return new AggregateCall(
+        aggregate,
+        aggregate.arguments(),
+        /* distinct= */ false,
+        createOrder(call.orderBy(), aggregate.arguments()),
+        bindFilter(call, binder));
   }
 
   private static boolean readsOuterColumn(BindContext context, List<BoundExpression> expressions) {
@@ -233,7 +277,11 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
     var sortExpressions = new ArrayList<>(bindSortKeys(window.orderBy(), binder));
     sortExpressions.addAll(0, bindSortKeys(keys.subList(0, window.partitionBy().size()), binder));
     RowOrder order = createOrder(keys, sortExpressions);
-    return new CallCollector.WindowKeys(sortExpressions, window.partitionBy().size(), order);
+    return new CallCollector.WindowKeys(
+        sortExpressions,
+        window.partitionBy().size(),
+        order,
+        WindowBinder.bindFrame(window, binder));
   }
 
   private static WindowFunction bindWindowFunction(
@@ -247,10 +295,7 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
       return new WindowFunction.Aggregation(bindAggregate(call, binder));
     }
     checkNoAggregateClause(call);
-    return Stream.of(WindowFunction.Ranking.values())
-        .filter(ranking -> ranking.name().equalsIgnoreCase(name) && call.arguments().isEmpty())
-        .findFirst()
-        .orElseThrow(() -> SqlException.createUnsupported("the window function " + name));
+    return WindowBinder.bindPositionalCall(name, bindArguments(call, binder), binder.getContext());
   }
 
   /** Appends the expressions of {@code keys} to {@code values}, and returns their order there. */

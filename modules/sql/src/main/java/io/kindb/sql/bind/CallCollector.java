@@ -1,6 +1,7 @@
 package io.kindb.sql.bind;
 
 import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.WindowFrame;
 import io.kindb.sql.execution.AggregateCall;
 import io.kindb.sql.execution.RetainedColumns;
 import io.kindb.sql.execution.RowOrder;
@@ -31,7 +32,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class CallCollector {
   /** A bound OVER clause, whose first {@code partitionKeyCount} keys are those of PARTITION BY. */
-  record WindowKeys(List<BoundExpression> sortExpressions, int partitionKeyCount, RowOrder order) {}
+  record WindowKeys(
+      List<BoundExpression> sortExpressions,
+      int partitionKeyCount,
+      RowOrder order,
+      WindowFrame<BoundExpression> frame) {}
 
   /** {@code keys} is empty while {@code deferredClause} is not null. */
   private record WindowCall(
@@ -53,6 +58,8 @@ final class CallCollector {
   private final CallColumns<BoundSetCall> setCallIndexes = new CallColumns<>();
   private final Map<Integer, Integer> firstColumnsByRepeatedColumn = new HashMap<>();
   private final Map<Integer, Supplier<WindowKeys>> keyBindersByColumn = new HashMap<>();
+  private final NamedWindows namedWindows = new NamedWindows();
+  private boolean hasGroupingCall;
   private int ordinalityIndex = -1;
   private int columnCount;
 
@@ -62,6 +69,19 @@ final class CallCollector {
 
   BoundColumn addAggregate(AggregateCall call) {
     return allocateColumn(aggregateIndexes, call, call.aggregate().type(), isVolatile(call));
+  }
+
+  BoundExpression addGroupingCall(List<BoundExpression> arguments) {
+    hasGroupingCall = true;
+    return Grouping.createGroupingCall(arguments);
+  }
+
+  boolean hasGroupingCall() {
+    return hasGroupingCall;
+  }
+
+  NamedWindows getNamedWindows() {
+    return namedWindows;
   }
 
   BoundColumn addWindow(WindowFunction function, WindowKeys keys) {
@@ -75,7 +95,8 @@ final class CallCollector {
       WindowFunction function,
       Expression.FunctionCall.Window clause,
       Supplier<WindowKeys> keyBinder) {
-    var emptyKeys = new WindowKeys(List.of(), 0, new RowOrder(List.of()));
+    var emptyKeys =
+        new WindowKeys(List.of(), 0, new RowOrder(List.of()), WindowFrame.createDefault());
     BoundColumn column = allocateWindowColumn(new WindowCall(function, emptyKeys, clause));
     keyBindersByColumn.putIfAbsent(column.index(), keyBinder);
     return column;
@@ -95,15 +116,11 @@ final class CallCollector {
 
   private BoundColumn allocateWindowColumn(WindowCall window) {
     WindowFunction function = window.function;
-    SqlType type =
-        function instanceof WindowFunction.Aggregation(AggregateCall call)
-            ? call.aggregate().type()
-            : SqlType.BIGINT;
     return allocateColumn(
         windowIndexes,
         window,
-        type,
-        function instanceof WindowFunction.Aggregation(AggregateCall call) && isVolatile(call));
+        function.type(),
+        function.listInputs().stream().anyMatch(BoundExpression::isVolatile));
   }
 
   BoundColumn addSetCall(BoundSetCall call) {
@@ -182,10 +199,7 @@ final class CallCollector {
     var expressions = new ArrayList<BoundExpression>();
     for (WindowCall window : windowIndexes.calls) {
       expressions.addAll(window.keys.sortExpressions);
-      if (window.function instanceof WindowFunction.Aggregation(AggregateCall call)) {
-        expressions.addAll(call.inputs());
-        expressions.add(call.filter());
-      }
+      expressions.addAll(window.function.listInputs());
     }
     expressions.addAll(listSetCallArguments());
     return expressions;
@@ -212,7 +226,11 @@ final class CallCollector {
   }
 
   LogicalPlan planAggregates(
-      LogicalPlan input, int inputColumnCount, List<BoundExpression> keys, BitSet groupedColumns) {
+      LogicalPlan input,
+      int inputColumnCount,
+      List<BoundExpression> keys,
+      List<BitSet> groupingSets,
+      BitSet groupedColumns) {
     boolean deterministic =
         Stream.concat(keys.stream(), listAggregatedExpressions().stream())
             .noneMatch(
@@ -223,6 +241,7 @@ final class CallCollector {
         input,
         inputColumnCount,
         keys,
+        groupingSets,
         List.copyOf(aggregateIndexes.calls),
         List.copyOf(aggregateIndexes.columnIndexes),
         new RetainedColumns(groupedColumns, columnCount),
@@ -241,6 +260,7 @@ final class CallCollector {
               call.keys.sortExpressions,
               call.keys.partitionKeyCount,
               call.keys.order,
+              call.keys.frame,
               windowIndexes.columnIndexes.get(index),
               new RetainedColumns(readColumns, columnCount));
     }

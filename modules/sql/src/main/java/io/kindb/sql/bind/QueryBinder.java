@@ -47,8 +47,7 @@ final class QueryBinder {
         bindRowCount(scope, query.offset(), "OFFSET"));
   }
 
-  private static BoundExpression bindRowCount(
-      Scope scope, @Nullable Expression expression, String clause) {
+  static BoundExpression bindRowCount(Scope scope, @Nullable Expression expression, String clause) {
     if (expression == null) {
       return NO_BOUND;
     }

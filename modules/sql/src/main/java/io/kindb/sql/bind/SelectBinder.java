@@ -53,7 +53,12 @@ final class SelectBinder {
     correlation = environment.getArguments().isEmpty() ? environment.correlation() : null;
     // The first use of a parameter decides its type. PostgreSQL binds the select list, then WHERE,
     // HAVING, ORDER BY and GROUP BY, and the OVER clauses last.
-    calls = new CallCollector(fromBinder.getColumnCount() + select.groupBy().size());
+    calls =
+        new CallCollector(
+            fromBinder.getColumnCount()
+                + select.groupBy().size()
+                + (select.groupingSets().isEmpty() ? 0 : 1));
+    select.windows().forEach(calls.getNamedWindows()::defineWindow);
     select.items().forEach(item -> refuseConditionalSetCalls(item.expression(), false));
     keyExpressions =
         new KeyExpressions(
@@ -86,13 +91,17 @@ final class SelectBinder {
     List<BoundExpression> keys = select.groupBy().stream().map(this::bindGroupingKey).toList();
     calls.bindDeferredWindows();
     boolean grouped =
-        !calls.getAggregates().isEmpty() || !select.groupBy().isEmpty() || select.having() != null;
+        !calls.getAggregates().isEmpty()
+            || !select.groupBy().isEmpty()
+            || !select.groupingSets().isEmpty()
+            || calls.hasGroupingCall()
+            || select.having() != null;
     if (!calls.getAggregates().isEmpty() && fromBinder.readsWorkingTable()) {
       throw RecursionState.createInvalidReference("in a query with aggregate functions");
     }
     if (correlation != null
         && calls.isEmpty()
-        && calls.getAggregates().isEmpty()
+        && select.groupingSets().isEmpty()
         && select.having() == null
         && conjuncts.stream().noneMatch(context.getSlots()::isVolatile)) {
       correlation.recordConjuncts(select, conjuncts);
@@ -198,13 +207,17 @@ final class SelectBinder {
 
   private LogicalPlan planGrouping(
       LogicalPlan input, List<BoundExpression> keys, List<BoundExpression> having) {
-    var grouping = new Grouping(from, fromBinder.getColumnCount(), keys);
+    var grouping = new Grouping(from, fromBinder.getColumnCount(), keys, select.groupingSets());
 
     outputs.rewriteValues(grouping::rewriteExpression);
-    calls.listGroupedExpressions().forEach(grouping::rewriteExpression);
+    calls.listGroupedExpressions().forEach(grouping::checkCallArgument);
     return FilterNode.of(
         calls.planAggregates(
-            input, fromBinder.getColumnCount(), keys, grouping.getGroupedColumns()),
+            input,
+            fromBinder.getColumnCount(),
+            keys,
+            grouping.getSets(),
+            grouping.getGroupedColumns()),
         having.stream().map(grouping::rewriteExpression).toList());
   }
 

@@ -179,15 +179,7 @@ public final class StatementBinder {
                     column ->
                         new SelectItem(new Expression.ColumnReference(null, column.name()), null))
                 .toList();
-    return Query.of(
-        new Query.Select(
-            false,
-            List.of(),
-            items,
-            List.of(new FromItem.Relation(tableName, null)),
-            null,
-            List.of(),
-            null));
+    return Query.of(Query.Select.of(items, List.of(new FromItem.Relation(tableName, null))));
   }
 
   private static CopyFormat createCopyFormat(Statement.Copy copy, List<String> columnNames) {

@@ -3,12 +3,15 @@ package io.kindb.sql.execution;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.expression.Accumulator;
+import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +21,15 @@ import org.jspecify.annotations.Nullable;
  * keys from {@code inputColumnCount} on and the result of each call at its index. So expressions
  * above this operator read grouped columns where those below it do.
  *
+ * @param groupingSets if there are any, a row joins one group for each, with the keys at its
+ *     indexes. The other keys and their columns are NULL, and the index of the set follows the keys
  * @param deterministic true if equal rows have equal keys and inputs
  */
 public record Aggregate(
     Operator input,
     int inputColumnCount,
     List<BoundExpression> keys,
+    List<BitSet> groupingSets,
     List<AggregateCall> calls,
     List<Integer> resultIndexes,
     RetainedColumns retained,
@@ -41,14 +47,22 @@ public record Aggregate(
     if (calls.stream().anyMatch(AggregateCall::dependsOnInputOrder)) {
       frame.requireStableOrder();
     }
-    var groups = new LinkedHashMap<List<@Nullable Object>, Group>();
-    if (keys.isEmpty()) {
-      groups.put(List.of(), createGroup(frame, Frame.EMPTY_ROW, Frame.EMPTY_ROW));
+    List<Map<List<@Nullable Object>, Group>> groups =
+        Stream.<Map<List<@Nullable Object>, Group>>generate(LinkedHashMap::new)
+            .limit(getSetCount())
+            .toList();
+    for (int setIndex = 0; setIndex < getSetCount(); setIndex++) {
+      if (groupingSets.isEmpty() ? keys.isEmpty() : groupingSets.get(setIndex).isEmpty()) {
+        getGroup(frame, groups, Frame.EMPTY_ROW, new Object[keys.size()], setIndex);
+      }
     }
     Promise<Unit> grouped =
         input.openMeasured(frame, NO_LIMIT).forEachBatch(batch -> addBatch(frame, groups, batch));
     return RowSource.defer(
-        grouped.map(_ -> frame.createSource(groups.values(), this::finishGroup)));
+        grouped.map(
+            _ ->
+                ConcatenatedSource.of(
+                    groups, set -> frame.createSource(set.values(), this::finishGroup))));
   }
 
   private EvaluatedRow evaluateRow(Frame frame, @Nullable Object[] row) {
@@ -60,7 +74,9 @@ public record Aggregate(
   /** A projected scan repeats one array for equal rows, so each run of those is evaluated once. */
   @SuppressWarnings("ReferenceEquality")
   private Promise<Unit> addBatch(
-      Frame frame, Map<List<@Nullable Object>, Group> groups, List<@Nullable Object[]> batch) {
+      Frame frame,
+      List<Map<List<@Nullable Object>, Group>> groups,
+      List<@Nullable Object[]> batch) {
     var runRows = new ArrayList<@Nullable Object[]>();
     int[] runLengths = new int[batch.size()];
     for (@Nullable Object[] row : batch) {
@@ -74,19 +90,38 @@ public record Aggregate(
         .then(
             rows ->
                 frame.forEachIndex(
-                    rows.size(),
-                    index -> addRow(frame, groups, rows.get(index), runLengths[index])));
+                    rows.size() * getSetCount(),
+                    index -> {
+                      EvaluatedRow row = rows.get(index / getSetCount());
+                      addRow(
+                          getGroup(frame, groups, row.row, row.keyValues, index % getSetCount()),
+                          row,
+                          runLengths[index / getSetCount()]);
+                    }));
   }
 
-  private void addRow(
+  private int getSetCount() {
+    return Math.max(1, groupingSets.size());
+  }
+
+  private Group getGroup(
       Frame frame,
-      Map<List<@Nullable Object>, Group> groups,
-      EvaluatedRow evaluated,
-      int repeatCount) {
-    Group group =
-        groups.computeIfAbsent(
-            HashKeys.createKey(frame.getExecution()::recordWork, keys, evaluated.keyValues),
-            _ -> createGroup(frame, evaluated.row, evaluated.keyValues));
+      List<Map<List<@Nullable Object>, Group>> groups,
+      @Nullable Object[] row,
+      @Nullable Object[] allKeyValues,
+      int setIndex) {
+    @Nullable Object[] keyValues =
+        groupingSets.isEmpty()
+            ? allKeyValues
+            : new RetainedColumns(groupingSets.get(setIndex), keys.size()).copyRow(allKeyValues);
+    return groups
+        .get(setIndex)
+        .computeIfAbsent(
+            HashKeys.createKey(frame.getExecution()::recordWork, keys, keyValues),
+            _ -> createGroup(frame, row, keyValues, setIndex));
+  }
+
+  private void addRow(Group group, EvaluatedRow evaluated, int repeatCount) {
     for (int index = 0; index < calls.size(); index++) {
       @Nullable Object[] inputs = evaluated.callInputs[index];
       for (int count = 0; inputs != null && count < repeatCount; count++) {
@@ -96,9 +131,17 @@ public record Aggregate(
   }
 
   private Group createGroup(
-      Frame frame, @Nullable Object[] firstRow, @Nullable Object[] keyValues) {
+      Frame frame, @Nullable Object[] firstRow, @Nullable Object[] keyValues, int setIndex) {
     @Nullable Object[] row = retained.copyRow(firstRow);
     System.arraycopy(keyValues, 0, row, inputColumnCount, keyValues.length);
+    if (!groupingSets.isEmpty()) {
+      row[inputColumnCount + keys.size()] = (long) setIndex;
+      for (int index = 0; index < keys.size(); index++) {
+        if (keys.get(index) instanceof BoundColumn column) {
+          row[column.index()] = keyValues[index];
+        }
+      }
+    }
     var accumulators = new ArrayList<Accumulator>(calls.size());
     calls.forEach(call -> accumulators.add(call.createAccumulator(frame)));
     return new Group(frame.reserveRow(row), accumulators);

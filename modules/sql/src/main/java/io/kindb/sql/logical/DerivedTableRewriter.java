@@ -113,7 +113,8 @@ public record DerivedTableRewriter(SlotTable slots, JoinTree.Derived table) {
       case ProjectNode project -> pushThroughProjection(project, predicates);
 
       case FilterNode filter -> pushThroughFilter(filter, predicates);
-      case AggregateNode aggregate -> pushThroughGrouping(aggregate, predicates);
+      case AggregateNode aggregate when aggregate.groupingSets().isEmpty() ->
+          pushThroughGrouping(aggregate, predicates);
       case LockRowsNode locking ->
           new LockRowsNode(
               pushFilter(locking.input(), predicates),

@@ -2,6 +2,7 @@ package io.kindb.sql.logical;
 
 import io.kindb.catalog.IndexSchema;
 import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.sql.ast.WindowFrame;
 import io.kindb.sql.execution.AggregateCall;
 import io.kindb.sql.execution.CopyFrom;
 import io.kindb.sql.execution.RetainedColumns;
@@ -100,6 +101,7 @@ public sealed interface LogicalPlan {
       LogicalPlan input,
       int inputColumnCount,
       List<BoundExpression> keys,
+      List<BitSet> groupingSets,
       List<AggregateCall> calls,
       List<Integer> resultIndexes,
       RetainedColumns retained,
@@ -107,7 +109,14 @@ public sealed interface LogicalPlan {
       implements LogicalPlan {
     AggregateNode withInput(LogicalPlan newInput) {
       return new AggregateNode(
-          newInput, inputColumnCount, keys, calls, resultIndexes, retained, deterministic);
+          newInput,
+          inputColumnCount,
+          keys,
+          groupingSets,
+          calls,
+          resultIndexes,
+          retained,
+          deterministic);
     }
   }
 
@@ -117,6 +126,7 @@ public sealed interface LogicalPlan {
       List<BoundExpression> sortExpressions,
       int partitionKeyCount,
       RowOrder order,
+      WindowFrame<BoundExpression> windowFrame,
       int resultIndex,
       RetainedColumns retained)
       implements LogicalPlan {}

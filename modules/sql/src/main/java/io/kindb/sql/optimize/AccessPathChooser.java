@@ -231,10 +231,17 @@ final class AccessPathChooser {
                     + (scan.spansPartitions()
                         ? Estimate.PARTITION_COST * context.getSchema().getPartitionCount()
                         : 0))
-            + rowCount * (scan.index() == null ? 1 : Estimate.INDEX_ROW_COST);
+            + rowCount * getRowCost(scan);
     return context
         .addSubqueryCosts(new Estimate(1, cost, isUnique ? 0 : Estimate.SKEW_COST), applied)
         .withRowCount(rowCount);
+  }
+
+  private static double getRowCost(IndexScan scan) {
+    if (scan.spansPartitions() && scan.order() != ScanRange.Order.UNORDERED) {
+      return Estimate.MERGED_ROW_COST;
+    }
+    return scan.index() == null ? 1 : Estimate.INDEX_ROW_COST;
   }
 
   private KeyPrefix matchPrefix(

@@ -13,6 +13,9 @@ public record Estimate(double rowCount, double cost, double fixedCost) {
   static final double KEY_COST = 1;
   static final double INDEX_ROW_COST = 1.5;
 
+  /** A row of a scan that merges all partitions in order. */
+  static final double MERGED_ROW_COST = 1.6;
+
   /** The request for a range in one partition. */
   static final double RANGE_COST = 3;
 

@@ -147,6 +147,7 @@ public final class Optimizer {
               planAggregateInput(node),
               node.inputColumnCount(),
               node.keys(),
+              node.groupingSets(),
               node.calls(),
               node.resultIndexes(),
               node.retained(),
@@ -158,6 +159,7 @@ public final class Optimizer {
               node.sortExpressions(),
               node.partitionKeyCount(),
               node.order(),
+              node.windowFrame(),
               node.resultIndex(),
               node.retained());
       case ProjectSetNode node ->
