@@ -15,6 +15,8 @@ public final class ActivityMonitor {
   /** A stall makes every statement slow, and the log must not add to it. */
   private static final int MAX_LINES_PER_SECOND = 20;
 
+  private static final long MAX_SHORT_MICROS = 100_000;
+
   private final EventLoop loop;
   private final LongSupplier wallClockMicros;
   private final StatementStatistics statistics = new StatementStatistics();
@@ -46,6 +48,9 @@ public final class ActivityMonitor {
     statistics.getLatencies(kind).recordDuration(durationMicros);
     if (kind != StatementKind.OTHER) {
       history.recordDuration(endMicros, durationMicros);
+      if (durationMicros < MAX_SHORT_MICROS) {
+        loop.getScheduler().getLongReads().recordShortStatement();
+      }
     }
   }
 
