@@ -137,7 +137,24 @@ public enum DataType {
   TIME_ARRAY(TIME),
   @Tag(39)
   @Since(3)
-  INTERVAL_ARRAY(INTERVAL);
+  INTERVAL_ARRAY(INTERVAL),
+  /**
+   * {@code byte[]}: the address's length in bytes, its network part padded with zeros, the prefix
+   * length, and the whole address. The order of these bytes is that of the values.
+   */
+  @Tag(40)
+  @Since(5)
+  INET("inet", 869),
+  @Tag(41)
+  @Since(5)
+  INET_ARRAY(INET),
+  /** {@link Long}, unsigned and 32 bits wide. */
+  @Tag(42)
+  @Since(5)
+  OID("oid", 26),
+  @Tag(43)
+  @Since(5)
+  OID_ARRAY(OID);
 
   private final String sqlName;
   private final int oid;

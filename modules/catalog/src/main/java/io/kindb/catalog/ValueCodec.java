@@ -42,7 +42,7 @@ public final class ValueCodec {
   public static void writeKey(ByteWriter writer, DataType type, Object value) {
     switch (type) {
       case BOOLEAN -> writer.writeBoolean((Boolean) value);
-      case SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, ENUM ->
+      case SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, ENUM, OID ->
           writer.writeLong((Long) value ^ Long.MIN_VALUE);
       case NUMERIC -> writeNumericKey(writer, (BigDecimal) value);
       case INTERVAL ->
@@ -51,7 +51,7 @@ public final class ValueCodec {
       case TEXT, VARCHAR, JSON -> writeStringKey(writer, (String) value);
       case JSONB -> writeStringKey(writer, stripFractionZeros((String) value));
       case CHAR -> writeStringKey(writer, stripPadding((String) value));
-      case BYTEA -> writeBytesKey(writer, (byte[]) value);
+      case BYTEA, INET -> writeBytesKey(writer, (byte[]) value);
       case UUID -> writeUuid(writer, (UUID) value);
 
       default -> writeArrayKey(writer, type.getElementType(), (List<?>) value);
@@ -62,13 +62,13 @@ public final class ValueCodec {
   public static void writeValue(ByteWriter writer, DataType type, Object value) {
     switch (type) {
       case BOOLEAN -> writer.writeBoolean((Boolean) value);
-      case SMALLINT, INTEGER, BIGINT, DATE, TIME, ENUM -> writeZigZag(writer, (Long) value);
+      case SMALLINT, INTEGER, BIGINT, DATE, TIME, ENUM, OID -> writeZigZag(writer, (Long) value);
       case TIMESTAMP, TIMESTAMPTZ -> writer.writeLong((Long) value);
       case NUMERIC -> writeNumericValue(writer, (BigDecimal) value);
       case INTERVAL -> writeIntervalValue(writer, (Interval) value);
       case REAL, DOUBLE -> writer.writeLong(Double.doubleToLongBits((Double) value));
       case TEXT, VARCHAR, CHAR, JSONB, JSON -> writer.writeString((String) value);
-      case BYTEA -> writer.writeBytes((byte[]) value);
+      case BYTEA, INET -> writer.writeBytes((byte[]) value);
       case UUID -> writeUuid(writer, (UUID) value);
       default -> writeArrayValue(writer, type.getElementType(), (List<?>) value);
     }
@@ -78,14 +78,14 @@ public final class ValueCodec {
   public static Object readValue(ByteReader reader, DataType type) {
     return switch (type) {
       case BOOLEAN -> reader.readBoolean();
-      case SMALLINT, INTEGER, BIGINT, DATE, TIME, ENUM -> readZigZag(reader);
+      case SMALLINT, INTEGER, BIGINT, DATE, TIME, ENUM, OID -> readZigZag(reader);
       case TIMESTAMP, TIMESTAMPTZ -> reader.readLong();
       case NUMERIC -> new BigDecimal(new BigInteger(reader.readBytes()), (int) readZigZag(reader));
       case REAL, DOUBLE -> Double.longBitsToDouble(reader.readLong());
       case TEXT, VARCHAR, CHAR, JSONB, JSON -> reader.readString();
       case INTERVAL ->
           new Interval((int) readZigZag(reader), (int) readZigZag(reader), readZigZag(reader));
-      case BYTEA -> reader.readBytes();
+      case BYTEA, INET -> reader.readBytes();
       case UUID -> new UUID(reader.readLong(), reader.readLong());
       default -> readArrayValue(reader, type.getElementType());
     };

@@ -74,7 +74,7 @@ class ValueCodecTest {
   static Arbitrary<?> generateValues(DataType type) {
     return switch (type) {
       case BOOLEAN -> Arbitraries.of(true, false);
-      case SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, ENUM ->
+      case SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, ENUM, OID ->
           Arbitraries.longs();
       case INTERVAL ->
           Combinators.combine(Arbitraries.integers(), Arbitraries.integers(), Arbitraries.longs())
@@ -91,7 +91,7 @@ class ValueCodecTest {
               .list()
               .ofMaxSize(4)
               .map(parts -> String.join("", parts));
-      case BYTEA ->
+      case BYTEA, INET ->
           Arbitraries.bytes().between((byte) -1, (byte) 2).array(byte[].class).ofMaxSize(4);
       case UUID ->
           Arbitraries.longs().tuple2().map(halves -> new UUID(halves.get1(), halves.get2()));

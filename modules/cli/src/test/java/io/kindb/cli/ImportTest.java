@@ -224,7 +224,7 @@ class ImportTest {
         source,
         """
         CREATE DOMAIN quantity AS int;
-        CREATE TABLE hosts (id int PRIMARY KEY, address inet, n quantity, tags text[], twice int GENERATED ALWAYS AS (2 * id) STORED);
+        CREATE TABLE hosts (id int PRIMARY KEY, address cidr, n quantity, tags text[], twice int GENERATED ALWAYS AS (2 * id) STORED);
         CREATE INDEX hosts_tags ON hosts USING gin (tags);
         CREATE TABLE keyless (host_id int REFERENCES hosts);
         CREATE VIEW all_hosts AS TABLE hosts;
@@ -234,7 +234,7 @@ class ImportTest {
     assertFailure(
         startImport(),
         "8 problems",
-        "type inet",
+        "type cidr",
         "hosts_tags",
         "public.keyless cannot be followed",
         "view public.all_hosts",

@@ -194,7 +194,7 @@ class RestoreScriptTest {
 
   @Test
   void scriptWithoutRowsIsCheckedBeforeItDropsATable() throws Exception {
-    assertThatThrownBy(() -> restoreScript("DROP TABLE tasks;\nCREATE TABLE tasks (id inet);\n"))
+    assertThatThrownBy(() -> restoreScript("DROP TABLE tasks;\nCREATE TABLE tasks (id cidr);\n"))
         .hasMessageContaining("nothing was restored");
     assertThat(listTaskIds()).containsExactly(100L);
   }
@@ -243,9 +243,9 @@ class RestoreScriptTest {
         "BEGIN; INSERT INTO tasks VALUES (2)",
         "BEGIN;\nSAVEPOINT a;\nROLLBACK TO a",
         "CREATE INDEX ON tasks USING gin (string_to_array(id::text, ';'))",
-        "DROP TABLE tasks;\nCREATE TABLE tasks (id int, address inet)",
+        "DROP TABLE tasks;\nCREATE TABLE tasks (id int, address cidr)",
         "BEGIN;\nSAVEPOINT a;\nROLLBACK /* only */ TO a",
-        "BEGIN; ALTER TABLE tasks RENAME TO old; ROLLBACK; ALTER TABLE tasks ADD address inet",
+        "BEGIN; ALTER TABLE tasks RENAME TO old; ROLLBACK; ALTER TABLE tasks ADD address cidr",
         "BEGIN; COMMIT AND CHAIN; COMMIT",
         "DO $$ DECLARE a int; BEGIN LOOP EXIT; END LOOP; END $$",
         "SELECT pg_catalog.lo_create('1')",

@@ -18,6 +18,9 @@ public enum ClusterFeature {
   /** Heartbeats report free space, and the image has the disk state of each member. */
   DISK_REPORTS(5),
 
+  /** Columns of inet and oid, and stored calls of functions such as to_char. */
+  EXPRESSION_ADDITIONS(5),
+
   /** Heartbeats carry their sender's loop delay, round trips and progress of its start. */
   HEALTH_MEASUREMENTS(5),
 

@@ -42,6 +42,7 @@ final class Aggregates {
           INTERVAL,
           SqlType.TIME,
           SqlType.OID,
+          SqlType.INET,
           SqlType.ANY_ENUM,
           ANY_ARRAY);
 

@@ -7,7 +7,6 @@ import static io.kindb.sql.type.SqlType.TEXT;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.text.Utf8;
-import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.sql.type.TypeErrors;
 import java.nio.ByteBuffer;
@@ -19,8 +18,6 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.UUID;
-import java.util.random.RandomGenerator;
 
 /** The functions on {@code bytea} and {@code uuid}, and the digests. */
 final class BinaryFunctions {
@@ -73,18 +70,9 @@ final class BinaryFunctions {
           checkEncoding(arguments.getText(1));
           return Utf8.decode(arguments.getBytes(0));
         });
-    registry.addVolatile(
-        Signature.of("gen_random_uuid", SqlType.UUID),
-        arguments -> generateUuid(arguments.getContext().getRandom()));
   }
 
-  /** Returns a UUID of version 4 and variant 2. */
-  private static UUID generateUuid(RandomGenerator random) {
-    return new UUID(
-        (random.nextLong() & ~0xF000L) | 0x4000L, (random.nextLong() >>> 2) | Long.MIN_VALUE);
-  }
-
-  private static byte[] computeDigest(String algorithm, byte[] bytes) {
+  static byte[] computeDigest(String algorithm, byte[] bytes) {
     try {
       return MessageDigest.getInstance(algorithm).digest(bytes);
     } catch (NoSuchAlgorithmException _) {

@@ -1,5 +1,10 @@
 package io.kindb.sql.expression;
 
+import io.kindb.sql.type.SqlType;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** The functions, operators and aggregates that do not depend on the catalog. */
 public final class BuiltinFunctions {
   private BuiltinFunctions() {}
@@ -13,6 +18,12 @@ public final class BuiltinFunctions {
     LikePatterns.register(registry);
     RegexFunctions.register(registry);
     BinaryFunctions.register(registry);
+    UuidFunctions.register(registry);
+    InetFunctions.register(registry);
+    FormatFunction.register(registry);
+    NumberTemplate.register(registry);
+    TimestampTemplate.register(registry);
+    AgeFunction.register(registry);
     DateTimeFunctions.register(registry);
     DateTimeFields.register(registry);
     TimeFunctions.register(registry);
@@ -23,6 +34,15 @@ public final class BuiltinFunctions {
     JsonFunctions.register(registry);
     SessionFunctions.register(registry);
     Aggregates.register(registry);
+    registerNullCount(registry, "num_nulls", Objects::isNull);
+    registerNullCount(registry, "num_nonnulls", Objects::nonNull);
     return registry;
+  }
+
+  private static void registerNullCount(
+      FunctionRegistry registry, String name, Predicate<@Nullable Object> filter) {
+    registry.addImmutableNullAccepting(
+        Signature.ofVariadic(name, SqlType.INTEGER, SqlType.ANY),
+        arguments -> arguments.getValues().stream().filter(filter).count());
   }
 }

@@ -4,6 +4,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.sql.type.DateTimes;
 import io.kindb.sql.type.DigitCounter;
+import io.kindb.sql.type.Inet;
 import io.kindb.sql.type.JsonText;
 import io.kindb.sql.type.JsonValue;
 import io.kindb.sql.type.SqlType;
@@ -93,6 +94,7 @@ final class Casts {
   static String convertToText(SqlType type, Object value, EvaluationContext context) {
     return switch (type.getKind()) {
       case BOOLEAN -> value.toString();
+      case INET -> Inet.decodeValue((byte[]) value).formatWithPrefix();
       case CHAR -> ValueCodec.stripPadding((String) value);
       default ->
           isStyled(type)
@@ -113,7 +115,7 @@ final class Casts {
                 || (source != SqlType.NAME
                     && source != SqlType.INTERNAL_CHAR
                     && target != SqlType.INTERNAL_CHAR));
-    if (source == SqlType.BOOLEAN && target == SqlType.NAME) {
+    if ((source == SqlType.BOOLEAN || source == SqlType.INET) && target == SqlType.NAME) {
       return new Cast(
           CastContext.ASSIGNMENT,
           (value, _) -> TypeCodec.of(source).formatText(value, ZoneOffset.UTC));

@@ -33,13 +33,7 @@ final class StringFunctions {
         registry, "upper", text -> Strings.mapCharacters(text, Character::toUpperCase));
     addTransformation(registry, "initcap", StringFunctions::capitalizeWords);
     addTransformation(registry, "reverse", text -> new StringBuilder(text).reverse().toString());
-    addTransformation(
-        registry,
-        "quote_literal",
-        text ->
-            (text.contains("\\") ? "E'" : "'")
-                + text.replace("\\", "\\\\").replace("'", "''")
-                + "'");
+    addTransformation(registry, "quote_literal", FormatFunction::quoteLiteral);
     registry.addImmutable(
         Signature.of("repeat", TEXT, TEXT, INTEGER),
         arguments -> {

@@ -59,6 +59,7 @@ public final class SqlType {
   public static final SqlType INTERVAL = defineScalar(TypeKind.INTERVAL);
   public static final SqlType TIME = defineScalar(TypeKind.TIME);
   public static final SqlType JSON = defineScalar(TypeKind.JSON);
+  public static final SqlType INET = defineScalar(TypeKind.INET);
   public static final SqlType NAME = defineScalar(TypeKind.NAME);
   public static final SqlType INTERNAL_CHAR = defineScalar(TypeKind.INTERNAL_CHAR);
   public static final SqlType OID = defineScalar(TypeKind.OID);
@@ -96,6 +97,7 @@ public final class SqlType {
   public static final SqlType INTERVAL_ARRAY = register(INTERVAL.createArrayType(1187));
   public static final SqlType TIME_ARRAY = register(TIME.createArrayType(1183));
   public static final SqlType JSON_ARRAY = register(JSON.createArrayType(199));
+  public static final SqlType INET_ARRAY = register(INET.createArrayType(1041));
   public static final SqlType NAME_ARRAY = register(NAME.createArrayType(1003));
   public static final SqlType INTERNAL_CHAR_ARRAY = register(INTERNAL_CHAR.createArrayType(1002));
   public static final SqlType OID_ARRAY = register(OID.createArrayType(1028));
@@ -303,6 +305,7 @@ public final class SqlType {
   public boolean isPreferred() {
     return this == BOOLEAN
         || this == DOUBLE
+        || this == INET
         || this == OID
         || this == TEXT
         || this == TIMESTAMPTZ

@@ -6,6 +6,7 @@ public enum TypeCategory {
   BOOLEAN('B'),
   DATETIME('D'),
   ENUM('E'),
+  NETWORK('I'),
   NUMERIC('N'),
   PSEUDO('P'),
   STRING('S'),

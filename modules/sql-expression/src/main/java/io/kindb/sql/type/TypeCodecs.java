@@ -20,6 +20,7 @@ final class TypeCodecs {
       case NUMERIC -> new NumericCodec();
       case REAL, DOUBLE -> new FloatCodec(type);
       case BYTEA -> new ByteaCodec();
+      case INET -> new InetCodec();
       case UUID -> new UuidCodec();
       case DATE, TIMESTAMP, TIMESTAMPTZ -> new DateTimeCodec(type);
       case TIME -> new TimeCodec();

@@ -29,12 +29,14 @@ public enum TypeKind {
   TIME(DataType.TIME, "time", TypeCategory.DATETIME, 8),
   INTERVAL(DataType.INTERVAL, "interval", TypeCategory.TIMESPAN, 16),
   JSON(DataType.JSON, "json", TypeCategory.USER, -1),
+  INET(DataType.INET, "inet", TypeCategory.NETWORK, -1),
+
   /** {@link String}: an identifier. */
   NAME(19, "name", TypeCategory.STRING, 64),
   /** {@link String} of at most one character: the catalog's {@code "char"}. */
   INTERNAL_CHAR(18, "char", TypeCategory.STRING, 1),
   /** {@link Long}, unsigned and 32 bits wide. */
-  OID(26, "oid", TypeCategory.NUMERIC, 4),
+  OID(DataType.OID, "oid", TypeCategory.NUMERIC, 4),
   /** {@link ObjectReference}, like the other {@code reg} types. */
   REGCLASS(2205, "regclass", TypeCategory.NUMERIC, 4),
   REGTYPE(2206, "regtype", TypeCategory.NUMERIC, 4),

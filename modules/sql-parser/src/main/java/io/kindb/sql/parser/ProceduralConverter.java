@@ -74,20 +74,18 @@ final class ProceduralConverter extends TokenReader {
     tokenIndex = 2;
     boolean ifNotExists = acceptWord("if") && acceptWord("not") && acceptWord("exists");
     String name = readName();
-    boolean isBuiltIn = name.equals("pg_stat_statements");
-    if (!isBuiltIn && !(ifNotExists && name.equals("plpgsql"))) {
+    String notice =
+        ifNotExists && name.equals("plpgsql")
+            ? "PL/pgSQL is not available, skipping"
+            : BuiltInExtensions.findNotice(name);
+    if (notice == null) {
       throw tokens.getFirst().addPosition(SqlException.createUnsupported("CREATE EXTENSION"));
     }
     acceptWord("with");
     if (acceptWord("schema")) {
-      readName(); // PostgreSQL has this extension already, and so ignores the schema too.
+      readName(); // The objects are found under every search path.
     }
-    return createStatement(
-        new DdlCommand.Skipped(
-            "CREATE EXTENSION",
-            isBuiltIn
-                ? "extension \"" + name + "\" is built in, skipping"
-                : "PL/pgSQL is not available, skipping"));
+    return createStatement(new DdlCommand.Skipped("CREATE EXTENSION", notice));
   }
 
   private DdlStatement createStatement(DdlCommand command) {

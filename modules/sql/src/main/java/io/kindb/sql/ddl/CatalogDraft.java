@@ -15,6 +15,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.control.SchemaChange;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.type.PostgresList;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class CatalogDraft {
   static final Set<String> SYSTEM_SCHEMAS = Set.of("pg_catalog", "information_schema", "kindb");
 
+  private Predicate<ClusterFeature> isFeatureActive = _ -> true;
   private final Catalog base;
   private final NameScope scope;
   private final Consumer<SqlException> noticeConsumer;
@@ -57,6 +59,18 @@ final class CatalogDraft {
     base.foreignKeys().forEach(this::putForeignKey);
     base.sequences().forEach(this::putSequence);
     base.objects().forEach(this::putObject);
+  }
+
+  /** Restricts the draft to the features that {@code isActive} accepts. */
+  void setFeatureCheck(Predicate<ClusterFeature> isActive) {
+    isFeatureActive = isActive;
+  }
+
+  /** Throws 0A000, naming {@code subject}, unless every node supports {@code feature}. */
+  void checkFeature(ClusterFeature feature, String subject) {
+    if (!isFeatureActive.test(feature)) {
+      throw SqlException.createUnsupported(subject + " before the cluster's upgrade is finished");
+    }
   }
 
   Catalog getBase() {

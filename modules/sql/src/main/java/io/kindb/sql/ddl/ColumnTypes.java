@@ -18,7 +18,8 @@ final class ColumnTypes {
   private ColumnTypes() {}
 
   static ColumnType resolveType(CatalogDraft draft, TypeName name) {
-    return ModifiedType.resolve(name, draft::getEnumTypes).toColumnType();
+    return ExpressionAdditions.checkType(
+        draft, ModifiedType.resolve(name, draft::getEnumTypes).toColumnType());
   }
 
   /** Throws 42704 unless a key or an index can have a column of {@code type}. */

@@ -43,7 +43,7 @@ final class ConversionBuilder {
   /** Gives {@code column} the value of {@code expression}, in place of any earlier assignment. */
   void assignColumn(Column column, Expression expression) {
     var binder = new ConversionBinder(functions, source.name(), source.columns());
-    StoredExpressions.checkEnumTypes(draft, expression, binder.listTypedColumns(column));
+    StoredExpressions.checkStorable(draft, expression, binder.listTypedColumns(column));
     BoundExpression bound = binder.bindAssignment(column, expression);
     List<Sequence> sequences =
         binder.getSequenceNames().stream().map(draft::resolveSequence).toList();
@@ -77,7 +77,7 @@ final class ConversionBuilder {
     for (CheckConstraint check : table.checks()) {
       // A widened column has no assignment, but its operators may not exist for the new type.
       Expression condition = SqlParser.parseExpression(check.expression());
-      StoredExpressions.checkEnumTypes(
+      StoredExpressions.checkStorable(
           draft, condition, StoredExpressions.listColumns(table, condition));
       StoredExpressions.bindCheck(functions, table, condition);
     }

@@ -176,6 +176,7 @@ public final class DdlExecutor {
 
   private SchemaChange bindCommand(
       DdlCommand command, CatalogDraft draft, EvaluationContext context) {
+    draft.setFeatureCheck(clusterVersion::isActive);
     var expressions = new StoredExpressions(draft, functions, context);
     var roles = new RoleCommands(draft, context);
     var namespaces = new NamespaceCommands(draft, expressions, roles);
@@ -193,7 +194,7 @@ public final class DdlExecutor {
     switch (command) {
       case RoleCommand role -> {
         if (RoleCommands.needsRoleOptions(role)) {
-          checkFeature(
+          draft.checkFeature(
               ClusterFeature.ROLE_OPTIONS, "pg_monitor, or a role's setting or connection limit,");
         }
         roles.bindCommand(role);
@@ -203,7 +204,7 @@ public final class DdlExecutor {
       case CreateIndex create -> {
         new IndexCommands(draft, expressions).createIndex(create);
         if (IndexCommands.chooseKind(create) == Index.Kind.ORDERED) {
-          checkFeature(ClusterFeature.ORDERED_INDEXES, "an ordered index");
+          draft.checkFeature(ClusterFeature.ORDERED_INDEXES, "an ordered index");
         }
       }
       case CreateSequence create -> new SequenceCommands(draft).createSequence(create);
@@ -213,7 +214,7 @@ public final class DdlExecutor {
       case DdlCommand.DatabaseCommand.Create create -> namespaces.createDatabase(create);
       case DdlCommand.DatabaseCommand.Remove drop -> namespaces.dropDatabase(drop);
       case DdlCommand.LockDatabase lock -> {
-        checkFeature(ClusterFeature.DATABASE_LOCKS, "an import");
+        draft.checkFeature(ClusterFeature.DATABASE_LOCKS, "an import");
         namespaces.lockDatabase(lock);
       }
       case Rename rename -> new RenameCommands(draft).renameRelation(rename);
@@ -249,12 +250,6 @@ public final class DdlExecutor {
         throw exception;
       }
       return emptyChange;
-    }
-  }
-
-  private void checkFeature(ClusterFeature feature, String subject) {
-    if (!clusterVersion.isActive(feature)) {
-      throw SqlException.createUnsupported(subject + " before the cluster's upgrade is finished");
     }
   }
 

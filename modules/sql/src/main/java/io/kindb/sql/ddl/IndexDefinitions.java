@@ -75,21 +75,21 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
   }
 
   private String formatText(Expression expression) {
-    checkEnumTypes(expression);
+    checkStorable(expression);
     expressions.createRowProbe(table).bindVariant(expression, ParameterTypes.createEmpty());
     return expressions.formatRowExpression(table, expression);
   }
 
-  private List<Column> checkEnumTypes(Expression expression) {
+  private List<Column> checkStorable(Expression expression) {
     List<Column> columns = StoredExpressions.listColumns(table, expression);
-    StoredExpressions.checkEnumTypes(draft, expression, columns);
+    StoredExpressions.checkStorable(draft, expression, columns);
     return columns;
   }
 
   private IndexExpressions bindTexts(List<String> keyTexts, @Nullable String predicate) {
     List<Column> columns =
         Stream.concat(keyTexts.stream(), Stream.ofNullable(predicate))
-            .flatMap(text -> checkEnumTypes(SqlParser.parseExpression(text)).stream())
+            .flatMap(text -> checkStorable(SqlParser.parseExpression(text)).stream())
             .map(column -> Column.createPlain(column.id(), column.name(), column.type()))
             .distinct()
             .sorted(Comparator.comparingInt(Column::id))

@@ -105,7 +105,7 @@ public final class StoredExpressions {
   }
 
   String formatCheck(Table table, Expression condition) {
-    checkEnumTypes(draft, condition, listColumns(table, condition));
+    checkStorable(draft, condition, listColumns(table, condition));
     if (bindCheck(functions, table, condition).isVolatile()) {
       throw SqlException.createUnsupported("a volatile function in a CHECK constraint");
     }
@@ -124,7 +124,7 @@ public final class StoredExpressions {
   }
 
   String formatDefault(Column column, Expression expression) {
-    checkEnumTypes(draft, expression, List.of(column));
+    checkStorable(draft, expression, List.of(column));
     bindDefault(column, expression, ParameterTypes.createEmpty());
     return formatText(
         StringLiterals.convertToUtc(
@@ -135,8 +135,9 @@ public final class StoredExpressions {
   }
 
   /** Throws 0A000 if {@code expression} names an enum type that none of {@code columns} has. */
-  static void checkEnumTypes(CatalogDraft draft, Expression expression, List<Column> columns) {
+  static void checkStorable(CatalogDraft draft, Expression expression, List<Column> columns) {
     for (Expression node : streamNodes(expression).toList()) {
+      ExpressionAdditions.checkNode(draft, node);
       EnumType type =
           node instanceof Expression.Cast cast
               ? draft.findEnumType(QualifiedName.of(cast.type().name()))

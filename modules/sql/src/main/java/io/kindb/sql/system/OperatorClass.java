@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 enum OperatorClass {
   INT4_OPS(1978, SqlType.INTEGER),
   INT2_OPS(1979, SqlType.SMALLINT),
+  OID_OPS(1981, SqlType.OID),
   DATE_OPS(3122, SqlType.DATE),
   FLOAT8_OPS(3123, SqlType.DOUBLE),
   INT8_OPS(3124, SqlType.BIGINT),
@@ -20,6 +21,7 @@ enum OperatorClass {
   BPCHAR_OPS(10_004, SqlType.CHAR),
   BYTEA_OPS(10_006, SqlType.BYTEA),
   FLOAT4_OPS(10_012, SqlType.REAL),
+  INET_OPS(10_015, SqlType.INET),
   INTERVAL_OPS(10_022, SqlType.INTERVAL),
   TIME_OPS(10_038, SqlType.TIME),
   UUID_OPS(10_065, SqlType.UUID),

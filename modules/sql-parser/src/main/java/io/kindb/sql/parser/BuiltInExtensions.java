@@ -1,0 +1,28 @@
+package io.kindb.sql.parser;
+
+import io.kindb.sql.ast.QualifiedName;
+import org.jspecify.annotations.Nullable;
+
+/** The extensions of PostgreSQL whose objects always exist, in every database. */
+final class BuiltInExtensions {
+  private BuiltInExtensions() {}
+
+  /** Returns the notice for CREATE EXTENSION, or null if {@code name} is not built in. */
+  static @Nullable String findNotice(String name) {
+    return switch (name) {
+      case "pg_stat_statements", "uuid-ossp" -> "extension \"" + name + "\" is built in, skipping";
+      case "pgcrypto" -> "of extension \"pgcrypto\", only gen_random_uuid is available, skipping";
+      default -> null;
+    };
+  }
+
+  /** Drops the schema in which PostgreSQL would have created the function {@code name}. */
+  static QualifiedName resolveFunction(QualifiedName name) {
+    return "public".equals(name.schema())
+            && name.name()
+                .matches(
+                    "uuid_(generate_v\\w+|ns_\\w+|nil)|gen_random_uuid|pg_stat_statements_reset")
+        ? QualifiedName.of(name.name())
+        : name;
+  }
+}

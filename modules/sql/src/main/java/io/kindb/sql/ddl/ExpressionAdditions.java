@@ -1,0 +1,46 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.DataType;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.sql.ast.Expression;
+import java.util.Set;
+
+/**
+ * The types and functions that nodes without {@link ClusterFeature#EXPRESSION_ADDITIONS} cannot
+ * evaluate.
+ */
+final class ExpressionAdditions {
+  private static final Set<String> FUNCTION_NAMES =
+      Set.of(
+          "age",
+          "family",
+          "format",
+          "host",
+          "inet",
+          "masklen",
+          "num_nonnulls",
+          "num_nulls",
+          "to_char");
+
+  private ExpressionAdditions() {}
+
+  static void checkNode(CatalogDraft draft, Expression node) {
+    if (node instanceof Expression.FunctionCall call
+        && (FUNCTION_NAMES.contains(call.name().name())
+            || call.name().name().startsWith("uuid_"))) {
+      draft.checkFeature(ClusterFeature.EXPRESSION_ADDITIONS, "a stored call of " + call.name());
+    } else if (node instanceof Expression.Cast cast && cast.type().name().matches("_?inet")) {
+      draft.checkFeature(ClusterFeature.EXPRESSION_ADDITIONS, "a stored cast to inet");
+    }
+  }
+
+  static ColumnType checkType(CatalogDraft draft, ColumnType type) {
+    DataType scalarType = type.dataType().getScalarType();
+    if (scalarType == DataType.INET || scalarType == DataType.OID) {
+      draft.checkFeature(
+          ClusterFeature.EXPRESSION_ADDITIONS, "a column of type " + scalarType.getSqlName());
+    }
+    return type;
+  }
+}
