@@ -4,8 +4,8 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * One thread of a node. Only {@link #execute} may be called from another thread. An exception that
- * escapes a task stops the node.
+ * One thread of a node. Only {@link #execute} and {@link #getMonotonicNanos} may be called from
+ * another thread. An exception that escapes a task stops the node.
  */
 public interface EventLoop {
   /** A scheduled task. */

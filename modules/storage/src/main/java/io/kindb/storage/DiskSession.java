@@ -31,4 +31,10 @@ public interface DiskSession extends StorageWriter {
    * writes that have not been submitted.
    */
   StorageReader getLoader();
+
+  /** Submits at least the writes of {@code key}. */
+  void submitKey(byte[] key);
+
+  /** Submits at least the writes in {@code [startKey, endKey)}, which is not empty. */
+  void submitRange(byte[] startKey, byte[] endKey);
 }

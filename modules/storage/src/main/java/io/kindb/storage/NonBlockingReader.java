@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a session's current state without waiting for the disk. A read that needs the disk is a
+ * Reads a session's current state without waiting for the disk. A read that may need the disk is a
  * <em>miss</em>: its key appears absent, or its scan ends early. So an evaluation runs to its end
  * and collects all its independent misses, but <b>its result is valid only without any</b>.
  * Otherwise the caller discards the result, calls {@link #loadMisses}, and evaluates again.

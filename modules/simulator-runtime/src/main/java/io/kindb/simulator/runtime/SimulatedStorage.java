@@ -25,6 +25,7 @@ import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,10 +143,21 @@ public final class SimulatedStorage implements Storage {
       return isComplete[0];
     }
 
-    /** A load changes nothing here: a reader may block on what it has loaded. */
+    /** The loader sees no later write, which is the worst case. */
     @Override
     public StorageReader getLoader() {
-      return ImmutableTree.EMPTY;
+      return content;
+    }
+
+    @Override
+    public void submitKey(byte[] key) {
+      submitGroup(Storage.getGroupId(key));
+    }
+
+    @Override
+    public void submitRange(byte[] startKey, byte[] endKey) {
+      IntStream.rangeClosed(Storage.getGroupId(startKey), Storage.getGroupId(endKey))
+          .forEach(this::submitGroup);
     }
 
     @Override
@@ -165,11 +177,7 @@ public final class SimulatedStorage implements Storage {
     public void deleteRange(byte[] startKey, byte[] endKey) {
       byte[] startKeyCopy = startKey.clone();
       byte[] endKeyCopy = endKey.clone();
-      for (int groupId = Storage.getGroupId(startKey);
-          groupId <= Storage.getGroupId(endKey);
-          groupId++) {
-        submitGroup(groupId);
-      }
+      submitRange(startKey, endKey);
       addWrite(startKey, tree -> tree.deleteRange(startKeyCopy, endKeyCopy));
       submitGroup(Storage.getGroupId(startKey));
     }

@@ -71,6 +71,10 @@ class RocksStorageTest extends StorageContractTest {
             .flatMap(key -> Stream.of(key, requireNonNullElse(expected.ceilingKey(key), key)))
             .limit(6)
             .toList();
+    // The session holds this write back, and a worker must still see it.
+    byte[] newValue = {(byte) random.nextInt()};
+    session.put(keys.getLast(), newValue);
+    expected.put(keys.getLast(), newValue);
     assertThat(loadValues(keys))
         .containsExactlyElementsOf(keys.stream().map(expected::get).toList());
     byte[] startKey =

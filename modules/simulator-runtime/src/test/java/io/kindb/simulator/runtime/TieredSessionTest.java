@@ -17,8 +17,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -98,6 +100,12 @@ class TieredSessionTest {
 
     @Override
     public void submit() {}
+
+    @Override
+    public void submitKey(byte[] key) {}
+
+    @Override
+    public void submitRange(byte[] startKey, byte[] endKey) {}
 
     @Override
     public void submitGroup(int groupId) {}
@@ -249,6 +257,71 @@ class TieredSessionTest {
   }
 
   @Test
+  void repeatedEvaluationReadsNoLoadedPairAgain() {
+    openFullSession();
+    store.isResident = false;
+    NonBlockingReader reader = session.openReader();
+    List<byte[]> keys = List.of(createKey(10_000), createKey(30_000));
+    byte[] prefix = createKey(12_000);
+    reader.getAll(keys, 1 << 20);
+    reader.scanKeys(prefix, Bytes.computePrefixEnd(prefix), 3);
+    simulation.await(reader.loadMisses());
+    store.readCount = 0;
+
+    session.put(createKey(10_001), ROW);
+
+    assertThat(reader.getAll(keys, 1 << 20)).containsExactly(ROW, null);
+    assertThat(reader.scanKeys(prefix, Bytes.computePrefixEnd(prefix), 3)).containsExactly(prefix);
+    assertThat(store.readCount).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2048, 2", "2, 2048, 3", "3, 8192, 4"})
+  void loadedResultsNeverHideALaterWrite(long seed, int capacityBytes, int maxSuffixLength) {
+    store.isResident = false;
+    openSession(capacityBytes);
+    var random = new SplittableRandom(seed);
+    for (int step = 0; step < 10_000; step++) {
+      NonBlockingReader reader = session.openReader();
+      byte[] key = drawKey(random, maxSuffixLength);
+      byte[] startKey = Arrays.copyOf(key, Math.max(2, key.length - random.nextInt(3)));
+      boolean descending = random.nextBoolean();
+      int limit = 1 << random.nextInt(7);
+      Function<StorageReader, List<Object>> evaluation =
+          source ->
+              List.of(
+                  Optional.ofNullable(source.get(key)).map(ByteBuffer::wrap),
+                  scanPairs(source, startKey, Bytes.computePrefixEnd(startKey), descending, limit));
+      List<Object> result = evaluation.apply(reader);
+      while (reader.hasMisses()) {
+        simulation.await(reader.loadMisses());
+        for (int count = random.nextInt(3); count > 0; count--) {
+          applyRandomWrite(random, random.nextInt(4) == 0 ? key : drawKey(random, maxSuffixLength));
+        }
+        if (random.nextInt(50) == 0) {
+          session.deleteRange(key, Bytes.computePrefixEnd(key));
+        }
+        result = evaluation.apply(reader);
+      }
+
+      assertThat(result).isEqualTo(evaluation.apply(store));
+      applyRandomWrite(random, key);
+    }
+  }
+
+  @Test
+  void loopProbesTheStoreOnlyWhileMostProbesHit() {
+    openFullSession();
+    store.isResident = false;
+    assertThat(countStoreReads(10_000, 11_000)).isLessThan(100);
+
+    store.isResident = true;
+    countStoreReads(11_000, 15_000);
+
+    assertThat(countStoreReads(15_000, 16_000)).isEqualTo(1_000);
+  }
+
+  @Test
   void getAllEndsWithTheValueThatReachesTheByteLimit() {
     openFullSession();
     List<byte[]> keys = List.of(createKey(30_000), createKey(1), createKey(2), createKey(3));
@@ -269,6 +342,12 @@ class TieredSessionTest {
     simulation.await(session.preloadReads(reader -> reader.get(createKey(15_000))));
 
     assertThat(batch.isDone()).isFalse();
+  }
+
+  private int countStoreReads(long startId, long endId) {
+    store.readCount = 0;
+    LongStream.range(startId, endId).forEach(id -> session.openReader().get(createKey(id)));
+    return store.readCount;
   }
 
   private void openSession(int capacityBytes) {

@@ -5,46 +5,56 @@ import static io.kindb.runtime.Invariants.checkInvariant;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.storage.DiskSession;
 import io.kindb.storage.StorageReader;
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Runs one event loop's reads from the disk on a bounded number of worker threads, which leaves
  * workers for the log. Evaluations take turns, so a single row does not wait for a large batch.
+ *
+ * <p>Waking a worker costs as much as a read from the page cache. So a worker gets as many loads as
+ * have recently fitted in {@link #TARGET_BATCH_NANOS}, and loads that wait for the disk run in
+ * parallel.
  */
 final class LoadQueue {
-  /** A blocking read. */
-  interface Load {
-    /** Runs on a worker thread. Returns the hashes of the reads that it has loaded. */
-    long[] run(StorageReader loader);
-  }
+  private static final long TARGET_BATCH_NANOS = 400_000;
+  private static final int MAX_BATCH_SIZE = 32;
+  private static final int AVERAGED_BATCH_COUNT = 8;
+
+  /** Bounds the results that one evaluation retains from one round of loads. */
+  private static final int MAX_RETAINED_BYTES = 32 << 10;
 
   private static final class Request {
     final List<Load> loads;
-    final LongSet loadedHashes;
     final Promise<Unit> done = new Promise<>();
     int startedCount;
     int finishedCount;
+    long sizeBytes;
 
-    Request(List<Load> loads, LongSet loadedHashes) {
+    Request(List<Load> loads) {
       this.loads = loads;
-      this.loadedHashes = loadedHashes;
     }
   }
 
+  private record StartedLoad(Request request, Load load) {}
+
   private final EventLoop loop;
-  private final StorageReader loader;
+  private final DiskSession store;
+  private final WriteStamps writes;
   private final int maxRunningCount;
   private final ArrayDeque<Request> waitingRequests = new ArrayDeque<>();
+  private boolean isStartScheduled;
   private int runningCount;
   private long loadCount;
+  private long meanLoadNanos = TARGET_BATCH_NANOS / MAX_BATCH_SIZE;
 
-  LoadQueue(EventLoop loop, StorageReader loader, int maxRunningCount) {
+  LoadQueue(EventLoop loop, DiskSession store, WriteStamps writes, int maxRunningCount) {
     this.loop = loop;
-    this.loader = loader;
+    this.store = store;
+    this.writes = writes;
     this.maxRunningCount = maxRunningCount;
   }
 
@@ -52,34 +62,68 @@ final class LoadQueue {
     return loadCount;
   }
 
-  /** Completes when all {@code loads} have run, and their results are in {@code loadedHashes}. */
-  Promise<Unit> runLoads(List<Load> loads, LongSet loadedHashes) {
+  /** Completes when all {@code loads} have their results. */
+  Promise<Unit> runLoads(List<Load> loads) {
     checkInvariant(!loads.isEmpty(), "an evaluation on loopIndex=%d had no miss", loop.getIndex());
-    var request = new Request(loads, loadedHashes);
+    var request = new Request(loads);
     waitingRequests.add(request);
-    startLoads();
+    if (!isStartScheduled) {
+      isStartScheduled = true;
+      loop.executeAtEndOfIteration(
+          () -> {
+            isStartScheduled = false;
+            startBatches();
+          });
+    }
     return request.done;
   }
 
-  private void startLoads() {
+  private void startBatches() {
+    int batchSize = Math.clamp(TARGET_BATCH_NANOS / Math.max(1, meanLoadNanos), 1, MAX_BATCH_SIZE);
     while (runningCount < maxRunningCount && !waitingRequests.isEmpty()) {
-      Request request = waitingRequests.remove();
-      Load load = request.loads.get(request.startedCount++);
-      if (request.startedCount < request.loads.size()) {
-        waitingRequests.add(request);
+      var batch = new ArrayList<StartedLoad>();
+      while (batch.size() < batchSize && !waitingRequests.isEmpty()) {
+        batch.add(startNextLoad());
       }
       runningCount++;
-      loadCount++;
-      loop.executeBlocking(() -> load.run(loader)).onValue(hashes -> finishLoad(request, hashes));
+      StorageReader loader = store.getLoader();
+      loop.executeBlocking(() -> readBatch(batch, loader))
+          .onValue(durationNanos -> finishBatch(batch, durationNanos));
     }
   }
 
-  private void finishLoad(Request request, long[] hashes) {
+  private StartedLoad startNextLoad() {
+    Request request = waitingRequests.remove();
+    Load load = request.loads.get(request.startedCount++);
+    if (request.startedCount < request.loads.size()) {
+      waitingRequests.add(request);
+    }
+    loadCount++;
+    load.submitWrites(store);
+    load.stamp = writes.getLastStamp();
+    return new StartedLoad(request, load);
+  }
+
+  /** Runs on a worker thread, and returns its duration. */
+  private long readBatch(List<StartedLoad> batch, StorageReader loader) {
+    long startNanos = loop.getMonotonicNanos();
+    batch.forEach(started -> started.load.readResult(loader));
+    return loop.getMonotonicNanos() - startNanos;
+  }
+
+  private void finishBatch(List<StartedLoad> batch, long durationNanos) {
+    meanLoadNanos += (durationNanos / batch.size() - meanLoadNanos) / AVERAGED_BATCH_COUNT;
     runningCount--;
-    startLoads();
-    request.loadedHashes.addAll(LongList.of(hashes));
-    if (++request.finishedCount == request.loads.size()) {
-      request.done.complete(Unit.VALUE);
+    startBatches();
+    for (StartedLoad started : batch) {
+      Request request = started.request;
+      request.sizeBytes += started.load.sizeBytes;
+      if (request.sizeBytes > MAX_RETAINED_BYTES && started.load.sizeBytes > 0) {
+        started.load.discardResult();
+      }
+      if (++request.finishedCount == request.loads.size()) {
+        request.done.complete(Unit.VALUE);
+      }
     }
   }
 }

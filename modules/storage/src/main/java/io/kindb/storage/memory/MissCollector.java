@@ -1,42 +1,34 @@
 package io.kindb.storage.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.DiskSession;
 import io.kindb.storage.NonBlockingReader;
-import io.kindb.storage.StorageReader;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the misses of one evaluation, and loads them into the store's caches.
+ * Collects the misses of one evaluation, and has workers load them.
  *
- * <p>A load returns no data, so it cannot race with a write: the repeated evaluation reads the
- * current state. A loaded read may then block, which it does only if the store's cache and the page
- * cache have both dropped its data already.
+ * <p>The repeated evaluation uses the result of a load unless a write may have changed it.
+ * Otherwise it reads the store again. That may block, but only if the store's cache and the page
+ * cache have both dropped the loaded data already.
  */
-final class MissCollector implements NonBlockingReader {
-  /** One worker reads this many keys in turn. Adjacent keys often share a block. */
-  private static final int MAX_KEYS_PER_LOAD = 8;
-
-  /** A load stops after this many bytes, since its evaluation cannot use much more at once. */
-  private static final int MAX_LOAD_BYTES = 1 << 20;
+final class MissCollector implements NonBlockingReader, StoreAccess {
 
   private final TieredSession session;
-  private final LoadQueue loadQueue;
-  private @Nullable Misses misses;
+  private @Nullable List<Load> misses;
+  private @Nullable Long2ObjectMap<Load> loadsByHash;
 
-  /** The hashes of the loaded reads. A collision at worst lets another read block. */
-  private @Nullable LongSet loadedHashes;
+  private @Nullable RangeScan runningScan;
 
-  private record Misses(List<byte[]> keys, List<LoadQueue.Load> scans) {}
-
-  MissCollector(TieredSession session, LoadQueue loadQueue) {
+  MissCollector(TieredSession session) {
     this.session = session;
-    this.loadQueue = loadQueue;
   }
 
   @Override
@@ -47,15 +39,8 @@ final class MissCollector implements NonBlockingReader {
   @Override
   public List<byte @Nullable []> getAll(List<byte[]> keys, long maxBytes) {
     var values = new ArrayList<byte @Nullable []>(keys.size());
-    int earlierMissCount = getMissCount();
     for (long byteCount = 0; values.size() < keys.size() && byteCount < maxBytes; ) {
-      byte[] key = keys.get(values.size());
-      // After a miss the keys are read again anyway, so a worker asks the store instead of the
-      // loop.
-      byte[] value =
-          getMissCount() > earlierMissCount && !isLoaded(key)
-              ? recordIfMiss(key, session.findTierValue(key))
-              : readValue(key, /* mayCache= */ false);
+      byte[] value = readValue(keys.get(values.size()), /* mayCache= */ false);
       values.add(value);
       byteCount += value == null ? 0 : value.length;
     }
@@ -64,96 +49,92 @@ final class MissCollector implements NonBlockingReader {
 
   @Override
   public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
-    var scan = new RangeScan(startKey, endKey, descending, visitor);
-    boolean isLoaded =
-        loadedHashes != null && loadedHashes.contains(computeHash(startKey, endKey, descending));
-    if (!session.tryScan(scan, isLoaded)) {
-      long hash = computeHash(startKey, endKey, descending);
-      getMisses().scans.add(createScanLoad(scan, hash));
-    }
+    runningScan = new RangeScan(startKey, endKey, descending, visitor);
+    session.scanRange(runningScan, this);
+    runningScan = null;
   }
 
   @Override
   public int getMissCount() {
-    return misses == null ? 0 : misses.keys.size() + misses.scans.size();
+    return misses == null ? 0 : misses.size();
   }
 
   @Override
   public Promise<Unit> loadMisses() {
-    List<byte[]> keys = getMisses().keys;
-    List<LoadQueue.Load> loads = getMisses().scans;
+    List<Load> loads = getMisses();
     misses = null;
-    for (int start = 0; start < keys.size(); start += MAX_KEYS_PER_LOAD) {
-      List<byte[]> loadKeys = keys.subList(start, Math.min(keys.size(), start + MAX_KEYS_PER_LOAD));
-      loads.add(loader -> loadKeys(loader, loadKeys));
+    return session.loadQueue.runLoads(loads).andFinally(() -> recordLoads(loads));
+  }
+
+  @Override
+  public byte @Nullable [] readStoredValue(byte[] key) {
+    long hash = AdmissionFilter.computeHash(key);
+    if (findLoad(hash) instanceof Load.OfKey load) {
+      byte[] value = load.findValue(key, session.writes);
+      return DiskSession.isMiss(value) ? session.store.get(key, /* mayBlock= */ true) : value;
     }
-    if (loadedHashes == null) {
-      loadedHashes = new LongOpenHashSet();
+    byte[] value = DiskSession.MISS;
+    if (shouldAskStore()) {
+      value = session.store.get(key, /* mayBlock= */ false);
+      session.probes.recordProbe(DiskSession.isMiss(value));
     }
-    return loadQueue.runLoads(loads, loadedHashes);
-  }
-
-  private byte @Nullable [] readValue(byte[] key, boolean mayCache) {
-    return recordIfMiss(key, session.findValue(key, isLoaded(key), mayCache));
-  }
-
-  private boolean isLoaded(byte[] key) {
-    return loadedHashes != null && loadedHashes.contains(AdmissionFilter.computeHash(key));
-  }
-
-  private byte @Nullable [] recordIfMiss(byte[] key, byte @Nullable [] value) {
     if (DiskSession.isMiss(value)) {
-      getMisses().keys.add(key);
-      return null;
+      getMisses().add(new Load.OfKey(hash, key));
     }
     return value;
   }
 
-  private Misses getMisses() {
+  @Override
+  public boolean scanStoredPairs(
+      byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
+    long hash = requireNonNull(runningScan).computeHash();
+    if (findLoad(hash) instanceof Load.OfRange load) {
+      var scan = new RangeScan(startKey, endKey, descending, visitor);
+      return load.replayPairs(scan, session.writes)
+          || session.store.scan(
+              scan.getStartKey(), scan.getEndKey(), descending, /* mayBlock= */ true, scan);
+    }
+    int maxPairCount = runningScan.getRemainingCount();
+    boolean isComplete = false;
+    if (shouldAskStore()) {
+      isComplete = session.store.scan(startKey, endKey, descending, /* mayBlock= */ false, visitor);
+      session.probes.recordProbe(!isComplete);
+    }
+    if (!isComplete) {
+      getMisses().add(new Load.OfRange(hash, startKey, endKey, descending, maxPairCount));
+    }
+    return isComplete;
+  }
+
+  private byte @Nullable [] readValue(byte[] key, boolean mayCache) {
+    byte[] value = session.findValue(key, this, mayCache);
+    return DiskSession.isMiss(value) ? null : value;
+  }
+
+  /**
+   * After a miss the evaluation is repeated anyway, so a worker asks the store instead of the loop.
+   */
+  private boolean shouldAskStore() {
+    return misses == null && session.probes.shouldProbe();
+  }
+
+  private @Nullable Load findLoad(long hash) {
+    return loadsByHash == null ? null : loadsByHash.get(hash);
+  }
+
+  private void recordLoads(List<Load> loads) {
+    if (loadsByHash == null) {
+      loadsByHash = new Long2ObjectOpenHashMap<>(loads.size());
+    }
+    for (Load load : loads) {
+      loadsByHash.put(load.hash, load);
+    }
+  }
+
+  private List<Load> getMisses() {
     if (misses == null) {
-      misses = new Misses(new ArrayList<>(), new ArrayList<>());
+      misses = new ArrayList<>();
     }
     return misses;
-  }
-
-  private static long[] loadKeys(StorageReader loader, List<byte[]> keys) {
-    int count = 0;
-    for (long byteCount = 0; count < keys.size() && byteCount < MAX_LOAD_BYTES; count++) {
-      byte[] value = loader.get(keys.get(count));
-      byteCount += value == null ? 0 : value.length;
-    }
-    return keys.stream().limit(count).mapToLong(AdmissionFilter::computeHash).toArray();
-  }
-
-  private static LoadQueue.Load createScanLoad(RangeScan scan, long hash) {
-    byte[] startKey = scan.getStartKey();
-    byte[] endKey = scan.getEndKey();
-    boolean descending = scan.descending;
-    var limit = new ScanLimit(scan.getRemainingCount());
-    return loader -> {
-      loader.scan(startKey, endKey, descending, limit);
-      return new long[] {hash};
-    };
-  }
-
-  private static long computeHash(byte[] startKey, byte[] endKey, boolean descending) {
-    long hash = 31 * AdmissionFilter.computeHash(startKey) + AdmissionFilter.computeHash(endKey);
-    return descending ? ~hash : hash;
-  }
-
-  /** Ends a load's scan where the evaluation's visitor would. */
-  private static final class ScanLimit implements Visitor {
-    private int remainingCount;
-    private long remainingBytes = MAX_LOAD_BYTES;
-
-    ScanLimit(int count) {
-      remainingCount = count;
-    }
-
-    @Override
-    public boolean visit(byte[] key, byte[] value) {
-      remainingBytes -= key.length + value.length;
-      return --remainingCount > 0 && remainingBytes > 0;
-    }
   }
 }

@@ -35,6 +35,12 @@ final class RangeScan implements StorageReader.Visitor {
     return descending && lastKey != null ? lastKey : endKey;
   }
 
+  /** Identifies the scan by its whole range. */
+  long computeHash() {
+    long hash = 31 * AdmissionFilter.computeHash(startKey) + AdmissionFilter.computeHash(endKey);
+    return descending ? ~hash : hash;
+  }
+
   boolean isStopped() {
     return stopped;
   }

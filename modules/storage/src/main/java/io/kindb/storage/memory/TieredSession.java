@@ -28,11 +28,29 @@ public final class TieredSession implements StorageSession {
   /** A leader that steps aside while its node is degraded usually returns within this time. */
   private static final long RETENTION_MILLIS = 30_000;
 
+  private record BlockingAccess(DiskSession store) implements StoreAccess {
+    @Override
+    public byte @Nullable [] readStoredValue(byte[] key) {
+      return store.get(key, /* mayBlock= */ true);
+    }
+
+    @Override
+    public boolean scanStoredPairs(
+        byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
+      return store.scan(startKey, endKey, descending, /* mayBlock= */ true, visitor);
+    }
+  }
+
+  final DiskSession store;
+  final WriteStamps writes;
+  final LoadQueue loadQueue;
+  final ProbePolicy probes = new ProbePolicy();
+
   private final EventLoop loop;
-  private final DiskSession store;
+  private final StoreAccess blockingAccess;
   private final PagePool pool;
   private final AdmissionFilter admissionFilter;
-  private final LoadQueue loadQueue;
+
   private final GroupPreloader preloader;
   private final Map<Integer, EventLoop.Timer> evictionsByGroupId = new HashMap<>();
   private @Nullable GroupCache[] cachesByGroupId = {};
@@ -54,7 +72,9 @@ public final class TieredSession implements StorageSession {
     this.store = store;
     pool = new PagePool(capacityBytes, allocator);
     admissionFilter = new AdmissionFilter(capacityBytes);
-    loadQueue = new LoadQueue(loop, store.getLoader(), maxLoadCount);
+    blockingAccess = new BlockingAccess(store);
+    writes = new WriteStamps(capacityBytes);
+    loadQueue = new LoadQueue(loop, store, writes, maxLoadCount);
     preloader = new GroupPreloader(loop, pool, this::openReader);
   }
 
@@ -89,22 +109,22 @@ public final class TieredSession implements StorageSession {
 
   @Override
   public NonBlockingReader openReader() {
-    return new MissCollector(this, loadQueue);
+    return new MissCollector(this);
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return findValue(key, /* mayBlock= */ true, /* mayCache= */ true);
+    return findValue(key, blockingAccess, /* mayCache= */ true);
   }
 
   @Override
   public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
-    tryScan(new RangeScan(startKey, endKey, descending, visitor), /* mayBlock= */ true);
+    scanRange(new RangeScan(startKey, endKey, descending, visitor), blockingAccess);
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
-    GroupCache cache = findCache(key);
+    GroupCache cache = recordWrite(key);
     if (cache != null) {
       cache.applyPut(key, value, isWritingBatch);
     }
@@ -113,7 +133,7 @@ public final class TieredSession implements StorageSession {
 
   @Override
   public void delete(byte[] key) {
-    GroupCache cache = findCache(key);
+    GroupCache cache = recordWrite(key);
     if (cache != null) {
       cache.applyDelete(key);
     }
@@ -131,6 +151,7 @@ public final class TieredSession implements StorageSession {
   public void deleteRange(byte[] startKey, byte[] endKey) {
     int lastGroupId = Storage.getGroupId(endKey);
     for (int groupId = Storage.getGroupId(startKey); groupId <= lastGroupId; groupId++) {
+      writes.recordGroupWrite(groupId);
       GroupCache cache = findCache(groupId);
       byte[] prefix = Storage.createGroupPrefix(groupId);
       byte[] groupStartKey = Bytes.ORDER.compare(startKey, prefix) < 0 ? prefix : startKey;
@@ -161,6 +182,7 @@ public final class TieredSession implements StorageSession {
   public GroupLoader openGroupLoader(int groupId) {
     cancelEviction(groupId);
     evictGroup(groupId);
+    writes.recordGroupWrite(groupId);
     return store.openGroupLoader(groupId);
   }
 
@@ -173,13 +195,13 @@ public final class TieredSession implements StorageSession {
    * Returns the value, null, or {@link DiskSession#MISS}. With {@code mayCache}, a value from the
    * store is offered to the tier.
    */
-  byte @Nullable [] findValue(byte[] key, boolean mayBlock, boolean mayCache) {
+  byte @Nullable [] findValue(byte[] key, StoreAccess access, boolean mayCache) {
     readCount++;
-    byte[] value = findTierValue(key);
+    GroupCache cache = findCache(key);
+    byte[] value = cache == null ? MISS : cache.findValue(key);
     if (DiskSession.isMiss(value)) {
       missCount++;
-      value = store.get(key, mayBlock);
-      GroupCache cache = findCache(key);
+      value = access.readStoredValue(key);
       if (mayCache
           && cache != null
           && value != null
@@ -191,41 +213,48 @@ public final class TieredSession implements StorageSession {
     return value;
   }
 
-  /** Is like {@link #findValue}, but does not ask the store. */
-  byte @Nullable [] findTierValue(byte[] key) {
-    GroupCache cache = findCache(key);
-    return cache == null ? MISS : cache.findValue(key);
-  }
-
-  /** Returns false if the rest of {@code scan} is not in memory. */
-  boolean tryScan(RangeScan scan, boolean mayBlock) {
+  void scanRange(RangeScan scan, StoreAccess access) {
     byte[] startKey = scan.getStartKey();
     byte[] endKey = scan.getEndKey();
     if (Bytes.ORDER.compare(startKey, endKey) >= 0) {
-      return true;
+      return;
     }
     GroupCache cache =
         Storage.getGroupId(startKey) == Storage.getGroupId(endKey) ? findCache(startKey) : null;
     readCount++;
     if (cache == null) {
       missCount++;
-      return store.scan(startKey, endKey, scan.descending, mayBlock, scan);
+      access.scanStoredPairs(startKey, endKey, scan.descending, scan);
+      return;
     }
     if (scan.visitTier(cache.tree)) {
-      return true;
+      return;
     }
     startKey = scan.getStartKey();
     endKey = scan.getEndKey();
     if (Bytes.ORDER.compare(startKey, endKey) >= 0) {
-      return true;
+      return;
     }
     missCount++;
     var recorder = new ScanRecorder(cache, scan);
-    boolean isComplete = store.scan(startKey, endKey, scan.descending, mayBlock, recorder);
+    boolean isComplete = access.scanStoredPairs(startKey, endKey, scan.descending, recorder);
     if (isComplete && !scan.isStopped()) {
       recorder.finishRange();
     }
-    return isComplete;
+  }
+
+  /**
+   * Returns the cache of the key's group. Only such a group has many loads, so others are stamped
+   * whole.
+   */
+  private @Nullable GroupCache recordWrite(byte[] key) {
+    GroupCache cache = findCache(key);
+    if (cache == null) {
+      writes.recordGroupWrite(Storage.getGroupId(key));
+    } else {
+      writes.recordKeyWrite(key);
+    }
+    return cache;
   }
 
   private void cancelEviction(int groupId) {

@@ -46,7 +46,7 @@ final class RocksSession implements DiskSession {
 
   @Override
   public byte @Nullable [] get(byte[] key, boolean mayBlock) {
-    batches.submitPrefix(key, key.length);
+    submitKey(key);
     return mayBlock ? blockingReader.get(key) : cacheOnlyGet.get(key);
   }
 
@@ -58,11 +58,7 @@ final class RocksSession implements DiskSession {
       boolean mayBlock,
       StorageReader.Visitor visitor) {
     byte[] limit = prefixLimit.findEndWithinPrefix(startKey, endKey);
-    if (limit == null) {
-      batches.submitRange(startKey, endKey);
-    } else {
-      batches.submitPrefix(startKey, Storage.computeSharedLength(startKey, endKey));
-    }
+    submitRange(startKey, endKey);
     if (mayBlock) {
       blockingReader.scan(startKey, endKey, descending, visitor);
       return true;
@@ -78,6 +74,21 @@ final class RocksSession implements DiskSession {
   @Override
   public StorageReader getLoader() {
     return blockingReader;
+  }
+
+  @Override
+  public void submitKey(byte[] key) {
+    batches.submitPrefix(key, key.length);
+  }
+
+  @Override
+  public void submitRange(byte[] startKey, byte[] endKey) {
+    int sharedLength = Storage.computeSharedLength(startKey, endKey);
+    if (sharedLength < Storage.FILTER_PREFIX_LENGTH) {
+      batches.submitRange(startKey, endKey);
+    } else {
+      batches.submitPrefix(startKey, sharedLength);
+    }
   }
 
   @Override

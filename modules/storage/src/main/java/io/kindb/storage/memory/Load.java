@@ -1,0 +1,148 @@
+package io.kindb.storage.memory;
+
+import io.kindb.runtime.Bytes;
+import io.kindb.storage.DiskSession;
+import io.kindb.storage.Storage;
+import io.kindb.storage.StorageReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One read that a worker thread makes for an evaluation. A small result is retained, and stands for
+ * the store until a write touches it. A larger one is only brought into the store's cache.
+ */
+abstract sealed class Load {
+  private static final int MAX_RETAINED_BYTES = 8 << 10;
+
+  /** Identifies the read within its evaluation. A collision at worst lets another read block. */
+  final long hash;
+
+  /** The last write that the result is certain to include. */
+  long stamp;
+
+  /** The size of the keys and values that the worker has read. */
+  long sizeBytes;
+
+  private Load(long hash) {
+    this.hash = hash;
+  }
+
+  /** Makes the session's earlier writes visible to {@link #readResult}. */
+  abstract void submitWrites(DiskSession store);
+
+  /** Blocks, on a worker thread. */
+  abstract void readResult(StorageReader loader);
+
+  abstract void discardResult();
+
+  static final class OfKey extends Load {
+    private final byte[] key;
+    private byte @Nullable [] value = DiskSession.MISS;
+
+    OfKey(long hash, byte[] key) {
+      super(hash);
+      this.key = key;
+    }
+
+    @Override
+    void submitWrites(DiskSession store) {
+      store.submitKey(key);
+    }
+
+    @Override
+    void readResult(StorageReader loader) {
+      value = loader.get(key);
+      sizeBytes = value == null ? 0 : value.length;
+      if (sizeBytes > MAX_RETAINED_BYTES) {
+        discardResult();
+      }
+    }
+
+    @Override
+    void discardResult() {
+      value = DiskSession.MISS;
+    }
+
+    /** Returns the current value of {@code requestedKey}, null, or {@link DiskSession#MISS}. */
+    byte @Nullable [] findValue(byte[] requestedKey, WriteStamps writes) {
+      return Arrays.equals(key, requestedKey) && writes.isPrefixUnchanged(key, key.length, stamp)
+          ? value
+          : DiskSession.MISS;
+    }
+  }
+
+  static final class OfRange extends Load {
+    /** An evaluation cannot use much more at once. */
+    static final int MAX_BYTES = 1 << 20;
+
+    private record Pair(byte[] key, byte[] value) {}
+
+    private final byte[] startKey;
+    private final byte[] endKey;
+    private final boolean descending;
+    private final List<Pair> pairs = new ArrayList<>();
+    private int remainingCount;
+    private boolean hasAllPairs = true;
+
+    OfRange(long hash, byte[] startKey, byte[] endKey, boolean descending, int maxPairCount) {
+      super(hash);
+      this.startKey = startKey;
+      this.endKey = endKey;
+      this.descending = descending;
+      remainingCount = maxPairCount;
+    }
+
+    @Override
+    void submitWrites(DiskSession store) {
+      store.submitRange(startKey, endKey);
+    }
+
+    @Override
+    void readResult(StorageReader loader) {
+      loader.scan(startKey, endKey, descending, this::addPair);
+    }
+
+    @Override
+    void discardResult() {
+      pairs.clear();
+      hasAllPairs = false;
+    }
+
+    /**
+     * Passes the retained pairs to {@code scan}, if they are current. Returns whether that has
+     * completed it.
+     */
+    boolean replayPairs(RangeScan scan, WriteStamps writes) {
+      byte[] scanStartKey = scan.getStartKey();
+      byte[] scanEndKey = scan.getEndKey();
+      if (scan.descending != descending
+          || Bytes.ORDER.compare(scanStartKey, startKey) < 0
+          || Bytes.ORDER.compare(scanEndKey, endKey) > 0
+          || !writes.isPrefixUnchanged(
+              startKey, Storage.computeSharedLength(startKey, endKey), stamp)) {
+        return false;
+      }
+      for (Pair pair : pairs) {
+        if (Bytes.ORDER.compare(pair.key, scanStartKey) >= 0
+            && Bytes.ORDER.compare(pair.key, scanEndKey) < 0
+            && !scan.visit(pair.key, pair.value)) {
+          return true;
+        }
+      }
+      return hasAllPairs || Bytes.ORDER.compare(scan.getStartKey(), scan.getEndKey()) >= 0;
+    }
+
+    private boolean addPair(byte[] key, byte[] value) {
+      sizeBytes += key.length + value.length;
+      boolean isRetained = sizeBytes <= MAX_RETAINED_BYTES;
+      if (isRetained) {
+        pairs.add(new Pair(key, value));
+      }
+      boolean continues = --remainingCount > 0 && sizeBytes < MAX_BYTES;
+      hasAllPairs = isRetained && continues;
+      return continues;
+    }
+  }
+}

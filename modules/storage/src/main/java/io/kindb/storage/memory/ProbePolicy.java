@@ -1,0 +1,22 @@
+package io.kindb.storage.memory;
+
+/**
+ * Decides whether the event loop asks the store's caches before it leaves a read to a worker. A
+ * probe that misses costs half as much as the read, so while many miss, only samples are probed.
+ */
+final class ProbePolicy {
+  private static final double MAX_MISS_FRACTION = 0.3;
+  private static final int AVERAGED_PROBE_COUNT = 64;
+  private static final int READS_PER_SAMPLE = 32;
+
+  private double missFraction;
+  private int skippedCount;
+
+  boolean shouldProbe() {
+    return missFraction <= MAX_MISS_FRACTION || ++skippedCount % READS_PER_SAMPLE == 0;
+  }
+
+  void recordProbe(boolean isMiss) {
+    missFraction += ((isMiss ? 1 : 0) - missFraction) / AVERAGED_PROBE_COUNT;
+  }
+}
