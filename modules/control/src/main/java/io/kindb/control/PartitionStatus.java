@@ -1,6 +1,7 @@
 package io.kindb.control;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition, as reported by its leader.
@@ -8,10 +9,12 @@ import java.util.List;
  * @param leaderNodeId 0 if no node reported that it leads
  * @param state {@code ready}, {@code moving} or {@code unavailable}
  * @param catalogVersion the newest version that the leader holds, or 0
+ * @param load null without a leader, and during an upgrade
  */
 public record PartitionStatus(
     int partitionId,
     int leaderNodeId,
     List<Integer> replicaNodeIds,
     String state,
-    long catalogVersion) {}
+    long catalogVersion,
+    @Nullable PartitionLoad load) {}

@@ -174,6 +174,12 @@ public final class PartitionHost implements StateMachine.Factory {
     return leader == null ? null : leader.getChangeLogHandler().captureBase(holderId);
   }
 
+  /** Returns null unless this loop has led the partition for a few seconds. */
+  public @Nullable Long getOperationsPerSecond(int partitionId) {
+    PartitionLeader leader = findLeader(partitionId);
+    return leader == null ? null : leader.getOperations().getOperationsPerSecond();
+  }
+
   public Backlog computeBacklog() {
     List<PartitionState> states =
         replicasById.values().stream().map(PartitionReplica::getState).toList();
@@ -297,6 +303,7 @@ public final class PartitionHost implements StateMachine.Factory {
     }
     if (envelope.workClass() == WorkClass.FOREGROUND && isClientWork(request)) {
       context.loop().getScheduler().recordForegroundRequest();
+      leader.getOperations().recordOperation();
     }
     return leader.handleRequest(sourceNodeId, request);
   }
@@ -311,7 +318,7 @@ public final class PartitionHost implements StateMachine.Factory {
   private Promise<ReadBatch.Answers> handleBatch(int sourceNodeId, ReadBatch batch) {
     context.loop().getScheduler().recordForegroundRequest();
     return Promise.start(
-        () -> BatchReader.answerBatch(sourceNodeId, batch, reads, this::findReadHandler));
+        () -> BatchReader.answerBatch(sourceNodeId, batch, reads, this::startBatchedRead));
   }
 
   private Promise<MergedScan.Answer> handleMergedScan(int sourceNodeId, MergedScan request) {
@@ -319,9 +326,13 @@ public final class PartitionHost implements StateMachine.Factory {
         .answerScan(batch -> handleBatch(sourceNodeId, batch));
   }
 
-  private @Nullable ReadHandler findReadHandler(int partitionId) {
+  private @Nullable ReadHandler startBatchedRead(int partitionId) {
     PartitionLeader leader = findLeader(partitionId);
-    return leader == null ? null : leader.getReadHandler();
+    if (leader == null) {
+      return null;
+    }
+    leader.getOperations().recordOperation();
+    return leader.getReadHandler();
   }
 
   private @Nullable PartitionLeader findLeader(int partitionId) {

@@ -57,6 +57,7 @@ final class PartitionLeader {
   private final StaleEntryCollector staleEntryCollector;
   private final SequenceAllocator sequences;
   private final ChangeLogHandler changeLog;
+  private final OperationMeter operations;
   private final Consumer<Effect> effectApplier;
 
   /** Includes answered ones, until the next tick or until those before them are answered. */
@@ -86,6 +87,7 @@ final class PartitionLeader {
     admission = new AdmissionHandler(leadership, cascades.executor());
     staleEntries = new StaleEntryQueue(leadership);
     staleEntryCollector = cascades.staleEntryCollector();
+    operations = new OperationMeter(leadership.getMonotonicMillis());
     sequences = new SequenceAllocator(leadership);
     changeLog =
         new ChangeLogHandler(
@@ -160,6 +162,7 @@ final class PartitionLeader {
     leadership.movedKeys.removeExpiredKeys(leadership.getMonotonicMillis());
     leadership.exclusiveWrites.removeExpiredKeys(leadership.getMonotonicMillis());
     participant.handleTick();
+    operations.handleTick(leadership.getMonotonicMillis());
     tombstones.handleTick();
     admission.handleTick();
     fence.recordIdBoundAfterUpgrade();
@@ -215,6 +218,10 @@ final class PartitionLeader {
 
   ChangeLogHandler getChangeLogHandler() {
     return changeLog;
+  }
+
+  OperationMeter getOperations() {
+    return operations;
   }
 
   ReadHandler getReadHandler() {

@@ -29,6 +29,9 @@ public enum ClusterFeature {
 
   /** An index can keep all its entries in one partition. */
   ORDERED_INDEXES(5),
+  /** Nodes report the operation rate and the size of each partition that they lead. */
+  PARTITION_LOADS(5),
+
   /** The status of a cluster includes the warnings about its placement. */
   PLACEMENT_WARNINGS(5),
 

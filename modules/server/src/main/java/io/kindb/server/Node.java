@@ -99,6 +99,8 @@ public final class Node implements AutoCloseable {
       partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));
       engines.add(sql.createEngine(gateway));
     }
+    control.setOperationRateGetter(
+        id -> partitionHosts.get(id % partitionHosts.size()).getOperationsPerSecond(id));
     control.setPinCheck(
         () -> hasPins() || gateways.stream().anyMatch(gateway -> gateway.pinCount().get() > 0));
   }

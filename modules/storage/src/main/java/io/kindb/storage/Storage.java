@@ -55,6 +55,9 @@ public interface Storage extends AutoCloseable {
   /** Blocks to measure the store. */
   StorageSize measureSize();
 
+  /** Blocks to estimate the disk space of one group. */
+  long estimateGroupBytes(int groupId);
+
   /** Postpones each compaction that could need more than {@code freeBytes}. */
   default void limitCompactionSpace(long freeBytes) {}
 

@@ -1,6 +1,7 @@
 package io.kindb.control.leader;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.control.ClusterInspector;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.ImageUpdate;
 import io.kindb.control.image.NodeDescriptor;
@@ -47,12 +48,16 @@ public final class MetadataLeader {
   private final ImageAdopter imageAdopter;
 
   /** {@code gateway} is that of loop 0. */
-  public MetadataLeader(Gateway gateway, MetadataLeadership leadership, ImageStore imageStore) {
+  public MetadataLeader(
+      Gateway gateway,
+      MetadataLeadership leadership,
+      ImageStore imageStore,
+      ClusterInspector inspector) {
     this.leadership = leadership;
     this.imageStore = imageStore;
     messenger = gateway.loop().getMessenger();
     random = gateway.loop().getRandom();
-    topologyManager = new TopologyManager(gateway.loop(), leadership);
+    topologyManager = new TopologyManager(gateway.loop(), leadership, inspector);
     version1Cascades = new Version1CascadeMonitor(gateway, leadership, topologyManager);
     jobQueue = new JobQueue(gateway.loop(), leadership);
     jobRunner = new JobRunner(gateway, leadership, jobQueue, this::acquireDdlLock);

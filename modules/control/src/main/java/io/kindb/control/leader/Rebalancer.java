@@ -1,9 +1,11 @@
 package io.kindb.control.leader;
 
+import io.kindb.control.PartitionStatus;
 import io.kindb.control.image.Assignment;
 import io.kindb.control.image.ImageDelta;
 import io.kindb.control.image.Member;
 import io.kindb.control.image.Topology;
+import io.kindb.control.placement.LoadBalancer;
 import io.kindb.control.placement.Location;
 import io.kindb.control.placement.PlacementPlanner;
 import io.kindb.runtime.EventLoop;
@@ -37,6 +39,7 @@ final class Rebalancer {
   private final LearnerRetention retention;
   private final Map<Integer, Long> reportedMoveCounts = new TreeMap<>();
   private final CapacityEstimator capacityEstimator;
+  private final LoadBalancer loadBalancer = new LoadBalancer();
   private SortedMap<Integer, Integer> plannedLimits = new TreeMap<>();
   private long limitCheckMillis;
   private @Nullable PlanInput input;
@@ -57,6 +60,12 @@ final class Rebalancer {
 
   void recordMove(int groupId, long moveCount) {
     reportedMoveCounts.merge(groupId, moveCount, Math::max);
+  }
+
+  void recordLoads(List<PartitionStatus> partitions) {
+    if (plan != null && plan.isDone()) {
+      loadBalancer.updateLeaders(plan.getValue(), partitions);
+    }
   }
 
   /** Returns the number of groups that are not in place, or nothing while there is no plan. */
@@ -96,7 +105,7 @@ final class Rebalancer {
           .putAll(
               scheduler.selectChanges(
                   topology.applyChange(change),
-                  plan.getValue(),
+                  loadBalancer.reorderVoters(plan.getValue()),
                   nodeId -> retention.isAwaited(topology, nodeId)));
       change
           .assignments()

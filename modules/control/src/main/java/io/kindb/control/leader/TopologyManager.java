@@ -2,6 +2,7 @@ package io.kindb.control.leader;
 
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
+import io.kindb.control.ClusterInspector;
 import io.kindb.control.image.ImageDelta.TopologyChange;
 import io.kindb.control.image.Member;
 import io.kindb.control.image.NodeDescriptor;
@@ -30,19 +31,32 @@ import org.slf4j.LoggerFactory;
 final class TopologyManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopologyManager.class);
   private static final long UPDATE_INTERVAL_MILLIS = 200;
+  private static final long LOAD_POLL_INTERVAL_MILLIS = 15_000;
 
   private final MetadataLeadership leadership;
+  private final ClusterInspector inspector;
   private final NodeMonitor monitor;
   private final Rebalancer rebalancer;
   private Promise<Unit> lastChange = Promise.done();
 
-  TopologyManager(EventLoop loop, MetadataLeadership leadership) {
+  TopologyManager(EventLoop loop, MetadataLeadership leadership, ClusterInspector inspector) {
+    this.inspector = inspector;
     this.leadership = leadership;
     monitor = new NodeMonitor(loop::getMonotonicMillis);
     rebalancer = new Rebalancer(loop, monitor);
   }
 
   void start() {
+    leadership.repeatWhileActive(
+        () ->
+            leadership
+                .sleep(LOAD_POLL_INTERVAL_MILLIS)
+                .then(_ -> inspector.listPartitions())
+                .map(
+                    partitions -> {
+                      rebalancer.recordLoads(partitions);
+                      return Unit.VALUE;
+                    }));
     leadership.repeatWhileActive(
         () ->
             leadership

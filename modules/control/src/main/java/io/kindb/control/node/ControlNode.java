@@ -8,6 +8,7 @@ import io.kindb.control.AdminResponse;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.ControlOptions;
+import io.kindb.control.PartitionLoad;
 import io.kindb.control.SchemaChanger;
 import io.kindb.control.image.Assignment;
 import io.kindb.control.image.ImageStore;
@@ -43,6 +44,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +80,7 @@ public final class ControlNode {
   private @Nullable MetadataLeader leader;
   private @Nullable Replica metadataReplica;
   private List<Assignment> knownAssignments = List.of();
+  private IntFunction<@Nullable Long> operationRateGetter = _ -> null;
 
   /**
    * Reads the node's identity and cached image. Blocks on the disk.
@@ -166,6 +169,11 @@ public final class ControlNode {
   /** A decommission does not end while the thread-safe {@code check} reports a pinned snapshot. */
   public void setPinCheck(BooleanSupplier check) {
     watcher.setPinCheck(check);
+  }
+
+  /** {@code getter} supplies {@link PartitionLoad#operationsPerSecond}, on the partition's loop. */
+  public void setOperationRateGetter(IntFunction<@Nullable Long> getter) {
+    operationRateGetter = getter;
   }
 
   /**
@@ -294,8 +302,9 @@ public final class ControlNode {
   }
 
   private Promise<NodeReport> collectReport(NodeReport.Request request) {
-    return NodeReport.collectReport(
-        runtime, requireNonNull(replication), store.getSchemas(), isImageFresh(), request);
+    ReplicationNode opened = requireNonNull(replication);
+    return NodeReport.collectReport(runtime, opened, store.getSchemas(), isImageFresh(), request)
+        .then(report -> report.collectLoads(runtime, opened, operationRateGetter));
   }
 
   private Promise<AdminResponse> declareLost(List<Integer> nodeIds) {
@@ -328,7 +337,7 @@ public final class ControlNode {
 
   private void startLeader(Gateway gateway, MetadataLeadership leadership) {
     if (leadership.isActive()) {
-      leader = new MetadataLeader(gateway, leadership, store);
+      leader = new MetadataLeader(gateway, leadership, store, getInspector(controlLoop));
       leader.start();
     }
   }

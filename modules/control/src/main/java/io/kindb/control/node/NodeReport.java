@@ -2,6 +2,7 @@ package io.kindb.control.node;
 
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.NodeStatus;
+import io.kindb.control.PartitionLoad;
 import io.kindb.replication.DiskReport;
 import io.kindb.replication.GroupStatus;
 import io.kindb.replication.RecoveryStatus;
@@ -17,6 +18,7 @@ import io.kindb.runtime.Since;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ledPartitions the partitions that it leads; empty unless they were requested
  * @param awaitedNodeIds as in {@link NodeStatus}
+ * @param loads those of {@code ledPartitions}
  */
 record NodeReport(
     long catalogVersion,
@@ -32,7 +35,8 @@ record NodeReport(
     List<GroupStatus> ledPartitions,
     List<String> problems,
     @Since(5) List<Integer> awaitedNodeIds,
-    @Since(5) NodeStatus.@Nullable Resources resources) {
+    @Since(5) NodeStatus.@Nullable Resources resources,
+    @Since(5) List<PartitionLoad> loads) {
   static final Service<Request, NodeReport> SERVICE =
       new Service<>(46, RecordCodec.create(Request.class), RecordCodec.create(NodeReport.class));
 
@@ -89,9 +93,54 @@ record NodeReport(
                   request.includePartitions() ? led : List.of(),
                   problems,
                   List.of(),
-                  describeResources(runtime, replication));
+                  describeResources(runtime, replication),
+                  List.of());
             })
         .then(report -> replication.collectRecoveryStatus().map(report::withRecoveryStatus));
+  }
+
+  /** Yields this report with its loads. {@code rateGetter} is called on the partition's loop. */
+  Promise<NodeReport> collectLoads(
+      NodeRuntime runtime, ReplicationNode replication, IntFunction<@Nullable Long> rateGetter) {
+    if (ledPartitions.isEmpty()
+        || !runtime.getClusterVersion().isActive(ClusterFeature.PARTITION_LOADS)) {
+      return Promise.of(this);
+    }
+    int loopCount = runtime.getEventLoops().size();
+    return LoopCalls.callAll(
+            runtime,
+            index ->
+                Promise.of(
+                    ledPartitions.stream()
+                        .map(GroupStatus::groupId)
+                        .filter(id -> id % loopCount == index)
+                        .map(id -> new PartitionLoad(id, rateGetter.apply(id), 0))
+                        .toList()))
+        .then(lists -> runtime.getEventLoop(0).executeBlocking(() -> addSizes(lists, replication)))
+        .map(
+            newLoads ->
+                new NodeReport(
+                    catalogVersion,
+                    replicaCount,
+                    leaderCount,
+                    ledPartitions,
+                    problems,
+                    awaitedNodeIds,
+                    resources,
+                    newLoads));
+  }
+
+  private static List<PartitionLoad> addSizes(
+      List<List<PartitionLoad>> lists, ReplicationNode replication) {
+    return lists.stream()
+        .flatMap(List::stream)
+        .map(
+            load ->
+                new PartitionLoad(
+                    load.partitionId(),
+                    load.operationsPerSecond(),
+                    replication.estimateGroupBytes(load.partitionId())))
+        .toList();
   }
 
   private static NodeStatus.@Nullable Resources describeResources(
@@ -118,6 +167,13 @@ record NodeReport(
               .formatted(status.awaitedNodeIdsByGroupId().size(), nodeIds));
     }
     return new NodeReport(
-        catalogVersion, replicaCount, leaderCount, ledPartitions, allProblems, nodeIds, resources);
+        catalogVersion,
+        replicaCount,
+        leaderCount,
+        ledPartitions,
+        allProblems,
+        nodeIds,
+        resources,
+        loads);
   }
 }

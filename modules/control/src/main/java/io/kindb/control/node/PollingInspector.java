@@ -3,6 +3,7 @@ package io.kindb.control.node;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.NodeStatus;
+import io.kindb.control.PartitionLoad;
 import io.kindb.control.PartitionStatus;
 import io.kindb.control.SchemaChangeStatus;
 import io.kindb.control.image.ImageStore;
@@ -16,6 +17,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
+import java.util.HashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -107,7 +109,9 @@ final class PollingInspector implements ClusterInspector {
             ? "decommissioning"
             : report == null ? "unreachable" : "live";
     NodeReport counts =
-        report == null ? new NodeReport(0, 0, 0, List.of(), List.of(), List.of(), null) : report;
+        report == null
+            ? new NodeReport(0, 0, 0, List.of(), List.of(), List.of(), null, List.of())
+            : report;
     return new NodeStatus(
         member.nodeId(),
         member.descriptor().address(),
@@ -140,11 +144,18 @@ final class PollingInspector implements ClusterInspector {
       partitions.put(
           partitionId,
           new PartitionStatus(
-              partitionId, Network.NO_NODE, nodeIds.stream().sorted().toList(), "unavailable", 0));
+              partitionId,
+              Network.NO_NODE,
+              nodeIds.stream().sorted().toList(),
+              "unavailable",
+              0,
+              null));
     }
     long[] terms = new long[topology.assignments().size()];
     reports.forEach(
         (nodeId, report) -> {
+          var loadsById = new HashMap<Integer, PartitionLoad>();
+          report.loads().forEach(load -> loadsById.put(load.partitionId(), load));
           for (GroupStatus status : report.ledPartitions()) {
             int partitionId = status.groupId();
             if (status.term() >= terms[partitionId]) {
@@ -156,7 +167,8 @@ final class PollingInspector implements ClusterInspector {
                       nodeId,
                       status.configuration().voters().stream().sorted().toList(),
                       topology.assignments().get(partitionId).isMoving() ? "moving" : "ready",
-                      report.catalogVersion()));
+                      report.catalogVersion(),
+                      loadsById.get(partitionId)));
             }
           }
         });

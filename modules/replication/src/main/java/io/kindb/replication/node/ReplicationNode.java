@@ -203,6 +203,11 @@ public final class ReplicationNode implements AutoCloseable {
     diskMonitor.setStateListener(listener);
   }
 
+  /** Blocks to estimate the disk space of the local replica. */
+  public long estimateGroupBytes(int groupId) {
+    return services.storage().estimateGroupBytes(groupId);
+  }
+
   public ReplicaHost getHost(EventLoop loop) {
     return hosts.get(loop.getIndex());
   }

@@ -77,6 +77,14 @@ public final class SimulatedStorage implements Storage {
   }
 
   @Override
+  public long estimateGroupBytes(int groupId) {
+    return content.getSizeBytes()
+        - content
+            .deleteRange(Storage.createGroupPrefix(groupId), Storage.createGroupPrefix(groupId + 1))
+            .getSizeBytes();
+  }
+
+  @Override
   public void close() {}
 
   ImmutableTree getDurableContent() {

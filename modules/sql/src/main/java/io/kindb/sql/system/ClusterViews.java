@@ -83,7 +83,15 @@ final class ClusterViews {
             partition -> partition.leaderNodeId() == 0 ? null : partition.leaderNodeId())
         .addColumn("replica_node_ids", INTEGER_ARRAY, PartitionStatus::replicaNodeIds)
         .addColumn("state", TEXT, PartitionStatus::state)
-        .addColumn("catalog_version", BIGINT, PartitionStatus::catalogVersion);
+        .addColumn("catalog_version", BIGINT, PartitionStatus::catalogVersion)
+        .addColumn(
+            "operations_per_second",
+            BIGINT,
+            partition -> partition.load() == null ? null : partition.load().operationsPerSecond())
+        .addColumn(
+            "data_bytes",
+            BIGINT,
+            partition -> partition.load() == null ? null : partition.load().dataBytes());
   }
 
   private static RelationDefinition<?> defineCascades() {

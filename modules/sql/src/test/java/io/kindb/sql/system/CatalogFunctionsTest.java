@@ -166,7 +166,7 @@ class CatalogFunctionsTest {
 
     @Override
     public Promise<List<PartitionStatus>> listPartitions() {
-      return Promise.of(List.of(new PartitionStatus(1, 1, List.of(1), "ready", 1)));
+      return Promise.of(List.of(new PartitionStatus(1, 1, List.of(1), "ready", 1, null)));
     }
 
     @Override

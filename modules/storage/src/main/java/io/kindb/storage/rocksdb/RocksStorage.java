@@ -147,6 +147,12 @@ public final class RocksStorage implements Storage {
   }
 
   @Override
+  public long estimateGroupBytes(int groupId) {
+    return spaceManager.estimateRangeBytes(
+        Storage.createGroupPrefix(groupId), Storage.createGroupPrefix(groupId + 1));
+  }
+
+  @Override
   public void limitCompactionSpace(long freeBytes) {
     spaceManager.limitCompactionSpace(freeBytes);
   }

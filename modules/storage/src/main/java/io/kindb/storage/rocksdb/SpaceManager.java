@@ -6,12 +6,16 @@ import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.SstFileManager;
 
 /** Measures, limits and reclaims the disk space of a RocksDB database. Thread-safe. */
@@ -58,6 +62,17 @@ final class SpaceManager implements AutoCloseable {
       throw new UncheckedIOException("cannot list " + database.getName(), exception);
     } catch (RocksDBException exception) {
       throw RocksStorage.createError(exception);
+    }
+  }
+
+  long estimateRangeBytes(byte[] startKey, byte[] endKey) {
+    try (var start = new Slice(startKey);
+        var end = new Slice(endKey)) {
+      return database
+          .getApproximateSizes(
+              List.of(new Range(start, end)),
+              SizeApproximationFlag.INCLUDE_FILES,
+              SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
     }
   }
 
