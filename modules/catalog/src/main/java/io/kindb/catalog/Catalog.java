@@ -91,6 +91,7 @@ public record Catalog(
                     switch (object) {
                       case EnumType type -> type.databaseId() == databaseId;
                       case NamespaceEntry entry -> entry.key().databaseId() == databaseId;
+                      case Publication publication -> publication.databaseId() == databaseId;
                       case DatabaseLock lock -> lock.databaseId() == databaseId;
                       case Role _, DatabaseEntry _, CopyMark _ -> true;
                     })

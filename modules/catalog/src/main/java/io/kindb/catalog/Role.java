@@ -44,7 +44,11 @@ public record Role(
     /** Allows connecting, and reading the cluster's state without any data. */
     @Tag(6)
     @Since(5)
-    MONITOR
+    MONITOR,
+    /** Allows replication slots, which read all published data. */
+    @Tag(10)
+    @Since(5)
+    REPLICATION
   }
 
   @Since(5)

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns all columns ever added, dropped ones included, indexed by column id
  * @param state {@link ElementState#PUBLIC} if statements can name the table
  * @param customNamespace null for the default namespace
+ * @param customStreamProperties null until logical replication needs them
  */
 public record Table(
     int id,
@@ -21,13 +22,38 @@ public record Table(
     List<Index> indexes,
     List<CheckConstraint> checks,
     ElementState state,
-    @Since(3) @Nullable NamespaceKey customNamespace) {
+    @Since(3) @Nullable NamespaceKey customNamespace,
+    @Since(5) @Nullable StreamProperties customStreamProperties) {
   /** With this prefix in a table's name, the operator accepts that its rows are incomplete. */
   public static final String INCOMPLETE_NAME_PREFIX = "incomplete_";
 
   public Table {
     columns = SharedArrays.internColumns(columns);
     customNamespace = NamespaceKey.DEFAULT.equals(customNamespace) ? null : customNamespace;
+  }
+
+  /** Creates a table without stream properties. */
+  public Table(
+      int id,
+      String name,
+      List<Column> columns,
+      String primaryKeyName,
+      List<Integer> primaryKeyColumnIds,
+      List<Index> indexes,
+      List<CheckConstraint> checks,
+      ElementState state,
+      @Nullable NamespaceKey customNamespace) {
+    this(
+        id,
+        name,
+        columns,
+        primaryKeyName,
+        primaryKeyColumnIds,
+        indexes,
+        checks,
+        state,
+        customNamespace,
+        null);
   }
 
   /** Creates a table of the default namespace. */
@@ -99,5 +125,25 @@ public record Table(
 
   public NamespaceKey namespace() {
     return Objects.requireNonNullElse(customNamespace, NamespaceKey.DEFAULT);
+  }
+
+  public StreamProperties streamProperties() {
+    return customStreamProperties != null
+        ? customStreamProperties
+        : new StreamProperties(id, false, 0);
+  }
+
+  public Table withStreamProperties(StreamProperties properties) {
+    return new Table(
+        id,
+        name,
+        columns,
+        primaryKeyName,
+        primaryKeyColumnIds,
+        indexes,
+        checks,
+        state,
+        customNamespace,
+        properties);
   }
 }

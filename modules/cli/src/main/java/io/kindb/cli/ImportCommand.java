@@ -5,6 +5,7 @@ import io.kindb.cli.client.CommandException;
 import io.kindb.cli.importer.ImportClient;
 import io.kindb.cli.importer.ImportStatus;
 import io.kindb.cli.importer.SourceUrl;
+import io.kindb.control.stream.ReplicationSlots;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Objects;
@@ -116,9 +117,20 @@ final class ImportCommand {
       description =
           "After the source's writers have stopped: apply its last changes, set the sequences, and open the tables for writes.")
   static final class Finish extends ClientCommand {
+    @Option(
+        names = "--reverse-slot",
+        paramLabel = "NAME",
+        description =
+            "Before the first write, create a publication and a slot of this name, from which the source can follow KinDB.")
+    @Nullable String reverseSlotName;
+
     @Override
     void executeWith(ImportClient client) throws SQLException, IOException, InterruptedException {
-      client.finishImport();
+      if (reverseSlotName != null
+          && !ReplicationSlots.SLOT_NAME.matcher(reverseSlotName).matches()) {
+        throw new CommandException("--reverse-slot must match %s", ReplicationSlots.SLOT_NAME);
+      }
+      client.finishImport(reverseSlotName);
       printLine("The import is finished, and the tables accept writes.");
     }
   }

@@ -124,10 +124,10 @@ record BackendWriter(OutputBuffer output) {
     output.endMessage();
   }
 
-  /** Writes CopyInResponse or CopyOutResponse, with one format overall and for each column. */
-  void writeCopyResponse(boolean isCopyIn, int columnCount, boolean binary) {
+  /** {@code type} is that of CopyInResponse, CopyOutResponse or CopyBothResponse. */
+  void writeCopyResponse(char type, int columnCount, boolean binary) {
     int formatCode = binary ? 1 : 0;
-    ByteWriter message = output.beginMessage(isCopyIn ? 'G' : 'H');
+    ByteWriter message = output.beginMessage(type);
     message.writeByte(formatCode);
     message.writeShort(columnCount);
     for (int index = 0; index < columnCount; index++) {

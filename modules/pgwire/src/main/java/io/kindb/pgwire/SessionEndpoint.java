@@ -153,7 +153,7 @@ final class SessionEndpoint implements SessionClient {
 
   @Override
   public void beginCopyIn(int columnCount, boolean binary) {
-    writer.writeCopyResponse(true, columnCount, binary);
+    writer.writeCopyResponse('G', columnCount, binary);
     writer.output().flush();
   }
 
@@ -184,7 +184,17 @@ final class SessionEndpoint implements SessionClient {
 
   @Override
   public void beginCopyOut(int columnCount, boolean binary) {
-    writer.writeCopyResponse(false, columnCount, binary);
+    writer.writeCopyResponse('H', columnCount, binary);
+  }
+
+  @Override
+  public void beginCopyBoth() {
+    writer.writeCopyResponse('W', 0, false);
+  }
+
+  @Override
+  public void flushOutput() {
+    writer.output().flush();
   }
 
   @Override

@@ -194,8 +194,10 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
           key, (_, name) -> Utf8.truncateText(name, Identifiers.MAX_LENGTH_BYTES));
     }
     String replication = parameters.remove("replication");
-    if (replication != null && !replication.matches("(?i)f(alse)?|no?|off|0")) {
-      throw SqlException.createUnsupported("a replication connection");
+    if ("database".equals(replication)) {
+      parameters.put(SessionFactory.REPLICATION_PARAMETER, replication);
+    } else if (replication != null && !replication.matches("(?i)f(alse)?|no?|off|0")) {
+      throw SqlException.createUnsupported("a physical replication connection");
     }
     tls.checkEncryption();
     // libpq acts on 57P03, by trying its next host, only before any authentication message.

@@ -101,9 +101,8 @@ class StartupProtocolTest {
   }
 
   @Test
-  void refusesReplicationConnection() {
-    assertThat(
-            client.exchange(encodeUntyped(3 << 16, "user", "app", "replication", "database", "")))
+  void refusesPhysicalReplicationConnection() {
+    assertThat(client.exchange(encodeUntyped(3 << 16, "user", "app", "replication", "true", "")))
         .isEqualTo("E(0A000)");
   }
 

@@ -27,6 +27,9 @@ public enum ClusterFeature {
   /** A leadership transfer passes the before-images that snapshots need to the next leader. */
   HISTORY_HANDOVER(5),
 
+  /** The catalog has publications, replica identities and the replication privilege. */
+  LOGICAL_REPLICATION(5),
+
   /** An index can keep all its entries in one partition. */
   ORDERED_INDEXES(5),
   /** Nodes report the operation rate and the size of each partition that they lead. */

@@ -4,6 +4,7 @@ import io.kindb.cascade.CascadeDriver;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
 import io.kindb.control.node.DecommissionProgress;
+import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.recovery.ParticipantRecovery;
@@ -153,6 +154,10 @@ public final class Node implements AutoCloseable {
 
   public Gateway getGateway(EventLoop loop) {
     return gateways.get(loop.getIndex());
+  }
+
+  public ReplicationSlots getSlots(EventLoop loop) {
+    return engines.get(loop.getIndex()).slots();
   }
 
   public PartitionHost getPartitionHost(EventLoop loop) {

@@ -5,6 +5,8 @@ import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.SchemaChanger;
 import io.kindb.control.node.ControlNode;
+import io.kindb.control.stream.ReplicationSlot;
+import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.sequence.SequenceGenerator;
 import io.kindb.runtime.EventLoop;
@@ -34,6 +36,7 @@ import io.kindb.transaction.audit.Auditor;
 import io.kindb.transaction.audit.ClusterAuditor;
 import io.kindb.transaction.database.ClusterDatabase;
 import io.kindb.transaction.execution.NodeResources;
+import java.util.stream.Collectors;
 
 /** Builds each loop's SQL engine, on the resources that all loops of a node share. */
 final class SqlLayer {
@@ -42,7 +45,8 @@ final class SqlLayer {
       SessionFactory sessionFactory,
       ClusterDatabase database,
       ActivityMonitor monitor,
-      ActivityCollector collector) {}
+      ActivityCollector collector,
+      ReplicationSlots slots) {}
 
   /** Never modified after its creation, so simulated nodes can share it. */
   private static final FunctionRegistry FUNCTIONS = createFunctions();
@@ -81,6 +85,22 @@ final class SqlLayer {
             monitor,
             directory::describeSessions);
     AuditWorker.serveSlices(loop, new Auditor(gateway, rowEvaluator));
+    var slots =
+        new ReplicationSlots(
+            gateway,
+            control.getClient(loop),
+            control::getClusterId,
+            () ->
+                collector
+                    .listSessions()
+                    .map(
+                        list ->
+                            list.sessions().stream()
+                                .map(
+                                    session ->
+                                        new ReplicationSlot.Owner(
+                                            session.processId(), session.sessionStartMicros()))
+                                .collect(Collectors.toSet())));
     var sources =
         new SystemSources(
             control.getInspector(loop),
@@ -89,11 +109,13 @@ final class SqlLayer {
             sequence -> SequenceGenerator.readCounter(gateway, sequence),
             collector::listSessions,
             collector::listQueries,
+            slots::listSlots,
             SqlEngine.listSettingNames());
     SchemaChanger schemaChanger = control.getSchemaChanger(gateway, rowEvaluator);
     if (loop.getIndex() == 0) {
       new DefinitionUpgrader(loop, schemas, schemaChanger, control::isMetadataLeader)
           .watchCatalog();
+      slots.scheduleCleanup(control::isMetadataLeader);
     }
     var engine =
         new SqlEngine(
@@ -113,8 +135,9 @@ final class SqlLayer {
             monitor,
             collector::listSessions,
             new ConnectionLimiter(runtime, loop, control::getMemberIds),
+            slots,
             loopCount);
-    return new LoopEngine(engine, database, monitor, collector);
+    return new LoopEngine(engine, database, monitor, collector, slots);
   }
 
   private SessionDefaults getSessionDefaults() {

@@ -31,7 +31,7 @@ public class PostgresServer implements BeforeAllCallback, AfterAllCallback {
       port = socket.getLocalPort();
     }
     runPeerScript(
-        "start --standbys 0 --shared-buffers 64MB --set fsync=off --set wal_level=logical --port "
+        "start --standbys 0 --shared-buffers 64MB --set fsync=off --set wal_level=logical --set wal_retrieve_retry_interval=200ms --port "
             + port);
   }
 

@@ -1,6 +1,7 @@
 package io.kindb.transaction;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.kvclient.read.PinnedSnapshot;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
@@ -43,6 +44,14 @@ public interface Transaction {
   void retainCatalog();
 
   boolean hasWrites();
+
+  /** Takes the REPEATABLE READ snapshot. If {@code isShared}, other transactions can import it. */
+  Promise<PinnedSnapshot> takeSnapshot(StatementSettings settings, boolean isShared);
+
+  /**
+   * Makes {@code snapshot} that of this REPEATABLE READ transaction, which has run no statement.
+   */
+  Promise<Unit> importSnapshot(PinnedSnapshot snapshot);
 
   /** Returns how much of the node's memory for uncommitted writes this transaction has reserved. */
   long getReservedBytes();

@@ -4,6 +4,7 @@ import io.kindb.catalog.DatabaseLock;
 import io.kindb.cli.backup.Retries;
 import io.kindb.cli.client.CommandException;
 import io.kindb.cli.client.SqlSession;
+import io.kindb.sql.parser.Identifiers;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commands' side of an import. Each command can be interrupted, and run again through any node.
@@ -132,10 +134,31 @@ public final class ImportClient implements AutoCloseable {
     }
   }
 
-  public void finishImport() throws SQLException, IOException, InterruptedException {
+  /**
+   * {@code reverseSlotName} names a publication and a slot that have every later write, or is null.
+   */
+  public void finishImport(@Nullable String reverseSlotName)
+      throws SQLException, IOException, InterruptedException {
     if (awaitHandover(ControlTables.Action.FINISH) != ImportStatus.Phase.DRAINED) {
       throw new CommandException(
           "the import is being aborted. Run 'kindb import abort' to remove its copy");
+    }
+    if (reverseSlotName != null) {
+      SqlSession session = control.session();
+      if (session.queryLong(
+              "SELECT count(*) FROM pg_publication WHERE pubname = ?", reverseSlotName)
+          == 0) {
+        session.execute(
+            "CREATE PUBLICATION %s FOR ALL TABLES"
+                .formatted(Identifiers.quoteIdentifier(reverseSlotName)));
+      }
+      if (session.queryLong(
+              "SELECT count(*) FROM pg_replication_slots WHERE slot_name = ? AND database = current_database() AND restart_lsn IS NOT NULL",
+              reverseSlotName)
+          == 0) {
+        session.updateRows(
+            "SELECT pg_create_logical_replication_slot(?, 'pgoutput')", reverseSlotName);
+      }
     }
     control.getLock().publishAndUnlock();
   }

@@ -5,9 +5,11 @@ import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.system.InternalRows;
+import io.kindb.partition.protocol.CommittedChange;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.SchemaStaging;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -18,7 +20,7 @@ import java.util.function.Consumer;
  * metadata leader writes it to rule that commit out. Both replace only the decision of an earlier
  * job, so exactly one of them succeeds.
  */
-record CommitDecision(long jobId, boolean committed) {
+public record CommitDecision(long jobId, boolean committed) {
   /** Relation id 8192 is above the buckets of advisory locks, and below the ids of any catalog. */
   private static final byte[] ROW_KEY = Keys.createRelationPrefix(1, 8_192);
 
@@ -61,6 +63,12 @@ record CommitDecision(long jobId, boolean committed) {
                 timestamp.isPresent()
                     ? Promise.of(false)
                     : Promise.failed(new RetryException(RetryException.Reason.CHECK_CONFLICT)));
+  }
+
+  /** Returns whether the transaction that has written {@code row} is the commit of such a block. */
+  public static boolean isCommit(CommittedChange.Row row) {
+    return Arrays.equals(row.key(), ROW_KEY)
+        && decode(Optional.ofNullable(row.newValue())).committed;
   }
 
   private static CommitDecision decode(Optional<byte[]> storedValue) {

@@ -362,7 +362,7 @@ public final class ControlNode {
             metadataReplica == null ? Network.NO_NODE : metadataReplica.getLeaderNodeId()));
   }
 
-  private MetadataClient getClient(EventLoop loop) {
+  public MetadataClient getClient(EventLoop loop) {
     return clients.get(loop.getIndex());
   }
 }

@@ -48,7 +48,8 @@ final class Elements {
         indexes,
         checks,
         table.state(),
-        table.namespace());
+        table.namespace(),
+        table.customStreamProperties());
   }
 
   static Table withColumns(Table table, List<Column> columns) {
@@ -69,7 +70,8 @@ final class Elements {
         table.indexes(),
         table.checks(),
         state,
-        table.namespace());
+        table.namespace(),
+        table.customStreamProperties());
   }
 
   static Table withState(Table table, ElementState state) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
@@ -90,6 +91,29 @@ public final class Snapshot {
    */
   public void settleTimestamp() {
     settledTimestamp = timestamp;
+  }
+
+  /** Pins this global snapshot in every partition, and yields the id for {@link #adoptPin}. */
+  public Promise<Long> sharePin() {
+    long pinId = requireNonNull(pin).share();
+    return pin.acquireAll().map(_ -> pinId);
+  }
+
+  /**
+   * Makes this new snapshot read {@code shared}. Fails with 40001 if a partition's leader lacks
+   * that pin.
+   */
+  public Promise<Unit> adoptPin(PinnedSnapshot shared) {
+    timestamp = shared.timestamp();
+    pin =
+        new SnapshotPin(
+            gateway,
+            timestamp,
+            gateway.getLatestSchema().getPartitionCount(),
+            /* includesTombstones= */ false,
+            shared.pinId());
+    pin.addOwner(this);
+    return sharePin().map(_ -> Unit.VALUE);
   }
 
   private boolean isSettled() {
@@ -200,7 +224,13 @@ public final class Snapshot {
   /** {@code barrierTimestamp} is the highest of the clocks that all partitions have reported. */
   void useGlobalTimestamp(long barrierTimestamp, int partitionCount, boolean pinsTombstones) {
     timestamp = barrierTimestamp;
-    pin = new SnapshotPin(gateway, timestamp, partitionCount, pinsTombstones);
+    pin =
+        new SnapshotPin(
+            gateway,
+            timestamp,
+            partitionCount,
+            pinsTombstones,
+            gateway.loop().getRandom().nextLong());
     pin.addOwner(this);
     if (closed) {
       releasePin();

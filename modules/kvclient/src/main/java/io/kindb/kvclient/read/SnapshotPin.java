@@ -38,13 +38,15 @@ final class SnapshotPin {
   private EventLoop.Timer timer;
   private @Nullable Promise<Unit> acquisition;
   private boolean released;
+  private boolean shared;
   private boolean delaysDecommission;
 
-  SnapshotPin(Gateway gateway, long timestamp, int partitionCount, boolean includesTombstones) {
+  SnapshotPin(
+      Gateway gateway, long timestamp, int partitionCount, boolean includesTombstones, long pinId) {
     this.includesTombstones = includesTombstones;
     this.gateway = gateway;
     this.timestamp = timestamp;
-    pinId = gateway.loop().getRandom().nextLong();
+    this.pinId = pinId;
     nodeIds = new int[partitionCount + 1];
     timer = gateway.loop().schedule(PIN_DELAY_MILLIS, this::acquire);
   }
@@ -105,6 +107,15 @@ final class SnapshotPin {
     return acquisition;
   }
 
+  /**
+   * Returns the id for pins on other nodes. The partitions then keep it until none of them renews
+   * it.
+   */
+  long share() {
+    shared = true;
+    return pinId;
+  }
+
   void addOwner(Snapshot owner) {
     owners.add(owner);
   }
@@ -118,7 +129,9 @@ final class SnapshotPin {
         gateway.pinCount().decrementAndGet();
       }
       timer.cancel();
-      sendToHolders(new PartitionRequest.Unpin(pinId));
+      if (!shared) {
+        sendToHolders(new PartitionRequest.Unpin(pinId));
+      }
     }
   }
 
@@ -133,7 +146,7 @@ final class SnapshotPin {
             response -> {
               if (response instanceof PartitionResponse.Pinned(int nodeId)) {
                 nodeIds[partitionId] = nodeId;
-                if (released) {
+                if (released && !shared) {
                   sendToHolder(partitionId, new PartitionRequest.Unpin(pinId));
                 }
               }

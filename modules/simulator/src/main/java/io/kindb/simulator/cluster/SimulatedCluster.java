@@ -226,6 +226,8 @@ public final class SimulatedCluster {
     relationIds.removeAll(getLatestSchema().getCatalog().collectRelationIds());
     // Spilled tombstones and stale entries have negative relation ids.
     relationIds.subSet(0, Catalog.INITIAL.nextId()).clear();
+    // The change log, which a replication slot may hold.
+    relationIds.remove(-1);
     return relationIds;
   }
 

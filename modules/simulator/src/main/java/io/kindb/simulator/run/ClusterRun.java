@@ -15,6 +15,7 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.replay.AppliedChangeChecker;
 import io.kindb.simulator.replay.ChangeLogConsumer;
+import io.kindb.simulator.replay.StreamChecker;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,9 @@ public final class ClusterRun {
   /** Null in a run with an upgrade, before which subtrees are removed without a timestamp. */
   private final @Nullable AppliedChangeChecker changeChecker;
 
+  /** A third of the seeds without an upgrade has one. */
+  private final @Nullable StreamChecker streamChecker;
+
   private boolean clientsStopped;
 
   private ClusterRun(long seed, Scenario scenario) {
@@ -78,6 +82,7 @@ public final class ClusterRun {
         ClusterFeature.TIMESTAMPED_SUBTREE_REMOVAL.isActiveIn(clusterVersion)
             ? new AppliedChangeChecker(cluster)
             : null;
+    streamChecker = changeChecker != null && seed % 3 == 1 ? new StreamChecker(cluster) : null;
     simulation = cluster.getSimulation();
     simulation.setPacingForced(sizes.nextInt(4) == 0);
     faults = new FaultInjector(cluster, replicaCount, statistics);
@@ -107,6 +112,9 @@ public final class ClusterRun {
 
   private void createTables() {
     SimulatedConnection connection = cluster.connect(0);
+    if (streamChecker != null) {
+      streamChecker.start(connection);
+    }
     workloads.forEach(workload -> workload.createTables(connection));
   }
 
@@ -128,6 +136,9 @@ public final class ClusterRun {
         "operation answered before the faults ended", statistics.getCount(RunStatistics.OPERATION));
     waitUntil("the clients make progress", this::hasDoneEnough, CLIENT_DEADLINE_MILLIS);
     clientsStopped = true;
+    if (streamChecker != null) {
+      streamChecker.pause();
+    }
     consumers.forEach(ChangeLogConsumer::stop);
     waitUntil("every statement is answered", Promise.all(clients)::isDone, CLIENT_DEADLINE_MILLIS);
   }
@@ -191,6 +202,15 @@ public final class ClusterRun {
     if (changeChecker != null) {
       changeChecker.checkTables();
       statistics.addCount("change read from the log", changeChecker.countReadChanges());
+      if (streamChecker != null) {
+        int transactionCount = streamChecker.checkTables(connection, changeChecker);
+        checkInvariant(
+            transactionCount > 0 || statistics.getCount(RunStatistics.FULL_DISK) > 0,
+            "a slot was lost without a full disk");
+        statistics.addCount("transaction read from a slot", transactionCount);
+        statistics.countEvent(
+            transactionCount > 0 ? "seeds rebuilt from a slot" : "seeds with a lost slot");
+      }
     }
   }
 

@@ -189,7 +189,7 @@ final class FaultInjector {
       case 18 -> crashTwoNodes(nodeIndex);
       case 20 ->
           injectTemporaryFault(
-              "fault: full disk",
+              RunStatistics.FULL_DISK,
               () -> machine.setDiskCapacityBytes(0),
               () -> machine.setDiskCapacityBytes(SimulatedNode.DEFAULT_DISK_CAPACITY_BYTES));
       default -> IntStream.range(0, cluster.getNodeCount()).forEach(this::crashNode);

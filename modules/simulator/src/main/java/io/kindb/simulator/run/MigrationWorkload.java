@@ -252,8 +252,16 @@ final class MigrationWorkload implements Workload {
         .map(_ -> Unit.VALUE);
   }
 
-  /** Throws unless the statement succeeded or failed transiently. */
+  /**
+   * Throws unless the statement succeeded, failed transiently, or is a rewrite that a publication
+   * forbids.
+   */
   private static boolean checkSucceeded(SqlResult result) {
+    if (result.error() != null
+        && String.valueOf(result.error().getMessage())
+            .startsWith("rewriting the published table")) {
+      return false;
+    }
     return !result.isTransientFailure() && result.requireSuccess().error() == null;
   }
 

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 public final class RunStatistics {
   static final String OPERATION = "operation answered";
   static final String SCHEMA_CHANGE = "schema change";
+  static final String FULL_DISK = "fault: full disk";
   static final String POWER_LOSS = "fault: power loss";
   static final String MOVE = "path: move completed";
 

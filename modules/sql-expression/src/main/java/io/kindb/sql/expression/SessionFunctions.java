@@ -13,11 +13,15 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.type.ObjectReference;
+import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The functions that describe the session and its settings. */
 final class SessionFunctions {
+
+  /** A prime, so that it mixes all bits of a process id into a transaction's label. */
+  private static final int SESSION_MODULUS = 4_093;
 
   private SessionFunctions() {}
 
@@ -35,6 +39,12 @@ final class SessionFunctions {
         arguments -> (long) arguments.getContext().getProcessId());
     // Every node accepts writes.
     registry.addStable(Signature.of("pg_is_in_recovery", BOOLEAN), _ -> false);
+    registry.addStable(Signature.of("pg_last_wal_receive_lsn", SqlType.TEXT), _ -> null);
+    registry.addStable(
+        Signature.of("pg_current_xact_id", SqlType.BIGINT),
+        arguments ->
+            arguments.getContext().getTransactionStartMicros() * SESSION_MODULUS
+                + Math.floorMod(arguments.getContext().getProcessId(), SESSION_MODULUS));
     registry.addStable(
         Signature.of("current_schema", NAME),
         arguments -> listSchemas(arguments).stream().findFirst().orElse(null));

@@ -200,7 +200,8 @@ public final class SqlType {
    * Looks up the {@code pg_type.typname} of a built-in type, such as {@code int4} or {@code _text}.
    */
   public static @Nullable SqlType findByInternalName(String internalName) {
-    return TYPES_BY_NAME.get(internalName);
+    // Debezium casts a constant to the type of pg_current_xact_id.
+    return internalName.equals("xid8") ? BIGINT : TYPES_BY_NAME.get(internalName);
   }
 
   /** Requests {@code enumTypes} only if no built-in type has the name. */

@@ -36,4 +36,7 @@ public sealed interface AlterAction {
 
   /** {@code SET (parameters)}. */
   record SetStorageParameters(List<Option> parameters) implements AlterAction {}
+
+  /** {@code REPLICA IDENTITY FULL} or {@code DEFAULT}. */
+  record SetReplicaIdentity(boolean isFull) implements AlterAction {}
 }

@@ -58,6 +58,27 @@ public sealed interface DdlCommand {
   record LockDatabase(String name, @Nullable String token, boolean allowsReads)
       implements DdlCommand {}
 
+  /** CREATE, ALTER or DROP of a publication. {@code publish} is that option's value, or null. */
+  sealed interface PublicationCommand extends DdlCommand {
+    record Create(
+        String name, boolean hasAllTables, List<QualifiedName> tables, @Nullable String publish)
+        implements PublicationCommand {}
+
+    enum TableAction {
+      ADD,
+      SET,
+      DROP
+    }
+
+    record AlterTables(String name, TableAction action, List<QualifiedName> tables)
+        implements PublicationCommand {}
+
+    record SetProperties(String name, String newName, @Nullable String publish)
+        implements PublicationCommand {}
+
+    record Remove(List<String> names, boolean ifExists) implements PublicationCommand {}
+  }
+
   /** CREATE or DROP of a database. */
   sealed interface DatabaseCommand extends DdlCommand {
     record Create(String name, @Nullable String owner) implements DatabaseCommand {}
@@ -103,6 +124,7 @@ public sealed interface DdlCommand {
     record Attributes(
         @Nullable Boolean canLogin,
         @Nullable Boolean superuser,
+        @Nullable Boolean replication,
         @Nullable String password,
         @Nullable Integer connectionLimit) {}
 

@@ -84,4 +84,7 @@ public sealed interface SessionStatement extends Statement {
 
   /** DEALLOCATE; {@code name} is null for ALL. */
   record Deallocate(@Nullable String name) implements SessionStatement {}
+
+  /** {@code SET TRANSACTION SNAPSHOT name}. */
+  record SetSnapshot(String name) implements SessionStatement {}
 }

@@ -70,6 +70,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
 
 /** Converts ALTER TABLE, ALTER INDEX, ALTER SEQUENCE and ALTER SCHEMA. */
 final class AlterConverter {
@@ -209,6 +210,13 @@ final class AlterConverter {
       node.acceptTokens(COLUMN);
       String columnName = node.readRule(RULE_identifier, SyntaxNode::readText);
       return node.readRule(RULE_column_action, action -> convertColumnAction(action, columnName));
+    }
+    if (node.acceptTokens(SQLParser.REPLICA, SQLParser.IDENTITY)) {
+      boolean isFull = node.acceptTokens(SQLParser.FULL);
+      if (!isFull && !node.acceptTokens(SQLParser.DEFAULT)) {
+        throw node.createUnsupportedError("a REPLICA IDENTITY other than DEFAULT or FULL");
+      }
+      return new AlterAction.SetReplicaIdentity(isFull);
     }
     if (node.acceptTokens(SET)) {
       return new SetStorageParameters(DdlConverter.readStorageParameters(node));

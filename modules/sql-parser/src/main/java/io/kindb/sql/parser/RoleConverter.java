@@ -15,10 +15,11 @@ import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
 final class RoleConverter extends TokenReader {
   /** Every role has these attributes. */
   private static final Set<String> FIXED_ATTRIBUTES =
-      Set.of("inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls");
+      Set.of("inherit", "nocreatedb", "nocreaterole", "nobypassrls");
 
   private @Nullable Boolean canLogin;
   private @Nullable Boolean superuser;
+  private @Nullable Boolean replication;
   private @Nullable String password;
   private @Nullable Integer connectionLimit;
 
@@ -65,7 +66,11 @@ final class RoleConverter extends TokenReader {
     return new RoleCommand.Create(
         name,
         new RoleCommand.Attributes(
-            Objects.requireNonNullElse(canLogin, isUser), superuser, password, connectionLimit),
+            Objects.requireNonNullElse(canLogin, isUser),
+            superuser,
+            replication,
+            password,
+            connectionLimit),
         grantedNames);
   }
 
@@ -77,7 +82,8 @@ final class RoleConverter extends TokenReader {
     }
     readAttributes();
     return new RoleCommand.Alter(
-        name, new RoleCommand.Attributes(canLogin, superuser, password, connectionLimit));
+        name,
+        new RoleCommand.Attributes(canLogin, superuser, replication, password, connectionLimit));
   }
 
   /** The rest of the statement has the syntax of SET or RESET. */
@@ -135,6 +141,8 @@ final class RoleConverter extends TokenReader {
         canLogin = requireUnset(canLogin, word.equals("login"));
       } else if (acceptWord("superuser", "nosuperuser")) {
         superuser = requireUnset(superuser, word.equals("superuser"));
+      } else if (acceptWord("replication", "noreplication")) {
+        replication = requireUnset(replication, word.equals("replication"));
       } else if (acceptWord("password")) {
         password =
             requireUnset(password, acceptWord("null") ? "" : tokens.get(tokenIndex++).getText());

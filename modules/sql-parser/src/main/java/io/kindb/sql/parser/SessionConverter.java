@@ -109,6 +109,9 @@ final class SessionConverter {
           names.stream().map(QualifiedName::name).toList(), node.readToken().getType() == DEFERRED);
     }
     boolean sessionDefault = node.acceptTokens(SESSION, CHARACTERISTICS, AS);
+    if (node.acceptTokens(TRANSACTION, SQLParser.SNAPSHOT)) {
+      return new SessionStatement.SetSnapshot(node.readText());
+    }
     if (node.acceptTokens(TRANSACTION)) {
       return new SetTransaction(TransactionConverter.readModes(node), sessionDefault);
     }

@@ -54,6 +54,9 @@ public final class SqlParser {
       if (statement == null) {
         statement = NamespaceConverter.convertStatement(tokens);
       }
+      if (statement == null) {
+        statement = PublicationConverter.convertStatement(tokens);
+      }
       statements.add(
           statement != null
               ? statement

@@ -103,6 +103,10 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
     if (signalCall != null) {
       return signalCall;
     }
+    BoundExpression replicationCall = ReplicationBinder.bindCall(call, context, binder);
+    if (replicationCall != null) {
+      return replicationCall;
+    }
     BoundExpression lockCall = AdvisoryLockBinder.bindCall(call, context, binder);
     return lockCall != null ? lockCall : SequenceBinder.bindCall(call, context, binder);
   }

@@ -85,7 +85,9 @@ public final class DdlExecutor {
         binder ->
             schemaChanger.changeSchema(
                 statement.sql(),
-                base -> SequenceBoundsCheck.requireNoNarrowing(base, binder.apply(base)),
+                base ->
+                    PublicationCommands.requireBlockForTruncation(
+                        base, SequenceBoundsCheck.requireNoNarrowing(base, binder.apply(base))),
                 RenameCommands::renameColumns,
                 settings,
                 cancellation));
@@ -158,6 +160,9 @@ public final class DdlExecutor {
       case DdlCommand.DatabaseCommand.Create _ -> "CREATE DATABASE";
       case DdlCommand.DatabaseCommand.Remove _ -> "DROP DATABASE";
       case DdlCommand.LockDatabase _ -> "ALTER DATABASE";
+      case DdlCommand.PublicationCommand.Create _ -> "CREATE PUBLICATION";
+      case DdlCommand.PublicationCommand.Remove _ -> "DROP PUBLICATION";
+      case DdlCommand.PublicationCommand _ -> "ALTER PUBLICATION";
       case Rename rename -> "ALTER " + rename.kind();
       case SetOwner setOwner -> "ALTER " + setOwner.kind();
       case SetSchemaOwner _ -> "ALTER SCHEMA";
@@ -217,6 +222,8 @@ public final class DdlExecutor {
         draft.checkFeature(ClusterFeature.DATABASE_LOCKS, "an import");
         namespaces.lockDatabase(lock);
       }
+      case DdlCommand.PublicationCommand publication ->
+          new PublicationCommands(draft).applyCommand(publication);
       case Rename rename -> new RenameCommands(draft).renameRelation(rename);
       case SetOwner setOwner -> checkOwner(setOwner, draft, roles);
       case SetSchemaOwner setOwner -> namespaces.checkSchemaOwner(setOwner);
@@ -237,6 +244,9 @@ public final class DdlExecutor {
       SequenceReferences.lockDetachedTables(draft);
     }
     SetNullRules.checkChange(draft.getBase(), draft.getClusterCatalog());
+    if (PublicationCommands.usesReplication(draft.getClusterCatalog())) {
+      draft.checkFeature(ClusterFeature.LOGICAL_REPLICATION, "logical replication");
+    }
     return draft.buildChange();
   }
 

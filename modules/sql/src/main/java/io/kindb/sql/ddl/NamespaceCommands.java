@@ -3,8 +3,10 @@ package io.kindb.sql.ddl;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.DatabaseLock;
+import io.kindb.catalog.EnumType;
 import io.kindb.catalog.NamespaceEntry;
 import io.kindb.catalog.NamespaceKey;
+import io.kindb.catalog.Publication;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.DdlCommand;
@@ -58,8 +60,9 @@ record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, Role
     contents.tables().forEach(table -> draft.removeTable(table.id()));
     draft.removeForeignKeys(Set.copyOf(contents.foreignKeys())::contains);
     contents.sequences().forEach(sequence -> draft.removeSequence(sequence.id()));
-    contents.listEnumTypes().forEach(type -> draft.removeObject(type.id()));
-    contents.streamObjects(NamespaceEntry.class).forEach(entry -> draft.removeObject(entry.id()));
+    Stream.of(EnumType.class, NamespaceEntry.class, DatabaseLock.class, Publication.class)
+        .flatMap(contents::streamObjects)
+        .forEach(object -> draft.removeObject(object.id()));
     draft.removeObject(database.id());
   }
 

@@ -83,6 +83,7 @@ final class RoleCommands {
       case RoleCommand.Alter(String name, RoleCommand.Attributes attributes) ->
           attributes.canLogin() == null
               && attributes.superuser() == null
+              && attributes.replication() == null
               && attributes.connectionLimit() == null
               && isOwnRole(name);
       case RoleCommand.Configure configure -> isOwnRole(configure.name());
@@ -131,6 +132,9 @@ final class RoleCommands {
             role.privileges(),
             Objects.equals(connectionLimit, -1) ? null : connectionLimit,
             role.settings());
+    if (attributes.replication() != null) {
+      changed = changed.withPrivilege(Privilege.REPLICATION, attributes.replication());
+    }
     Boolean superuser = attributes.superuser();
     draft.putObject(
         superuser == null ? changed : changed.withPrivilege(Privilege.SUPERUSER, superuser));

@@ -72,6 +72,7 @@ final class TableBuilder {
         List.copyOf(indexes),
         List.copyOf(checks),
         original.state(),
-        original.namespace());
+        original.namespace(),
+        original.customStreamProperties());
   }
 }

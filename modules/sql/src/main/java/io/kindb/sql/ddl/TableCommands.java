@@ -135,6 +135,8 @@ final class TableCommands {
       case ValidateConstraint validate ->
           new ConstraintCommands(draft, expressions, tableId).validateConstraint(validate.name());
       case RenameConstraint rename -> new RenameCommands(draft).renameConstraint(tableId, rename);
+      case AlterAction.SetReplicaIdentity(boolean isFull) ->
+          PublicationCommands.setReplicaIdentity(draft, draft.getTable(tableId), isFull);
       case SetStorageParameters change ->
           StorageParameters.checkTableParameters(change.parameters());
     }
@@ -178,6 +180,7 @@ final class TableCommands {
           ValidateConstraint _,
           RenameColumn _,
           RenameConstraint _,
+          AlterAction.SetReplicaIdentity _,
           SetStorageParameters _ ->
           Pass.OTHER;
     };

@@ -28,6 +28,7 @@ final class TruncateCommand {
     }
     while (!pendingTables.isEmpty()) {
       Table table = pendingTables.remove();
+      PublicationCommands.recordTruncation(draft, table);
       if (command.restartIdentity()) {
         restartSequences(table);
       }

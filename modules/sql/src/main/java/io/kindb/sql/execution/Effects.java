@@ -91,7 +91,8 @@ public record Effects(List<Slot> calls, List<Integer> lockingClauseIndexes) {
   static boolean isSerialCall(Slot slot) {
     return slot instanceof AdvisoryLockCall
         || slot instanceof SleepCall
-        || slot instanceof SignalCall;
+        || slot instanceof SignalCall
+        || slot instanceof ReplicationCall;
   }
 
   /** Returns whether rows must be evaluated one at a time, and only when they are read. */

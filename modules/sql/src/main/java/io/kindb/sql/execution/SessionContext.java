@@ -47,6 +47,8 @@ public interface SessionContext extends SessionInputs {
 
   SessionLocks getAdvisoryLocks();
 
+  SessionSlots getReplication();
+
   /** Returns the parent of the memory accounts of all the session's statements. */
   ConnectionAccount getAccount();
 

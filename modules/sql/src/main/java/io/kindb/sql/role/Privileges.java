@@ -81,6 +81,7 @@ public final class Privileges {
       case SIGNAL_SESSIONS -> "membership in pg_signal_backend";
       case MONITOR -> "membership in pg_monitor";
       case SUPERUSER -> "a superuser";
+      case REPLICATION -> "the REPLICATION attribute";
     };
   }
 }

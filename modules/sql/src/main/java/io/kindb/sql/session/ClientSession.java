@@ -567,6 +567,7 @@ final class ClientSession implements Session {
       objects.closePortals();
       state.getCursors().closeAll();
       block.rollback();
+      state.closeReplication();
       state.getAdvisoryLocks().unlockAll();
       objects.removeNamedStatements();
       objects.removeStatement("");

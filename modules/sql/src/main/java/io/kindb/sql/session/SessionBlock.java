@@ -189,6 +189,21 @@ final class SessionBlock {
     return transaction;
   }
 
+  /** Returns the block's transaction for {@code command}, which chooses its snapshot. */
+  Transaction getSnapshotTransaction(String command) {
+    if (!getIsolation().equals("repeatable read") || mode == Mode.NONE) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          command + " needs a transaction with isolation level REPEATABLE READ");
+    }
+    if (hasFixedModes || getStatus() == TransactionStatus.FAILED) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, command + " must be called before any query");
+    }
+    hasFixedModes = true;
+    return getTransaction();
+  }
+
   boolean retainsCatalog() {
     return getIsolation().equals("repeatable read")
         && getReadOnly().equals("on")

@@ -54,6 +54,14 @@ public interface SessionClient {
 
   void endCopyOut();
 
+  /** Starts a COPY in which data is both sent and read. {@link #endCopyOut} ends it. */
+  default void beginCopyBoth() {
+    beginCopyOut(0, false);
+  }
+
+  /** Sends the buffered output without waiting for the end of the statement. */
+  default void flushOutput() {}
+
   /** Returns the client's IP address, or null if it has none. */
   default @Nullable String findHost() {
     return null;

@@ -69,6 +69,8 @@ final class SessionCommands {
                   this::closeStartedAfter)
               .map(_ -> StatementResult.ofTag("ROLLBACK"));
       case SessionStatement.SetTransaction set -> complete("SET", () -> setTransaction(set));
+      case SessionStatement.SetSnapshot(String name) ->
+          state.getReplication().importSnapshot(name).map(_ -> StatementResult.ofTag("SET"));
       case SessionStatement.SetParameter set -> complete("SET", () -> setParameter(set));
       case SessionStatement.ResetParameter reset ->
           complete("RESET", () -> resetParameter(reset.name()));

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens sessions on one event loop, and cancels the statements of any in the cluster. */
 public interface SessionFactory {
+  /** The startup parameter whose presence lets a session run replication commands. */
+  String REPLICATION_PARAMETER = "replication";
+
   /**
    * Completes when {@link #findRole} reflects every acknowledged change of the role {@code
    * userName}. Fails with 57P03 if no partition confirms that.

@@ -6,6 +6,7 @@ import io.kindb.catalog.Role;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.control.stream.ReplicationSlot;
 import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.Promise;
@@ -22,12 +23,15 @@ import io.kindb.sql.type.OutputStyle;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.Database;
 import io.kindb.transaction.StatementSettings;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The state that a session's statements share: its client, settings and transaction. */
 final class SessionState implements SessionContext {
+  private final SqlEngine engine;
+  private final boolean isReplicationConnection;
   private final SessionClient client;
   private final SchemaRegistry schemas;
   private final String userName;
@@ -55,6 +59,7 @@ final class SessionState implements SessionContext {
   private long transactionStartMicros;
   private long statementStartMicros;
   private long pausedStatementBytes;
+  private @Nullable ReplicationCommands replication;
   private boolean closed;
 
   SessionState(
@@ -67,6 +72,9 @@ final class SessionState implements SessionContext {
     this.databaseEntry = databaseEntry;
     this.processId = processId;
     this.client = client;
+    this.engine = engine;
+    var parameters = new LinkedHashMap<>(startupParameters);
+    isReplicationConnection = parameters.remove(SessionFactory.REPLICATION_PARAMETER) != null;
     directory = engine.getDirectory();
     schemas = engine.getSchemas();
     sessionStartMicros = engine.getServices().wallClockMicros().getAsLong();
@@ -85,7 +93,7 @@ final class SessionState implements SessionContext {
         SessionSettings.parseStartupParameters(
             role.applySettings(engine.getClusterDefaults())
                 .withValue(Setting.SESSION_AUTHORIZATION.getSqlName(), userName),
-            startupParameters);
+            parameters);
     for (Setting setting : List.of(Setting.ROLE, Setting.SESSION_AUTHORIZATION)) {
       checkOwnRole(setting.getSqlName(), initial.getValue(setting));
     }
@@ -142,6 +150,26 @@ final class SessionState implements SessionContext {
 
   void close() {
     closed = true;
+  }
+
+  boolean isReplicationConnection() {
+    return isReplicationConnection;
+  }
+
+  @Override
+  public ReplicationCommands getReplication() {
+    if (replication == null) {
+      replication =
+          new ReplicationCommands(
+              engine, this, new ReplicationSlot.Owner(processId, sessionStartMicros));
+    }
+    return replication;
+  }
+
+  void closeReplication() {
+    if (replication != null) {
+      replication.close();
+    }
   }
 
   long getReservedBytes() {

@@ -2,6 +2,7 @@ package io.kindb.sql.session;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.sql.type.TimeZones;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -23,6 +24,8 @@ enum Setting {
           "debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error")),
   CLIENT_STALL_TIMEOUT(
       "client_stall_timeout", "1min", false, SettingParsers.acceptDuration(Integer.MAX_VALUE)),
+  /** pg_recvlogical reads it, to choose the permissions of its output file. */
+  DATA_DIRECTORY_MODE("data_directory_mode", "0700", false, null),
   DATE_STYLE("DateStyle", "ISO, MDY", true, SettingParsers::normalizeDateStyle),
   DEADLOCK_TIMEOUT(
       "deadlock_timeout", "1s", false, SettingParsers.acceptDuration(Integer.MAX_VALUE)),
@@ -69,6 +72,8 @@ enum Setting {
       SettingParsers.acceptOptionalDuration(Integer.MAX_VALUE)),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", false, null),
   MAX_INDEX_KEYS("max_index_keys", "32", false, null),
+  MAX_REPLICATION_SLOTS(
+      "max_replication_slots", Integer.toString(ReplicationSlots.MAX_SLOT_COUNT), false, null),
   MIN_CATALOG_VERSION("min_catalog_version", "0", false, SettingParsers::normalizeVersion),
   PASSWORD_ENCRYPTION(
       "password_encryption", "scram-sha-256", false, SettingParsers.acceptOnly("scram-sha-256")),
@@ -103,6 +108,7 @@ enum Setting {
       "transaction_isolation", "read committed", false, SettingParsers::normalizeIsolation),
   TRANSACTION_READ_ONLY("transaction_read_only", "off", false, SettingParsers::normalizeBoolean),
   TRANSACTION_TIMEOUT("transaction_timeout", "0", false, SettingParsers.acceptOnly("0")),
+  WAL_LEVEL("wal_level", "logical", false, null),
   WORK_MEM("work_mem", "4MB", false, SettingParsers::normalizeMemory),
   XML_OPTION("xmloption", "content", false, SettingParsers.acceptOnly("content", "document"));
 

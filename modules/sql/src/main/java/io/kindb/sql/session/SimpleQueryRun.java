@@ -2,7 +2,9 @@ package io.kindb.sql.session;
 
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.ast.ReplicationCommand;
 import io.kindb.sql.ast.Statement;
+import io.kindb.sql.parser.ReplicationParser;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.function.Supplier;
@@ -37,6 +39,11 @@ final class SimpleQueryRun {
   }
 
   Promise<Unit> executeStatements(String sql) {
+    ReplicationCommand command =
+        state.isReplicationConnection() ? ReplicationParser.parseCommand(sql) : null;
+    if (command != null) {
+      return executeReplicationCommand(command);
+    }
     StatementTemplate template = StatementTemplate.extractTemplate(sql);
     CachedStatement shared = template == null ? null : engine.getCache().findTemplate(template);
     if (template != null && shared != null) {
@@ -58,6 +65,15 @@ final class SimpleQueryRun {
               }
               return executeSerially(statements);
             });
+  }
+
+  private Promise<Unit> executeReplicationCommand(ReplicationCommand command) {
+    timer.cancelTimeout();
+    return state
+        .getReplication()
+        .executeCommand(command, interruption)
+        .map(result -> new ResultSender(state, result))
+        .then(sender -> sendResult(sender, /* last= */ true));
   }
 
   private Promise<Unit> executeSerially(List<CachedStatement> statements) {
@@ -109,15 +125,17 @@ final class SimpleQueryRun {
       Statement statement, PlanRun.PlanResolver resolver, boolean last) {
     return dispatcher
         .startStatement(statement, resolver, interruption)
-        .then(
-            sender ->
-                sender
-                    .sendRows(0)
-                    .then(_ -> last ? dispatcher.commitImplicit(interruption) : Promise.done())
-                    .map(
-                        unit -> {
-                          sender.completeCommand();
-                          return unit;
-                        }));
+        .then(sender -> sendResult(sender, last));
+  }
+
+  private Promise<Unit> sendResult(ResultSender sender, boolean last) {
+    return sender
+        .sendRows(0)
+        .then(_ -> last ? dispatcher.commitImplicit(interruption) : Promise.done())
+        .map(
+            unit -> {
+              sender.completeCommand();
+              return unit;
+            });
   }
 }

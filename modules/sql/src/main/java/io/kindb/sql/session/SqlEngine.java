@@ -11,6 +11,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -47,6 +48,7 @@ public final class SqlEngine implements SessionFactory {
   private final SharedStatements sharedStatements = new SharedStatements();
   private final IdleStatements idleStatements;
   private final DdlExecutor ddlExecutor;
+  private final ReplicationSlots slots;
   private final Supplier<SessionDefaults> defaults;
   private final ActivityMonitor monitor;
   private final ConnectionLimiter connectionLimiter;
@@ -62,7 +64,9 @@ public final class SqlEngine implements SessionFactory {
       ActivityMonitor monitor,
       Supplier<Promise<ActivityCollector.SessionList>> sessionLister,
       ConnectionLimiter connectionLimiter,
+      ReplicationSlots slots,
       int loopCount) {
+    this.slots = slots;
     this.connectionLimiter = connectionLimiter;
     this.sessionLister = sessionLister;
     this.defaults = defaults;
@@ -220,6 +224,10 @@ public final class SqlEngine implements SessionFactory {
 
   StatementCache getCache() {
     return cache;
+  }
+
+  ReplicationSlots getSlots() {
+    return slots;
   }
 
   DdlExecutor getDdlExecutor() {

@@ -36,6 +36,8 @@ public final class CatalogFunctions {
   public static void register(FunctionRegistry registry) {
     ReferenceFunctions.register(registry);
     ExpandedArrays.register(registry);
+    PublicationCatalogs.register(registry);
+    RoleCatalogs.register(registry);
     FunctionCatalogs.register(registry);
     registerDefinitions(registry);
     registerProperties(registry);
@@ -108,8 +110,7 @@ public final class CatalogFunctions {
       registry.addImmutable(signature, _ -> null);
     }
     registry.addImmutable(Signature.of("pg_is_other_temp_schema", BOOLEAN, OID), _ -> false);
-    registry.addImmutable(
-        Signature.of("pg_relation_is_publishable", BOOLEAN, REGCLASS), _ -> false);
+
     registry.addSetFunction(
         Signature.of("pg_partition_ancestors", REGCLASS, REGCLASS),
         _ -> Collections.emptyIterator());

@@ -83,7 +83,14 @@ final class RelationCatalogs {
             "relforcerowsecurity",
             "relispartition")
         .addConstants(BOOLEAN, true, "relispopulated")
-        .addColumn("relreplident", INTERNAL_CHAR, row -> row.entry().isTable() ? "d" : "n")
+        .addColumn(
+            "relreplident",
+            INTERNAL_CHAR,
+            row ->
+                row.entry().userRelation() instanceof CatalogRelation.OfTable(Table table)
+                        && table.streamProperties().hasFullIdentity()
+                    ? "f"
+                    : row.entry().isTable() ? "d" : "n")
         .addConstants(TEXT_ARRAY, null, "relacl", "reloptions")
         .addConstants(TEXT, null, "relpartbound");
   }

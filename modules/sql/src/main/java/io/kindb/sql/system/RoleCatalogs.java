@@ -10,7 +10,12 @@ import static io.kindb.sql.type.SqlType.TIMESTAMPTZ;
 
 import io.kindb.catalog.Role;
 import io.kindb.catalog.Role.Privilege;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.expression.Arguments;
 import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.expression.Signature;
 import io.kindb.sql.role.Privileges;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
@@ -37,6 +42,31 @@ final class RoleCatalogs {
     return List.of(defineRoles(), defineUsers(), defineMemberships());
   }
 
+  static void register(FunctionRegistry registry) {
+    registry.addStable(
+        Signature.of("pg_has_role", BOOLEAN, NAME, OID, SqlType.TEXT), RoleCatalogs::hasRole);
+  }
+
+  private static boolean hasRole(Arguments arguments) {
+    if (!arguments.getText(2).matches("(?i)member|usage")) {
+      throw SqlException.createUnsupported(
+          "pg_has_role with the privilege \"" + arguments.getText(2) + "\"");
+    }
+    Role member =
+        streamRoles(arguments.getContext())
+            .filter(role -> role.name().equals(arguments.getText(0)))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.UNDEFINED_OBJECT,
+                        "role \"%s\" does not exist".formatted(arguments.getText(0))));
+    return member.hasPrivilege(Privilege.SUPERUSER)
+        || member.id() == arguments.getLong(1)
+        || streamMemberships(member)
+            .anyMatch(membership -> membership.roleOid == arguments.getLong(1));
+  }
+
   /** Returns the name of the tables' owner. An administrator sees its own name there. */
   static String getOwnerName(EvaluationContext context) {
     return context.getRoleId() == Privileges.ADMINISTRATOR_ID
@@ -46,7 +76,12 @@ final class RoleCatalogs {
 
   static Stream<Role> streamRoles(EvaluationContext context) {
     var owner =
-        new Role((int) Oids.ROLE, getOwnerName(context), true, null, List.of(Privilege.SUPERUSER));
+        new Role(
+            (int) Oids.ROLE,
+            getOwnerName(context),
+            true,
+            null,
+            List.of(Privilege.SUPERUSER, Privilege.REPLICATION));
     return Stream.concat(
         Stream.concat(Stream.of(owner), PREDEFINED_ROLES.stream()),
         context.getCatalog().streamObjects(Role.class));
@@ -59,7 +94,8 @@ final class RoleCatalogs {
         .addConstants(BOOLEAN, true, "rolinherit")
         .addConstants(BOOLEAN, false, "rolcreaterole", "rolcreatedb")
         .addColumn("rolcanlogin", BOOLEAN, Role::canLogin)
-        .addConstants(BOOLEAN, false, "rolreplication")
+        .addColumn(
+            "rolreplication", BOOLEAN, role -> role.privileges().contains(Privilege.REPLICATION))
         .addColumn(
             "rolconnlimit", INTEGER, role -> Objects.requireNonNullElse(role.connectionLimit(), -1))
         .addConstants(TEXT, "********", "rolpassword")

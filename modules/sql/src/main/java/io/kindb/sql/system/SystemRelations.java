@@ -25,6 +25,7 @@ public final class SystemRelations {
               TypeCatalogs.defineRelations(),
               FunctionCatalogs.defineRelations(),
               StatisticsViews.defineRelations(),
+              PublicationCatalogs.defineRelations(),
               EmptyCatalogs.defineRelations(),
               InformationSchema.defineRelations())
           .flatMap(List::stream)

@@ -3,6 +3,7 @@ package io.kindb.sql.system;
 import io.kindb.cascade.RunningCascade;
 import io.kindb.catalog.Sequence;
 import io.kindb.control.ClusterInspector;
+import io.kindb.control.stream.ReplicationSlot;
 import io.kindb.partition.protocol.SequenceCounter;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.activity.ActivityCollector;
@@ -25,4 +26,5 @@ public record SystemSources(
     Function<Sequence, Promise<SequenceCounter>> sequenceReader,
     Supplier<Promise<ActivityCollector.SessionList>> sessionLister,
     Function<Boolean, Promise<ActivityCollector.QueryList>> queryLister,
+    Supplier<Promise<List<ReplicationSlot>>> slotLister,
     List<String> settingNames) {}

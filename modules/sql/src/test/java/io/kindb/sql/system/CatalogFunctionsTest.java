@@ -106,6 +106,7 @@ class CatalogFunctionsTest {
             _ -> Promise.of(new SequenceCounter(1, true, 0)),
             () -> Promise.of(new ActivityCollector.SessionList(List.of(), new TreeSet<>(), true)),
             _ -> Promise.of(new ActivityCollector.QueryList(List.of(), new TreeSet<>())),
+            () -> Promise.of(List.of()),
             List.of());
     int valueCount = 0;
     for (RelationDefinition<?> definition : SystemRelations.getDefinitions()) {

@@ -2,6 +2,11 @@ package io.kindb.transaction.database;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.read.PinnedSnapshot;
+import io.kindb.kvclient.read.Snapshot;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.IsolationLevel;
@@ -99,6 +104,32 @@ final class TransactionBlock implements Transaction {
   @Override
   public void retainCatalog() {
     requireNonNull(state.getRepeatableSnapshot()).retainCatalog();
+  }
+
+  @Override
+  public Promise<PinnedSnapshot> takeSnapshot(StatementSettings settings, boolean isShared) {
+    Snapshot snapshot = requireNonNull(state.getRepeatableSnapshot());
+    return executeStatement(settings, rows -> rows.getReads().requireGlobalSnapshot())
+        .then(_ -> isShared ? snapshot.sharePin() : Promise.of(0L))
+        .map(
+            pinId ->
+                new PinnedSnapshot(
+                    snapshot.getTimestamp(),
+                    pinId,
+                    requireNonNull(state.getTransactionSchema().findSnapshotSchema())
+                        .getVersion()));
+  }
+
+  @Override
+  public Promise<Unit> importSnapshot(PinnedSnapshot snapshot) {
+    Schema schema =
+        resources.gateway().cluster().getSchemas().findSchema(snapshot.catalogVersion());
+    if (schema == null) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE, "the schema has changed since the snapshot was exported");
+    }
+    state.getTransactionSchema().adoptSchema(schema);
+    return requireNonNull(state.getRepeatableSnapshot()).adoptPin(snapshot);
   }
 
   @Override

@@ -67,7 +67,7 @@ public final class TransactionSchema {
   }
 
   /** Returns the schema of the REPEATABLE READ snapshot, or null before the first statement. */
-  @Nullable Schema findSnapshotSchema() {
+  public @Nullable Schema findSnapshotSchema() {
     return snapshotSchema;
   }
 
@@ -91,7 +91,7 @@ public final class TransactionSchema {
   }
 
   /** Moves the buffered writes to a result of {@link #selectSchema}, or throws SQLSTATE 40001. */
-  void adoptSchema(Schema schema) {
+  public void adoptSchema(Schema schema) {
     if (isStaging()) {
       return;
     }

@@ -1,5 +1,6 @@
 package io.kindb.transaction.migration;
 
+import io.kindb.catalog.Publication;
 import io.kindb.catalog.TableSchema;
 import io.kindb.transaction.ColumnBackfill;
 import io.kindb.transaction.RowToLock;
@@ -30,10 +31,15 @@ final class BackfillColumns {
     }
   }
 
-  /** The transaction's later reads must see a backfill, so it needs READ COMMITTED. */
+  /**
+   * The transaction's later reads must see a backfill, so it needs READ COMMITTED. A published
+   * table's changes must all be in the block's commit.
+   */
   boolean isBackfill(TableAccess.Modification update) {
     return update.kind() == TableAccess.Kind.UPDATE
         && state.getRepeatableSnapshot() == null
+        && !Publication.isPublished(
+            state.getTransactionSchema().getBase().getCatalog(), update.table().getTable())
         && assignsOnlyNewColumns(update.table(), update.isAssigned())
         && !hasConstraintOnBufferedRows(update.table(), update.isAssigned());
   }

@@ -1,0 +1,68 @@
+package io.kindb.control.stream;
+
+import io.kindb.kvclient.read.PinnedSnapshot;
+import io.kindb.runtime.Tag;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A consumer's durable position in the stream.
+ *
+ * @param holderId identifies the slot, and its holds on the change logs
+ * @param position where decoding resumes; its LSN is at most {@code confirmedLsn}
+ * @param confirmedLsn the transactions that have committed below it are not sent again
+ * @param owner the session that has last acquired the slot and not released it, or null
+ * @param snapshot the one that its creation has exported, or null
+ */
+public record ReplicationSlot(
+    String name,
+    long holderId,
+    int databaseId,
+    boolean isTemporary,
+    State state,
+    StreamPosition position,
+    long confirmedLsn,
+    @Nullable Owner owner,
+    @Nullable PinnedSnapshot snapshot) {
+  public static final String PLUGIN_NAME = "pgoutput";
+
+  /** A slot only moves to a later state. */
+  public enum State {
+    @Tag(0)
+    CREATING,
+    @Tag(1)
+    READY,
+    /** A log has exceeded its size limit, and released the slot's hold. */
+    @Tag(2)
+    LOST,
+    /** The slot is gone for its users, but its holds may remain. */
+    @Tag(3)
+    DROPPING
+  }
+
+  /** A session. Its process id alone may be reused. */
+  public record Owner(int processId, long sessionStartMicros) {}
+
+  ReplicationSlot withState(State newState) {
+    return new ReplicationSlot(
+        name, holderId, databaseId, isTemporary, newState, position, confirmedLsn, owner, snapshot);
+  }
+
+  ReplicationSlot withOwner(@Nullable Owner newOwner) {
+    return new ReplicationSlot(
+        name, holderId, databaseId, isTemporary, state, position, confirmedLsn, newOwner, snapshot);
+  }
+
+  ReplicationSlot withPosition(
+      StreamPosition newPosition, long newConfirmedLsn, @Nullable PinnedSnapshot newSnapshot) {
+    return new ReplicationSlot(
+        name,
+        holderId,
+        databaseId,
+        isTemporary,
+        state,
+        newPosition,
+        newConfirmedLsn,
+        owner,
+        newSnapshot);
+  }
+}

@@ -1,0 +1,148 @@
+package io.kindb.control.stream;
+
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Parallel;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * One session's use of a slot.
+ *
+ * <p>Invariant: the holds advance only to a stored position, and a position is stored only after
+ * the consumer has confirmed its LSN. So every unconfirmed transaction can be decoded again, on any
+ * node.
+ */
+public final class SlotReader {
+  private static final long HOLD_ADVANCE_INTERVAL_MILLIS = 10_000;
+  private static final int MAX_UNCONFIRMED_POSITION_COUNT = 10_000;
+
+  private final SlotStore store;
+  private final SlotHold hold;
+  private final ReplicationSlot acquired;
+  private final long startLsn;
+  private final ChangeMerger merger;
+  private final ChangeDecoder decoder;
+  private final ArrayDeque<StreamPosition> unconfirmedPositions = new ArrayDeque<>();
+  private StreamPosition confirmedPosition;
+  private long confirmedLsn;
+
+  /** No transaction at or above this LSN has been passed to the consumer. */
+  private long decodedLsn;
+
+  private long nextAdvanceMillis;
+
+  SlotReader(
+      SlotStore store,
+      SlotHold hold,
+      ReplicationSlot acquired,
+      List<String> publicationNames,
+      long requestedLsn) {
+    this.store = store;
+    this.hold = hold;
+    this.acquired = acquired;
+    confirmedPosition = acquired.position();
+    confirmedLsn = acquired.confirmedLsn();
+    startLsn = Math.max(requestedLsn, confirmedLsn);
+    merger = new ChangeMerger(hold, confirmedPosition);
+    decoder =
+        new ChangeDecoder(
+            hold,
+            acquired.databaseId(),
+            publicationNames,
+            confirmedPosition.catalogVersion(),
+            merger::checkOpen);
+  }
+
+  /**
+   * Passes the next transactions, which may be none, to {@code consumer} in turn. Yields an LSN
+   * that is above their commits, and below all later transactions.
+   */
+  public Promise<Long> readTransactions(Function<DecodedTransaction, Promise<Unit>> consumer) {
+    return merger
+        .readTransactions(Long.MAX_VALUE)
+        .then(
+            transactions ->
+                Parallel.forEach(
+                    transactions,
+                    1,
+                    transaction ->
+                        decoder
+                            .decodeTransaction(transaction)
+                            .then(
+                                decoded -> {
+                                  decodedLsn = transaction.getEndLsn();
+                                  return decoded.isEmpty() || transaction.commitLsn() < startLsn
+                                      ? Promise.done()
+                                      : consumer.apply(decoded);
+                                })))
+        .handle(_ -> Promise.of(recordPosition()), this::recordIfLost);
+  }
+
+  private long recordPosition() {
+    if (unconfirmedPositions.size() == MAX_UNCONFIRMED_POSITION_COUNT) {
+      unconfirmedPositions.removeLast();
+    }
+    unconfirmedPositions.add(merger.getPosition(decoder.getCatalogVersion()));
+    decodedLsn = unconfirmedPositions.getLast().lsn();
+    return decodedLsn;
+  }
+
+  private Promise<Long> recordIfLost(RuntimeException failure) {
+    Promise<Unit> recorded =
+        SlotHold.isLost(failure)
+            ? store
+                .updateSlot(acquired, slot -> slot.withState(ReplicationSlot.State.LOST))
+                .then(_ -> hold.release())
+            : Promise.done();
+    return recorded.then(_ -> Promise.failed(failure));
+  }
+
+  /** States that the consumer no longer needs the transactions that committed below {@code lsn}. */
+  public void confirmLsn(long lsn) {
+    confirmedLsn = Math.max(confirmedLsn, Math.min(lsn, decodedLsn));
+    while (!unconfirmedPositions.isEmpty()
+        && unconfirmedPositions.getFirst().lsn() <= confirmedLsn) {
+      confirmedPosition = unconfirmedPositions.removeFirst();
+    }
+  }
+
+  /**
+   * Stores the confirmed position. Fails if the slot was dropped, or acquired by another session.
+   */
+  public Promise<Unit> storePosition() {
+    return store
+        .updateSlot(acquired, this::applyPosition)
+        .map(
+            slot -> {
+              EventLoop loop = hold.gateway().loop();
+              if (loop.getMonotonicMillis() >= nextAdvanceMillis) {
+                nextAdvanceMillis = loop.getMonotonicMillis() + HOLD_ADVANCE_INTERVAL_MILLIS;
+                // A group that misses this advance gets the next.
+                hold.advance(slot.position().timestamp());
+              }
+              return Unit.VALUE;
+            });
+  }
+
+  /**
+   * Ends all reads, stores the confirmed position, and releases the slot unless it is temporary.
+   */
+  public Promise<Unit> close() {
+    merger.close();
+    return store
+        .updateSlot(
+            acquired,
+            slot -> applyPosition(slot).withOwner(slot.isTemporary() ? slot.owner() : null))
+        .map(_ -> Unit.VALUE);
+  }
+
+  private ReplicationSlot applyPosition(ReplicationSlot slot) {
+    return confirmedLsn > slot.confirmedLsn()
+            && confirmedPosition.timestamp() >= slot.position().timestamp()
+        ? slot.withPosition(confirmedPosition, confirmedLsn, null)
+        : slot;
+  }
+}

@@ -1,0 +1,187 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kindb.catalog.DatabaseEntry;
+import io.kindb.control.stream.DecodedTransaction;
+import io.kindb.control.stream.ReplicationSlot;
+import io.kindb.control.stream.ReplicationSlots;
+import io.kindb.control.stream.SlotReader;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.runtime.SimulatedNode;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The limits of slots, and the statements on publications. */
+class ReplicationSlotTest {
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, 32);
+  private final Simulation simulation = cluster.getSimulation();
+  private final SimulatedConnection connection = cluster.connect(0);
+
+  @BeforeEach
+  void createSlot() {
+    connection.query(
+        "CREATE TABLE items (id int PRIMARY KEY, body text); CREATE PUBLICATION feed FOR TABLE items");
+    connection.query("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')");
+  }
+
+  @Test
+  void backlogLargerThanTheReadersMemoryArrivesInCommitOrder() {
+    int nodeIndex = 2;
+    cluster.killNode(nodeIndex);
+    cluster.getMachine(nodeIndex).setMemoryBudgetBytes(16 << 20);
+    cluster.startNode(nodeIndex);
+    cluster.waitUntilReady();
+    var expected = new ArrayList<String>();
+    for (int id = 0; id < 80; id++) {
+      connection.query("INSERT INTO items VALUES (%d, repeat('x', 300000))".formatted(id));
+      expected.add("INSERT items " + id);
+    }
+
+    assertThat(readChanges(nodeIndex, openSlot(nodeIndex))).isEqualTo(expected);
+  }
+
+  @Test
+  void slotThatOutgrowsTheDiskGivesAnErrorAndReleasesItsLog() {
+    connection.query(
+        "INSERT INTO items SELECT i, repeat('x', 5000) FROM generate_series(1, 100) i");
+    cluster.getMachine(0).setDiskCapacityBytes(0);
+    simulation.runFor(10_000);
+    cluster.getMachine(0).setDiskCapacityBytes(SimulatedNode.DEFAULT_DISK_CAPACITY_BYTES);
+    simulation.runFor(60_000);
+
+    assertThat(connection.query("SELECT wal_status FROM pg_replication_slots"))
+        .containsExactly(List.of("lost"));
+    assertThatThrownBy(() -> readChanges(1, openSlot(1))).hasMessageContaining("invalidated");
+    assertThat(cluster.listStoredRelationIds().first()).isNotNegative();
+    connection.query("SELECT pg_drop_replication_slot('feed')");
+    connection.query("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')");
+    connection.query("DELETE FROM items WHERE id = 1");
+    assertThat(readChanges(1, openSlot(1))).containsExactly("DELETE items 1");
+  }
+
+  @Test
+  void previousOwnerCannotConfirmWhatItsSuccessorHasNotRead() {
+    connection.query("INSERT INTO items VALUES (1)");
+    SlotReader previous = openSlot(1);
+    assertThat(readChanges(1, previous)).hasSize(1);
+    openSlot(2);
+
+    assertThatThrownBy(
+            () ->
+                runOnNode(
+                    1,
+                    _ -> {
+                      previous.confirmLsn(Long.MAX_VALUE);
+                      return previous.storePosition();
+                    }))
+        .hasMessageContaining("acquired by another session");
+
+    assertThat(readChanges(0, openSlot(0))).containsExactly("INSERT items 1");
+  }
+
+  @Test
+  void eachChangeHasTheNamesAndThePublicationOfItsCommit() {
+    Stream.of(
+            "INSERT INTO items VALUES (1)",
+            "ALTER TABLE items RENAME TO goods; INSERT INTO goods VALUES (2)",
+            "ALTER PUBLICATION feed SET (publish = 'delete')",
+            "INSERT INTO goods VALUES (3)",
+            "DELETE FROM goods WHERE id = 1",
+            "ALTER PUBLICATION feed DROP TABLE goods",
+            "DELETE FROM goods",
+            "DROP TABLE goods")
+        .forEach(connection::query);
+
+    assertThat(readChanges(1, openSlot(1)))
+        .containsExactly("INSERT items 1", "INSERT goods 2", "DELETE goods 1");
+  }
+
+  @Test
+  void invalidStatementsHavePostgresqlsErrors() {
+    Map.of(
+            "CREATE PUBLICATION feed",
+            "42710",
+            "ALTER PUBLICATION feed ADD TABLE items",
+            "42710",
+            "DROP PUBLICATION other",
+            "42704",
+            "CREATE PUBLICATION other WITH (publish = 'select')",
+            "42601",
+            "CREATE PUBLICATION other FOR TABLE items WHERE (id > 1)",
+            "0A000",
+            "CREATE PUBLICATION other FOR TABLE items (id)",
+            "0A000",
+            "ALTER TABLE items REPLICA IDENTITY NOTHING",
+            "0A000",
+            "SELECT pg_create_logical_replication_slot('Bad', 'pgoutput')",
+            "42602",
+            "SELECT pg_drop_replication_slot('other')",
+            "42704")
+        .forEach(
+            (sql, state) ->
+                assertThat(connection.awaitResult(sql).error().getSqlState().getCode())
+                    .as(sql)
+                    .isEqualTo(state));
+  }
+
+  private SlotReader openSlot(int nodeIndex) {
+    return runOnNode(
+        nodeIndex,
+        slots ->
+            slots.openSlot(
+                "feed",
+                DatabaseEntry.DEFAULT.id(),
+                new ReplicationSlot.Owner(0, nodeIndex),
+                List.of("feed"),
+                0));
+  }
+
+  private List<String> readChanges(int nodeIndex, SlotReader reader) {
+    var lines = new ArrayList<String>();
+    long endLsn = runOnNode(nodeIndex, ReplicationSlots::readCurrentLsn);
+    runOnNode(
+        nodeIndex,
+        _ ->
+            Promise.repeatWhile(
+                () ->
+                    reader
+                        .readTransactions(
+                            transaction -> {
+                              for (DecodedTransaction.Change change : transaction.changes()) {
+                                lines.add(
+                                    "%s %s %s"
+                                        .formatted(
+                                            change.getOperation(),
+                                            change.table().getTable().name(),
+                                            (change.newValue() == null
+                                                    ? change.decodeOldValues()
+                                                    : change.decodeNewValues())
+                                                [0]));
+                              }
+                              return Promise.done();
+                            })
+                        .map(lsn -> lsn < endLsn)));
+    return lines;
+  }
+
+  private <T> T runOnNode(int nodeIndex, Function<ReplicationSlots, Promise<T>> operation) {
+    var result = new Promise<T>();
+    EventLoop loop = cluster.getMachine(nodeIndex).getProcess().getEventLoop(0);
+    loop.execute(
+        () ->
+            Promise.start(() -> operation.apply(cluster.getNode(nodeIndex).getSlots(loop)))
+                .forwardTo(result));
+    return simulation.await(result);
+  }
+}

@@ -1,0 +1,213 @@
+package io.kindb.sql.pgoutput;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.NamespaceKey;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
+import io.kindb.control.stream.DecodedTransaction;
+import io.kindb.control.stream.LoggedTransaction;
+import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.HybridClock;
+import io.kindb.sql.type.OutputStyle;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCodec;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes transactions as {@code pgoutput} messages, each in an XLogData frame of the replication
+ * protocol.
+ */
+public final class PgOutputEncoder {
+  private static final long YEAR_2000_MICROS = 946_684_800_000_000L;
+  private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
+
+  /** The three lowest transaction ids are special in PostgreSQL. */
+  private static final int FIRST_TRANSACTION_ID = 3;
+
+  private record Field(Column column, SqlType type, TypeCodec codec, boolean isIdentity) {}
+
+  /**
+   * A table as the last Relation message has described it. One without a primary key has a full
+   * identity.
+   */
+  private record Relation(TableSchema table, boolean hasFullIdentity, List<Field> fields) {}
+
+  private final OutputStyle style;
+  private final boolean isBinary;
+  private final LongSupplier wallClockMicros;
+  private final Consumer<ByteWriter> output;
+  private final Map<Integer, Relation> relationsByStreamId = new HashMap<>();
+  private ByteWriter writer = new ByteWriter();
+  private long sendMicros;
+  private long lsn;
+
+  public PgOutputEncoder(
+      OutputStyle style,
+      boolean isBinary,
+      LongSupplier wallClockMicros,
+      Consumer<ByteWriter> output) {
+    this.style = style;
+    this.isBinary = isBinary;
+    this.wallClockMicros = wallClockMicros;
+    this.output = output;
+  }
+
+  public void writeKeepalive(long endLsn, boolean requestsReply) {
+    writer.writeByte('k');
+    writer.writeLong(endLsn);
+    writer.writeLong(wallClockMicros.getAsLong() - YEAR_2000_MICROS);
+    writer.writeBoolean(requestsReply);
+    sendMessage();
+  }
+
+  /** Writes the messages that precede the row changes of {@code transaction}. */
+  public void writeBegin(DecodedTransaction transaction) {
+    LoggedTransaction source = transaction.source();
+    sendMicros = wallClockMicros.getAsLong() - YEAR_2000_MICROS;
+    lsn = source.beginLsn();
+    beginMessage('B', lsn);
+    writer.writeLong(source.commitLsn());
+    writeCommitTime(source);
+    writer.writeInt(
+        FIRST_TRANSACTION_ID
+            + Math.floorMod(source.commitLsn(), Integer.MAX_VALUE - FIRST_TRANSACTION_ID));
+    sendMessage();
+    if (!transaction.truncatedTables().isEmpty()) {
+      transaction.truncatedTables().forEach(this::describeTable);
+      beginMessage('T', ++lsn);
+      writer.writeInt(transaction.truncatedTables().size());
+      writer.writeByte(0);
+      transaction.truncatedTables().forEach(table -> writer.writeInt(table.getId()));
+      sendMessage();
+    }
+  }
+
+  public void writeChange(DecodedTransaction.Change change) {
+    Relation relation = describeTable(change.table());
+    beginMessage(change.oldValue() == null ? 'I' : change.newValue() == null ? 'D' : 'U', ++lsn);
+    writer.writeInt(change.table().getId());
+    if (change.oldValue() != null && (relation.hasFullIdentity || change.newValue() == null)) {
+      writeTuple(relation.hasFullIdentity ? 'O' : 'K', relation, change.decodeOldValues());
+    }
+    if (change.newValue() != null) {
+      writeTuple('N', relation, change.decodeNewValues());
+    }
+    sendMessage();
+  }
+
+  public void writeCommit(LoggedTransaction source) {
+    beginMessage('C', source.getEndLsn());
+    writer.writeByte(0);
+    writer.writeLong(source.commitLsn());
+    writer.writeLong(source.getEndLsn());
+    writeCommitTime(source);
+    sendMessage();
+  }
+
+  private void writeCommitTime(LoggedTransaction source) {
+    writer.writeLong((source.timestamp() >> HybridClock.LOGICAL_BITS) - YEAR_2000_MICROS);
+  }
+
+  private void writeTuple(char kind, Relation relation, @Nullable Object[] values) {
+    writer.writeByte(kind);
+    writer.writeShort(relation.fields.size());
+    for (Field field : relation.fields) {
+      Object value = values[field.column.id()];
+      if (value == null || (kind == 'K' && !field.isIdentity)) {
+        writer.writeByte('n');
+      } else if (isBinary) {
+        writer.writeByte('b');
+        field.codec.writeField(writer, value);
+      } else {
+        byte[] text = field.codec.formatText(value, style.zone()).getBytes(StandardCharsets.UTF_8);
+        writer.writeByte('t');
+        writer.writeInt(text.length);
+        writer.writeRaw(text);
+      }
+    }
+  }
+
+  /** Sends a Relation message unless the consumer has one of this catalog version. */
+  private Relation describeTable(TableSchema tableSchema) {
+    Table table = tableSchema.getTable();
+    Relation relation = relationsByStreamId.get(table.streamProperties().id());
+    if (relation == null || !relation.table.equals(tableSchema)) {
+      boolean hasFullIdentity =
+          table.streamProperties().hasFullIdentity() || table.primaryKeyName().isEmpty();
+      relation =
+          new Relation(
+              tableSchema,
+              hasFullIdentity,
+              table.columns().stream()
+                  .filter(Column::isVisible)
+                  .map(
+                      column ->
+                          new Field(
+                              column,
+                              SqlType.of(column.type()),
+                              style.getCodec(SqlType.of(column.type())),
+                              hasFullIdentity || table.primaryKeyColumnIds().contains(column.id())))
+                  .toList());
+      relationsByStreamId.put(table.streamProperties().id(), relation);
+      relation.fields.stream()
+          .map(Field::type)
+          .filter(type -> type.findEnumType() != null)
+          .forEach(this::writeType);
+      writeRelation(relation);
+    }
+    return relation;
+  }
+
+  private void writeType(SqlType type) {
+    beginMessage('Y', 0);
+    writer.writeInt(type.getOid());
+    writeString(NamespaceKey.PUBLIC_NAME);
+    writeString(type.getInternalName());
+    sendMessage();
+  }
+
+  private void writeRelation(Relation relation) {
+    Table table = relation.table.getTable();
+    beginMessage('R', 0);
+    writer.writeInt(table.id());
+    writeString(table.namespace().schemaName());
+    writeString(table.name());
+    writer.writeByte(relation.hasFullIdentity ? 'f' : 'd');
+    writer.writeShort(relation.fields.size());
+    for (Field field : relation.fields) {
+      writer.writeBoolean(field.isIdentity);
+      writeString(field.column.name());
+      writer.writeInt(field.type.getOid());
+      writer.writeInt(field.column.type().modifier());
+    }
+    sendMessage();
+  }
+
+  private void writeString(String text) {
+    writer.writeRaw(text.getBytes(StandardCharsets.UTF_8));
+    writer.writeByte(0);
+  }
+
+  /** As in PostgreSQL, a description has the LSN 0, since it is no position in the stream. */
+  private void beginMessage(char kind, long messageLsn) {
+    writer.writeByte('w');
+    writer.writeLong(messageLsn);
+    writer.writeLong(messageLsn);
+    writer.writeLong(sendMicros);
+    writer.writeByte(kind);
+  }
+
+  private void sendMessage() {
+    output.accept(writer);
+    if (writer.getSize() > MAX_RETAINED_BUFFER_BYTES) {
+      writer = new ByteWriter();
+    }
+    writer.truncate(0);
+  }
+}
