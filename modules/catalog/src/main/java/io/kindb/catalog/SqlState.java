@@ -102,6 +102,7 @@ public enum SqlState {
   ADMIN_SHUTDOWN("57P01"),
   CANNOT_CONNECT_NOW("57P03"),
   IDLE_SESSION_TIMEOUT("57P05"),
+  IO_ERROR("58030"),
   INTERNAL_ERROR("XX000");
 
   private final String code;

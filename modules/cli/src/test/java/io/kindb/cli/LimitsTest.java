@@ -53,7 +53,14 @@ class LimitsTest {
             "transaction",
             "54000",
             "INSERT INTO notes SELECT i FROM generate_series(1, 1000000) i"),
-        argumentSet("sort", "54000", "SELECT i FROM generate_series(1, 30000000) i ORDER BY i % 7"),
+        argumentSet(
+            "sort",
+            "54000",
+            "SELECT i, repeat('x', 10000) FROM generate_series(1, 30000000) i ORDER BY i % 7"),
+        argumentSet(
+            "window",
+            "54000",
+            "SELECT rank() OVER (ORDER BY i % 7) FROM generate_series(1, 30000000) i"),
         argumentSet("VALUES", "54000", "INSERT INTO notes VALUES (1)" + ",(1)".repeat(1_500_000)),
         argumentSet("statements", "54000", "SELECT 1;".repeat(500_000)),
         argumentSet("JSON tokens", "54000", "SELECT '[1" + ",1".repeat(3_000_000) + "]'::jsonb"),

@@ -25,6 +25,7 @@ import io.kindb.sql.session.SessionDefaults;
 import io.kindb.sql.session.SessionDirectory;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.sql.session.SqlEngine;
+import io.kindb.sql.spill.SpillDirectory;
 import io.kindb.sql.statistics.StatisticsCache;
 import io.kindb.sql.statistics.StatisticsCollector;
 import io.kindb.sql.system.CatalogFunctions;
@@ -62,6 +63,7 @@ final class SqlLayer {
     this.runtime = runtime;
     this.schemas = schemas;
     this.control = control;
+    SpillDirectory.deleteAllFiles(runtime.getDisk());
     this.rowEvaluator = new SqlRowEvaluator(FUNCTIONS, runtime::getWallClockMicros);
     this.resources = new NodeResources(rowEvaluator);
   }
@@ -119,7 +121,7 @@ final class SqlLayer {
     }
     var engine =
         new SqlEngine(
-            new ExecutionServices(loop, runtime::getWallClockMicros, database),
+            new ExecutionServices(loop, runtime::getWallClockMicros, database, runtime.getDisk()),
             directory,
             schemas,
             new Planner(

@@ -19,6 +19,8 @@ class RefusedRowsTest extends MemoryTestBase {
         "SELECT count(*) FROM generate_series(1, 2) a LEFT JOIN generate_series(1, 2000) b ON a::text = b || repeat('x', 30000)",
       })
   void refusesRetainedValuesBeyondTheShare(String sql) {
+    cluster.getMachine(0).setDiskCapacityBytes(4L << 30); // Too little for a temporary file.
+
     assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery(sql));
   }
 

@@ -162,7 +162,8 @@ class SessionTest {
   }
 
   @Test
-  void sortAboveMemoryLimitFailsAndReleasesItsMemory() {
+  void sortWithoutDiskSpaceFailsAndReleasesItsMemory() {
+    cluster.getMachine(0).setDiskCapacityBytes(4L << 30);
     String sort = "SELECT repeat('x', 100000) || n FROM generate_series(1, 100000) n ORDER BY 1";
     for (int attempt = 0; attempt < 3; attempt++) {
       assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery(sort));

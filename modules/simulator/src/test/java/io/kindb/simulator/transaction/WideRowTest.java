@@ -189,7 +189,7 @@ class WideRowTest extends TwoClientTestBase {
       strings = {
         "DELETE FROM files",
         "UPDATE files SET body = ''",
-        "SELECT id FROM files ORDER BY body",
+        "SELECT rank() OVER (ORDER BY body) FROM files",
         "UPDATE users SET id = 2",
       })
   void statementThatMustHoldAllRowsIsRefused(String sql) {

@@ -79,10 +79,12 @@ public final class Frame extends FrameMemory {
     return addChild(child);
   }
 
-  /**
-   * Returns a frame with the same arguments and memory of its own. A recursive term reads {@code
-   * rows}.
-   */
+  /** Returns a frame whose memory can be released before that of this one. */
+  Frame openMemoryScope() {
+    return openIteration(workingRows);
+  }
+
+  /** Returns a frame for one run of a recursive term, which reads {@code rows}. */
   Frame openIteration(List<@Nullable Object[]> rows) {
     var iteration = new Frame(execution, arguments, depth);
     iteration.workingRows = rows;

@@ -117,11 +117,18 @@ public abstract class FrameMemory extends SessionEvaluation {
     return row;
   }
 
+  long getReservedBytes() {
+    return reservedBytes;
+  }
+
   void releaseRow(@Nullable Object[] row) {
+    releaseMemory(HeapSizes.estimateRowBytes(row));
+  }
+
+  void releaseMemory(long byteCount) {
     if (closed) {
       return;
     }
-    long byteCount = HeapSizes.estimateRowBytes(row);
     execution.releaseMemory(byteCount);
     reservedBytes -= byteCount;
   }

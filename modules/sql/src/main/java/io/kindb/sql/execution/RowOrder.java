@@ -1,9 +1,11 @@
 package io.kindb.sql.execution;
 
+import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.ValueOrder;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An order of rows by some of their columns. */
@@ -42,5 +44,16 @@ public record RowOrder(List<Key> keys) implements Comparator<@Nullable Object[]>
           ValueOrder.estimateComparisonWork(key.type, row[key.columnIndex], row[key.columnIndex]);
     }
     return work;
+  }
+
+  /**
+   * Returns an order under which the rows that start with equal values of {@code keys} are
+   * adjacent.
+   */
+  static RowOrder groupByFirstColumns(List<? extends BoundExpression> keys) {
+    return new RowOrder(
+        IntStream.range(0, keys.size())
+            .mapToObj(index -> new Key(index, keys.get(index).type(), false, false))
+            .toList());
   }
 }

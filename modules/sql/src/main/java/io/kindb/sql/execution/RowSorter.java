@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.type.SqlType;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowSorter {
   private static final int RUN_LENGTH = 2048;
-  private static final int COMPARISONS_PER_ROW = Integer.numberOfTrailingZeros(RUN_LENGTH);
+  static final int COMPARISONS_PER_ROW = Integer.numberOfTrailingZeros(RUN_LENGTH);
   private static final int MAX_KEPT_ROW_COUNT = 4096;
 
   private final Frame frame;
@@ -31,6 +32,7 @@ final class RowSorter {
   private List<@Nullable Object[]> currentRun = new ArrayList<>();
   private final @Nullable TreeSet<NumberedRow> tree;
   private long rowCount;
+  private long reservedBytes;
   private @Nullable Object @Nullable [] lastKeptRow;
 
   private record NumberedRow(@Nullable Object[] values, long number) {}
@@ -66,7 +68,7 @@ final class RowSorter {
     if (lastKeptRow != null && order.compare(row, lastKeptRow) >= 0) {
       return;
     }
-    currentRun.add(frame.reserveRow(row));
+    currentRun.add(reserveRow(row));
     boolean discardsRows = rowLimit <= MAX_KEPT_ROW_COUNT;
     if (currentRun.size() < (discardsRows ? 2 * rowLimit : RUN_LENGTH)) {
       return;
@@ -74,7 +76,7 @@ final class RowSorter {
     currentRun.sort(order);
     if (discardsRows) {
       while (currentRun.size() > Math.max(1, rowLimit)) {
-        frame.releaseRow(currentRun.removeLast());
+        releaseRow(currentRun.removeLast());
       }
       lastKeptRow = currentRun.getLast();
     } else {
@@ -88,9 +90,32 @@ final class RowSorter {
       if (rows.isEmpty() || order.compare(row, rows.last().values) >= 0) {
         return;
       }
-      frame.releaseRow(rows.removeLast().values);
+      releaseRow(rows.removeLast().values);
     }
-    rows.add(new NumberedRow(frame.reserveRow(row), rowCount++));
+    rows.add(new NumberedRow(reserveRow(row), rowCount++));
+  }
+
+  private @Nullable Object[] reserveRow(@Nullable Object[] row) {
+    long byteCount = HeapSizes.estimateRowBytes(row);
+    frame.reserveMemory(byteCount);
+    reservedBytes += byteCount;
+    return row;
+  }
+
+  private void releaseRow(@Nullable Object[] row) {
+    long byteCount = HeapSizes.estimateRowBytes(row);
+    frame.releaseMemory(byteCount);
+    reservedBytes -= byteCount;
+  }
+
+  long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  /** Declares that this sorter is no longer referenced. */
+  void releaseMemory() {
+    frame.releaseMemory(reservedBytes);
+    reservedBytes = 0;
   }
 
   /** Ends the input and returns the rows in order. */

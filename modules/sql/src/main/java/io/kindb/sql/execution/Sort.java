@@ -1,15 +1,16 @@
 package io.kindb.sql.execution;
 
-/** Orders its input in memory. Under a small row limit it keeps only the first rows. */
+/** Orders its input. Under a small row limit it keeps only the first rows. */
 public record Sort(Operator input, RowOrder order) implements Operator {
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    var sorter = new RowSorter(frame, order, rowLimit);
+    var sorter = new ExternalSorter(frame, order, rowLimit);
     return RowSource.defer(
-        sorter
-            .addRows(input.openMeasuredForSort(frame, rowLimit))
-            .map(_ -> frame.createSource(sorter.finish())));
+        input
+            .openMeasuredForSort(frame, rowLimit)
+            .forEachBatch(sorter::addRows)
+            .map(_ -> sorter.finishRows()));
   }
 
   @Override

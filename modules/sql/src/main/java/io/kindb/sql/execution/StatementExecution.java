@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
@@ -10,6 +11,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.expression.CandidateCache;
 import io.kindb.sql.expression.LongCall;
+import io.kindb.sql.spill.SpillFile;
 import io.kindb.transaction.BulkInsert;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -32,6 +34,7 @@ public final class StatementExecution {
   private SessionInputs inputs;
   private @Nullable Boolean readsOwnSequenceValues;
   private @Nullable IdentityHashMap<Object, Promise<?>> sharedResults;
+  private @Nullable SpillFile spillFile;
   private @Nullable MemoryAccount sortMemory;
   private @Nullable MemoryAccount scanMemory;
   private @Nullable MemoryAccount catalogRowMemory;
@@ -137,6 +140,10 @@ public final class StatementExecution {
   /** Releases all memory. Work that is still in progress fails at its next step. */
   public void close() {
     closed = true;
+    if (spillFile != null) {
+      spillFile.deleteFile();
+      spillFile = null;
+    }
     closeAccount(sortMemory);
     closeAccount(scanMemory);
     closeAccount(catalogRowMemory);
@@ -294,6 +301,28 @@ public final class StatementExecution {
       sortMemory = openAccount(MemoryUse.SORTS);
     }
     MemoryRefusals.addOrRefuse(sortMemory, byteCount);
+  }
+
+  /**
+   * Returns whether an operator that holds {@code ownBytes} should turn to the disk before it adds
+   * {@code row}. The last eighth of the memory is for the small buffers of those that have done so.
+   */
+  boolean needsSpill(long ownBytes, @Nullable Object[] row) {
+    if (sortMemory == null) {
+      return false;
+    }
+    long limitBytes = sortMemory.getLimitBytes();
+    return ownBytes > limitBytes / 32
+        && sortMemory.getSizeBytes() + HeapSizes.estimateRowBytes(row)
+            > limitBytes - limitBytes / 8;
+  }
+
+  SpillFile getSpillFile() {
+    checkRunning();
+    if (spillFile == null) {
+      spillFile = services.spillDirectory().createFile();
+    }
+    return spillFile;
   }
 
   void releaseMemory(long byteCount) {

@@ -70,7 +70,7 @@ public record Subquery(
         .computeOnce(
             this,
             root -> {
-              Frame frame = root.openIteration(List.of());
+              Frame frame = root.openMemoryScope();
               return Promise.start(() -> computeSet(frame, maxBytes))
                   .recover(
                       failure ->

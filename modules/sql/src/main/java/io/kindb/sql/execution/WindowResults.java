@@ -113,7 +113,7 @@ final class WindowResults implements RowSource {
       if (accumulatorMemory != null) {
         accumulatorMemory.close();
       }
-      accumulatorMemory = frame.openIteration(List.of());
+      accumulatorMemory = frame.openMemoryScope();
       accumulator = call.createAccumulator(accumulatorMemory);
       aggregatedStart = start;
       aggregatedEnd = start;

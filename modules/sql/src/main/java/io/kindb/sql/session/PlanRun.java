@@ -8,12 +8,14 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.bind.OutputColumn;
 import io.kindb.sql.execution.CopyInput;
 import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.execution.Invocation;
+import io.kindb.sql.execution.Limit;
 import io.kindb.sql.execution.LockRows;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.RowSource;
@@ -40,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   static final long BUFFER_BYTES = 256 << 10;
+  private static final long MAX_PAGE_BYTES = 2 << 20;
 
   /** Supplies the plan for an attempt's catalog version. */
   interface PlanResolver {
@@ -293,13 +296,29 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
       return Promise.done();
     }
     // The producer of the last batch holds its memory, however large it is.
-    execution.getRootFrame().holdBatch(this, null, Math.min(bufferedBytes, BUFFER_BYTES));
-    if (bufferedBytes < BUFFER_BYTES) {
+    long maxBytes = bufferedBytes < BUFFER_BYTES ? BUFFER_BYTES : getMaxBufferedBytes(plan);
+    execution.getRootFrame().holdBatch(this, null, Math.min(bufferedBytes, maxBytes));
+    if (bufferedBytes < maxBytes) {
       return Promise.done();
     }
     return result.isDone()
         ? awaitDrainedBuffer(execution)
         : rows.getReads().beginStreaming(plan.tables()).then(_ -> awaitDrainedBuffer(execution));
+  }
+
+  /**
+   * Streaming pins the snapshot in every partition, which takes longer than reading one page of
+   * results.
+   */
+  private long getMaxBufferedBytes(Plan plan) {
+    return plan.root() instanceof Limit
+            && !result.isDone()
+            && getResolver().getRequestedRowCount() == Operator.NO_LIMIT
+        ? Math.clamp(
+            services.loop().getMemoryBudget().getLimitBytes(MemoryUse.SCANS) / 128,
+            BUFFER_BYTES,
+            MAX_PAGE_BYTES)
+        : BUFFER_BYTES;
   }
 
   /**
