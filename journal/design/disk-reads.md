@@ -49,7 +49,7 @@ In one of the six trials the loop read 0.3 MB, presumably loaded blocks that bot
 was about 2.7 blocks, since filters and indexes miss too, and the workers used as much CPU as the loop.
 
 A cascade of 10 million children on 2 GB nodes spent 14% of its CPU in the loop's first probes, 20% in the loads and 11% in the repetition. A batch now leaves all its keys to the workers after
-its first miss; I did not time that. Handing the loaded values to the repetition, when no write has touched them, would save the third read.
+its first miss; I did not time that. Handing the loaded values to the repetition, when no write has touched them, would save the third read. [That is now done](large-data.md).
 
 ## One visibility evaluator
 
