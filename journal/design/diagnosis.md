@@ -12,3 +12,4 @@
 | `pg_monitor` is a new privilege | Masking for `pg_read_all_stats` | That role is documented to see queries. A view of cluster state is closed to monitors unless it declares otherwise, so a new view cannot leak by omission |
 | HTTP checks a role in the local catalog | Confirming the catalog, as a login does | Metrics must work when no partition has a leader. A node that is cut off accepts a revoked monitor until it reconnects |
 | A connection limit counts earlier timestamps on all loops | A limit for each node; or counting all sessions after registering | The first allows 48 times the number. With the second, a pool's simultaneous logins all refuse each other. Of 12 concurrent logins on three nodes, exactly 4 pass a limit of 4 |
+| Sizes come from the planner's sampler | RocksDB's approximate sizes | No new request, and it includes rows that are not flushed. RocksDB counts whole blocks, and a small table has less than one in each partition. The price is a sampling error, and no compression |

@@ -213,6 +213,21 @@ class RoleTest {
   }
 
   @Test
+  void lockViewHidesAdvisoryKeysFromAMonitor() throws SQLException {
+    cluster.execute("CREATE USER observer PASSWORD 'p' IN ROLE pg_monitor");
+    String sql =
+        "SELECT concat_ws(' ', classid, objid, objsubid, granted) FROM pg_locks WHERE locktype = 'advisory'";
+    try (Connection holder = cluster.connect(0);
+        Connection analyst = connect("analyst", "reads");
+        Connection observer = connect("observer", "p")) {
+      execute(holder, "SELECT pg_advisory_lock(7, -1)");
+      assertThat(queryText(analyst, sql)).isEqualTo("7 4294967295 2 t");
+      assertThat(queryText(observer, sql)).isEqualTo("2 t");
+    }
+    cluster.execute("DROP ROLE observer");
+  }
+
+  @Test
   void setRoleAcceptsOnlyTheRoleOfTheSession() throws SQLException {
     cluster.execute("CREATE USER schema_owner PASSWORD 'p' IN ROLE kindb");
     try (Connection session = connect("schema_owner", "p")) {

@@ -26,6 +26,7 @@ import io.kindb.sql.session.SessionDirectory;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.sql.session.SqlEngine;
 import io.kindb.sql.spill.SpillDirectory;
+import io.kindb.sql.statistics.SizeEstimator;
 import io.kindb.sql.statistics.StatisticsCache;
 import io.kindb.sql.statistics.StatisticsCollector;
 import io.kindb.sql.system.CatalogFunctions;
@@ -109,8 +110,8 @@ final class SqlLayer {
             () -> CascadeLister.listCascades(gateway),
             new ClusterAuditor(gateway)::audit,
             sequence -> SequenceGenerator.readCounter(gateway, sequence),
-            collector::listSessions,
-            collector::listQueries,
+            collector,
+            new SizeEstimator(gateway)::estimateSizes,
             slots::listSlots,
             SqlEngine.listSettingNames());
     SchemaChanger schemaChanger = control.getSchemaChanger(gateway, rowEvaluator);

@@ -12,8 +12,11 @@ import io.kindb.runtime.codec.RecordCodec;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -22,7 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every event loop of every node for its activity, and answers for one loop. */
-public final class ActivityCollector {
+public final class ActivityCollector implements ActivitySource {
   private static final int SAMPLE_NODE_COUNT = 16;
   private static final long COPY_INTERVAL_MILLIS = 5_000;
 
@@ -50,7 +53,12 @@ public final class ActivityCollector {
     @Tag(3)
     QUERIES,
     @Tag(4)
-    QUERY_RESET
+    QUERY_RESET,
+    /** The sessions with their advisory locks. */
+    @Tag(5)
+    LOCKS,
+    @Tag(6)
+    INDEX_SCANS
   }
 
   /** Without a detail, it asks for the sessions, or else for the latency history. */
@@ -63,7 +71,8 @@ public final class ActivityCollector {
       List<LatencyHistory.Interval> intervals,
       @Since(5) List<QueryTotals> queries,
       @Since(5) int successorNodeId,
-      @Since(5) List<LatencyHistory.Interval> successorIntervals)
+      @Since(5) List<LatencyHistory.Interval> successorIntervals,
+      @Since(5) SortedMap<Integer, Long> scanCountsByIndexId)
       implements LoopPoll.Answer {}
 
   /**
@@ -76,6 +85,9 @@ public final class ActivityCollector {
 
   /** The queries by descending total time, apart from those of {@code unreachableNodeIds}. */
   public record QueryList(List<QueryTotals> queries, SortedSet<Integer> unreachableNodeIds) {}
+
+  /** {@code isComplete} is false if some node did not report its counts. */
+  public record IndexScans(Map<Integer, Long> countsByIndexId, boolean isComplete) {}
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -92,7 +104,7 @@ public final class ActivityCollector {
       Supplier<Collection<Integer>> nodeIdLister,
       IntPredicate isNodeDeadOrRemoved,
       ActivityMonitor monitor,
-      Supplier<Promise<List<SessionStatus>>> sessionLister) {
+      Function<Boolean, Promise<List<SessionStatus>>> sessionLister) {
     this.runtime = runtime;
     this.loop = loop;
     this.isNodeDeadOrRemoved = isNodeDeadOrRemoved;
@@ -103,12 +115,19 @@ public final class ActivityCollector {
             SERVICE,
             (_, request) ->
                 request.listsSessions || request.detail == Detail.OVERVIEW
-                    ? sessionLister.get().map(sessions -> createReport(request, sessions))
+                    ? sessionLister
+                        .apply(request.detail == Detail.LOCKS && areDetailsActive())
+                        .map(sessions -> createReport(request, sessions))
                     : Promise.of(createReport(request, List.of())));
   }
 
+  @Override
   public Promise<SessionList> listSessions() {
-    return collectReports(nodeIdLister.get(), new Request(true, Detail.NONE))
+    return listSessions(Detail.NONE);
+  }
+
+  private Promise<SessionList> listSessions(Detail detail) {
+    return collectReports(nodeIdLister.get(), new Request(true, detail))
         .map(
             reports ->
                 new SessionList(
@@ -117,11 +136,25 @@ public final class ActivityCollector {
                     reports.unreachableNodeIds.stream().allMatch(isNodeDeadOrRemoved::test)));
   }
 
-  /** Lists the statistics of the queries, after discarding them if {@code resets}. */
+  @Override
+  public Promise<SessionList> listSessionsWithLocks() {
+    checkDetailsActive();
+    return listSessions(Detail.LOCKS);
+  }
+
+  @Override
+  public Promise<IndexScans> countIndexScans() {
+    return collectReports(nodeIdLister.get(), Detail.INDEX_SCANS)
+        .map(
+            reports ->
+                new IndexScans(
+                    reports.scanCountsByIndexId,
+                    areDetailsActive() && reports.unreachableNodeIds.isEmpty()));
+  }
+
+  @Override
   public Promise<QueryList> listQueries(boolean resets) {
-    if (!areDetailsActive()) {
-      throw SqlException.createUnsupported("pg_stat_statements during an upgrade");
-    }
+    checkDetailsActive();
     return collectReports(nodeIdLister.get(), resets ? Detail.QUERY_RESET : Detail.QUERIES)
         .map(reports -> new QueryList(reports.listQueries(), reports.unreachableNodeIds));
   }
@@ -164,6 +197,12 @@ public final class ActivityCollector {
         .toList();
   }
 
+  private void checkDetailsActive() {
+    if (!areDetailsActive()) {
+      throw SqlException.createUnsupported("this view before the cluster's upgrade is finished");
+    }
+  }
+
   private boolean areDetailsActive() {
     return runtime.getClusterVersion().isActive(ClusterFeature.QUERY_STATISTICS);
   }
@@ -174,7 +213,7 @@ public final class ActivityCollector {
     boolean isOverview = detail == Detail.OVERVIEW;
     List<QueryTotals> queries =
         switch (detail) {
-          case NONE, HISTORY -> List.of();
+          case NONE, HISTORY, LOCKS, INDEX_SCANS -> List.of();
           case OVERVIEW -> QueryTotals.selectRecent(monitor.listQueries(), OVERVIEW_LIMIT);
           case QUERIES -> {
             int share = MAX_LISTED_QUERY_COUNT / loopCount / Math.max(1, nodeIdLister.get().size());
@@ -196,7 +235,8 @@ public final class ActivityCollector {
             : monitor.getHistory().listIntervals(detail != Detail.NONE),
         queries,
         isOverview ? successorNodeId : 0,
-        isOverview ? successorHistory.listIntervals(/* includesErrors= */ true) : List.of());
+        isOverview ? successorHistory.listIntervals(/* includesErrors= */ true) : List.of(),
+        detail == Detail.INDEX_SCANS ? monitor.copyScanCounts() : new TreeMap<>());
   }
 
   /** The blocker of an old statement is usually among the oldest transactions. */

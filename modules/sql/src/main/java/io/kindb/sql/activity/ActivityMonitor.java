@@ -3,7 +3,10 @@ package io.kindb.sql.activity;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.EventLoop;
 import io.kindb.sql.parser.LiteralMasker;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +18,9 @@ public final class ActivityMonitor {
   /** A stall makes every statement slow, and the log must not add to it. */
   private static final int MAX_LINES_PER_SECOND = 20;
 
+  /** Bounds the counts of dropped indexes. The least recently scanned index is forgotten first. */
+  private static final int MAX_INDEX_COUNT = 50_000;
+
   private static final long MAX_SHORT_MICROS = 100_000;
 
   private final EventLoop loop;
@@ -22,6 +28,7 @@ public final class ActivityMonitor {
   private final StatementStatistics statistics = new StatementStatistics();
   private final LatencyHistory history = new LatencyHistory();
   private final QueryStatistics queries = new QueryStatistics();
+  private final Int2LongLinkedOpenHashMap scanCountsByIndexId = new Int2LongLinkedOpenHashMap();
   private final long startNanos;
   private int recentSlowCount;
 
@@ -61,6 +68,21 @@ public final class ActivityMonitor {
 
   List<QueryTotals> listQueries() {
     return queries.listTotals((getMonotonicNanos() - startNanos) / 1000);
+  }
+
+  void recordIndexScan(int indexId) {
+    scanCountsByIndexId.putAndMoveToLast(indexId, scanCountsByIndexId.get(indexId) + 1);
+    if (scanCountsByIndexId.size() > MAX_INDEX_COUNT) {
+      scanCountsByIndexId.removeFirstLong();
+    }
+  }
+
+  SortedMap<Integer, Long> copyScanCounts() {
+    var counts = new TreeMap<Integer, Long>();
+    scanCountsByIndexId
+        .int2LongEntrySet()
+        .forEach(entry -> counts.put(entry.getIntKey(), entry.getLongValue()));
+    return counts;
   }
 
   void resetQueries() {

@@ -19,6 +19,7 @@ final class ReportMerger {
   private final SortedMap<Integer, LatencyHistory> copiedHistories = new TreeMap<>();
   private final Map<QueryTotals.Key, QueryTotals> queries = new LinkedHashMap<>();
   private final List<SessionStatus> sessions = new ArrayList<>();
+  final Map<Integer, Long> scanCountsByIndexId = new TreeMap<>();
   final SortedSet<Integer> unreachableNodeIds = new TreeSet<>();
 
   void addReport(int nodeId, Report report) {
@@ -29,6 +30,9 @@ final class ReportMerger {
       copiedHistories.put(report.successorNodeId(), copy);
     }
     report.queries().forEach(totals -> queries.merge(totals.key(), totals, QueryTotals::addTotals));
+    report
+        .scanCountsByIndexId()
+        .forEach((indexId, count) -> scanCountsByIndexId.merge(indexId, count, Long::sum));
     sessions.addAll(report.sessions());
   }
 

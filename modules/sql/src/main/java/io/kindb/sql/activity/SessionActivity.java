@@ -59,6 +59,10 @@ public final class SessionActivity {
     return LiteralMasker.normalizeQuery(truncateQuery(sql));
   }
 
+  public void recordIndexScan(int indexId) {
+    monitor.recordIndexScan(indexId);
+  }
+
   public void startParse(String sql) {
     parsedText = sql;
   }

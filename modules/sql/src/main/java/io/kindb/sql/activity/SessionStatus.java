@@ -1,6 +1,8 @@
 package io.kindb.sql.activity;
 
 import io.kindb.catalog.DatabaseEntry;
+import io.kindb.kvclient.advisory.AdvisoryKey;
+import io.kindb.runtime.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param state as PostgreSQL names it, such as {@code idle in transaction}
  * @param query the beginning of the running statement, or else of the last one
  * @param blockerProcessIds the sessions whose row locks this one waits for
+ * @param advisoryLocks empty unless they were requested
  */
 public record SessionStatus(
     int processId,
@@ -25,7 +28,11 @@ public record SessionStatus(
     long stateChangeMicros,
     String state,
     String query,
-    List<Integer> blockerProcessIds) {
+    List<Integer> blockerProcessIds,
+    @Since(5) List<AdvisoryLock> advisoryLocks) {
+  @Since(5)
+  public record AdvisoryLock(AdvisoryKey key, boolean isGranted) {}
+
   public boolean isActive() {
     return state.equals("active");
   }
@@ -46,6 +53,7 @@ public record SessionStatus(
         stateChangeMicros,
         state,
         visibleQuery,
-        blockerProcessIds);
+        blockerProcessIds,
+        advisoryLocks);
   }
 }

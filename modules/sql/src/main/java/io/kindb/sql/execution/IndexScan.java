@@ -173,6 +173,9 @@ public record IndexScan(
       long rowLimit,
       int maxCursorCount,
       Function<ScanRange, RowSource> opener) {
+    if (index != null) {
+      frame.getSession().getActivity().recordIndexScan(index.getIndex().id());
+    }
     int cursorCount = Math.min(maxCursorCount, frame.getConcurrentRowCount());
     List<@Nullable Object[]> prefixes = prefix.evaluatePrefixes(frame, row);
     ScanRange.Bound lower = lowerBound == null ? null : lowerBound.evaluate(frame, row);

@@ -4,6 +4,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.Promise;
+import io.kindb.sql.activity.SessionActivity;
 import io.kindb.sql.ast.Statement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,8 @@ public interface SessionContext extends SessionInputs {
   void checkWritable(String operation);
 
   void sendWarning(SqlException warning);
+
+  SessionActivity getActivity();
 
   SessionSequences getSequenceValues();
 

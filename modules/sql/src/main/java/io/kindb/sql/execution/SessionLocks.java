@@ -12,8 +12,10 @@ import io.kindb.runtime.MemoryAccount;
 import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.activity.SessionStatus;
 import io.kindb.transaction.CommitGuard;
 import io.kindb.transaction.Database;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +51,7 @@ public final class SessionLocks implements CommitGuard {
 
   private Promise<Boolean> lastCall = Promise.of(false);
   private AdvisoryLocks.@Nullable Conflict awaitedConflict;
+  private @Nullable AdvisoryKey lastRequestedKey;
 
   public SessionLocks(Database database, int processId, ConnectionAccount account) {
     memory = account.openAccount(MemoryUse.SESSIONS);
@@ -63,6 +66,18 @@ public final class SessionLocks implements CommitGuard {
 
   void setAwaitedConflict(AdvisoryLocks.@Nullable Conflict conflict) {
     awaitedConflict = conflict;
+  }
+
+  /** Returns the held keys, and last the one that the session waits for. */
+  public List<SessionStatus.AdvisoryLock> describeLocks() {
+    var locks = new ArrayList<SessionStatus.AdvisoryLock>();
+    locksByKey
+        .keySet()
+        .forEach(key -> locks.add(new SessionStatus.AdvisoryLock(key, /* isGranted= */ true)));
+    if (awaitedConflict != null && lastRequestedKey != null) {
+      locks.add(new SessionStatus.AdvisoryLock(lastRequestedKey, /* isGranted= */ false));
+    }
+    return locks;
   }
 
   public boolean isEmpty() {
@@ -187,6 +202,7 @@ public final class SessionLocks implements CommitGuard {
           "a session can hold at most %d advisory locks".formatted(MAX_KEY_COUNT));
     }
     MemoryRefusals.resizeOrRefuse(memory, (locksByKey.size() + 1) * HEAP_BYTES_PER_KEY);
+    lastRequestedKey = key;
     return database.tryAdvisoryLock(key, processId);
   }
 

@@ -406,10 +406,11 @@ final class ClientSession implements Session {
                     : Promise.of(blockers));
   }
 
-  Promise<SessionStatus> describeSession(int nodeId) {
+  Promise<SessionStatus> describeSession(int nodeId, boolean includesLocks) {
     return runningInterruption != null
-        ? listBlockers().map(blockers -> state.describeSession(nodeId, true, blockers))
-        : Promise.of(state.describeSession(nodeId, false, List.of()));
+        ? listBlockers()
+            .map(blockers -> state.describeSession(nodeId, true, blockers, includesLocks))
+        : Promise.of(state.describeSession(nodeId, false, List.of(), includesLocks));
   }
 
   private void finishOperation(Interruption interruption, @Nullable RuntimeException failure) {

@@ -77,11 +77,11 @@ public final class SessionDirectory {
   }
 
   /** Yields the sessions of this loop. */
-  public Promise<List<SessionStatus>> describeSessions() {
+  public Promise<List<SessionStatus>> describeSessions(boolean includesLocks) {
     int nodeId = runtime.getNetwork().getLocalNodeId();
     return Promise.all(
         sessionsByProcessId.values().stream()
-            .map(session -> session.describeSession(nodeId))
+            .map(session -> session.describeSession(nodeId, includesLocks))
             .toList());
   }
 

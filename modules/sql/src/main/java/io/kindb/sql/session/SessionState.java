@@ -209,11 +209,13 @@ final class SessionState implements SessionContext {
         name -> findSetting(name, current));
   }
 
-  SessionActivity getActivity() {
+  @Override
+  public SessionActivity getActivity() {
     return activity;
   }
 
-  SessionStatus describeSession(int nodeId, boolean active, List<Integer> blockerProcessIds) {
+  SessionStatus describeSession(
+      int nodeId, boolean active, List<Integer> blockerProcessIds, boolean includesLocks) {
     String idleState =
         switch (block.getStatus()) {
           case IDLE -> "idle";
@@ -234,7 +236,8 @@ final class SessionState implements SessionContext {
         activity.getStateChangeMicros(),
         active ? "active" : idleState,
         activity.getQuery(),
-        blockerProcessIds);
+        blockerProcessIds,
+        includesLocks ? advisoryLocks.describeLocks() : List.of());
   }
 
   StatementSettings createStatementSettings(Cancellation cancellation) {

@@ -56,6 +56,7 @@ final class TableSampler {
   private final Map<byte[], Row> rowsByKey = new TreeMap<>(Bytes.ORDER);
   private int sampledRangeCount;
   private double sampledKeyCount;
+  private long sampledRowBytes;
 
   TableSampler(Gateway gateway, Schema schema, TableSchema table) {
     this.table = table;
@@ -89,6 +90,29 @@ final class TableSampler {
                     : Optional.of(new TableStatistics(getRowCount(), distributions)));
   }
 
+  /** Yields the uncompressed bytes of one copy of the rows and of each index, by relation id. */
+  Promise<Map<Integer, Long>> sampleSizes() {
+    int firstIndex = random.nextInt(partitionCount);
+    return Promise.repeatWhile(() -> samplePartitions(firstIndex + sampledRangeCount))
+        .map(
+            _ -> {
+              var sizes = new TreeMap<>(Map.of(table.getId(), sampledRowBytes));
+              for (IndexSchema index : table.getIndexes()) {
+                sizes.put(
+                    index.getIndex().id(),
+                    rowsByKey.values().stream()
+                        .flatMap(row -> index.computeEntryKeys(row).stream())
+                        .mapToLong(key -> key.length)
+                        .sum());
+              }
+              sizes.replaceAll(
+                  (_, byteCount) ->
+                      Math.round(
+                          (double) byteCount * getRowCount() / Math.max(1, rowsByKey.size())));
+              return sizes;
+            });
+  }
+
   private double getRowCount() {
     return sampledKeyCount / sampledRangeCount * partitionCount;
   }
@@ -117,7 +141,8 @@ final class TableSampler {
     sampledRangeCount++;
     sampledKeyCount += sample.keyCount();
     for (KeyValue item : sample.items()) {
-      if (item.rowValue() != null) {
+      if (item.rowValue() != null && !rowsByKey.containsKey(item.key())) {
+        sampledRowBytes += (long) item.key().length + item.rowValue().length;
         rowsByKey.put(item.key(), table.getRowCodec().decodeRow(item.key(), item.rowValue()));
       }
     }

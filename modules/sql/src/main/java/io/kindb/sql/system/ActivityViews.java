@@ -34,7 +34,8 @@ final class ActivityViews {
   private ActivityViews() {}
 
   static List<RelationDefinition<?>> defineRelations() {
-    return List.of(defineActivity(), defineLockWaits(), QueryStatisticsView.DEFINITION);
+    return List.of(
+        defineActivity(), defineLockWaits(), QueryStatisticsView.DEFINITION, LockView.DEFINITION);
   }
 
   private static RelationDefinition<?> defineActivity() {
@@ -83,8 +84,8 @@ final class ActivityViews {
   private static Promise<List<SessionStatus>> listSessions(
       SystemSources sources, EvaluationContext context) {
     return sources
-        .sessionLister()
-        .get()
+        .activity()
+        .listSessions()
         .map(
             found -> {
               warnOfMissingNodes("sessions", found.unreachableNodeIds(), context);

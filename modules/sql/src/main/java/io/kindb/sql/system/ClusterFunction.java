@@ -21,7 +21,7 @@ public record ClusterFunction(List<SqlType> parameterTypes, SqlType resultType, 
       case "pg_stat_statements_reset" ->
           new ClusterFunction(
               List.of(), SqlType.VOID, (_, context) -> resetQueries(sources, context));
-      default -> null;
+      default -> SizeFunctions.findByName(name, sources);
     };
   }
 
@@ -30,8 +30,8 @@ public record ClusterFunction(List<SqlType> parameterTypes, SqlType resultType, 
     Privileges.of(context)
         .checkPrivilege(Role.Privilege.SUPERUSER, "function pg_stat_statements_reset");
     return sources
-        .queryLister()
-        .apply(/* resets */ true)
+        .activity()
+        .listQueries(/* resets= */ true)
         .map(
             found -> {
               ActivityViews.warnOfMissingNodes("resets", found.unreachableNodeIds(), context);

@@ -49,8 +49,8 @@ final class QueryStatisticsView {
   private static Promise<List<QueryTotals>> listQueries(
       SystemSources sources, EvaluationContext context) {
     return sources
-        .queryLister()
-        .apply(/* resets */ false)
+        .activity()
+        .listQueries(/* resets= */ false)
         .map(
             found -> {
               ActivityViews.warnOfMissingNodes("statements", found.unreachableNodeIds(), context);

@@ -12,6 +12,7 @@ import io.kindb.partition.protocol.SequenceCounter;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.activity.ActivityCollector;
+import io.kindb.sql.activity.ActivitySource;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.DdlFixture;
 import io.kindb.sql.expression.BindingScope;
@@ -24,6 +25,7 @@ import io.kindb.sql.type.TypeCodec;
 import io.kindb.transaction.audit.AuditReport;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -104,8 +106,8 @@ class CatalogFunctionsTest {
             () -> Promise.of(List.of()),
             _ -> Promise.of(new AuditReport(0, 0, 1, 0, List.of(), 0)),
             _ -> Promise.of(new SequenceCounter(1, true, 0)),
-            () -> Promise.of(new ActivityCollector.SessionList(List.of(), new TreeSet<>(), true)),
-            _ -> Promise.of(new ActivityCollector.QueryList(List.of(), new TreeSet<>())),
+            new IdleActivity(),
+            _ -> Promise.of(Map.of()),
             () -> Promise.of(List.of()),
             List.of());
     int valueCount = 0;
@@ -174,6 +176,28 @@ class CatalogFunctionsTest {
     public Promise<List<SchemaChangeStatus>> listSchemaChanges() {
       return Promise.of(
           List.of(new SchemaChangeStatus(1, "DROP TABLE t", "succeeded", 1, null, null)));
+    }
+  }
+
+  private static final class IdleActivity implements ActivitySource {
+    @Override
+    public Promise<ActivityCollector.SessionList> listSessions() {
+      return Promise.of(new ActivityCollector.SessionList(List.of(), new TreeSet<>(), true));
+    }
+
+    @Override
+    public Promise<ActivityCollector.SessionList> listSessionsWithLocks() {
+      return listSessions();
+    }
+
+    @Override
+    public Promise<ActivityCollector.QueryList> listQueries(boolean resets) {
+      return Promise.of(new ActivityCollector.QueryList(List.of(), new TreeSet<>()));
+    }
+
+    @Override
+    public Promise<ActivityCollector.IndexScans> countIndexScans() {
+      return Promise.of(new ActivityCollector.IndexScans(Map.of(), true));
     }
   }
 }
