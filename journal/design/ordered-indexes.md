@@ -11,3 +11,14 @@ audits, cascades and scans needed no change, with one exception: a co-located ca
 | A few hashed shards that a scan merges | It would raise the limit on writes and size. The cursors know one partition or all, and need a list. It can be added as a count beside the kind |
 | An ordered `UNIQUE` index | A foreign key's reverse entries lie beside the referenced entry, which they find by its hash |
 | One seek for each event loop, without an option | Keys begin with their partition, so that a move is one range. It needs a second, derived copy of each index |
+
+| Statement, in ms, with the setup of `docs/planning.md` | Hashed | Ordered |
+|---|--:|--:|
+| Next job by `run_at` | 50 | 1.1 to 3.0 |
+| Newest 20 comments | 81 | 0.6 to 1.9 |
+| `max(id)` | 74 | 0.5 to 0.8 |
+| Next 1,000 tasks by `updated_at` | 205 | 55, and then 7 to 10 |
+
+The last row's 55 ms were no scan. The result exceeded the buffer of 256 kB, so it streamed, and streaming pins the snapshot in all partitions. A query under `LIMIT` now buffers up to 2 MB.
+
+**A wrong guess.** I expected the index to bring a queue near PostgreSQL's rate. Eight workers reach a tenth of it, at 22 ms a job, although the query alone takes 1 to 3 ms. The node counted 30,662 read restarts in a session with 24,000 jobs, so the likely cause is a restart at a global snapshot, which asks every partition. That is not confirmed.

@@ -19,4 +19,16 @@ a grouped subquery, and `LEFT JOIN (a JOIN b)`.
 It found an endless scan in mixed directions, under `IS NULL` on a primary-key column, which is fixed but in no prefix.
 `TenantQueryTest` counts the reads of 18 spellings before and after the other tenants grow tenfold.
 
+| Statement, in ms, with the setup of `docs/planning.md` | Before | After |
+|---|--:|--:|
+| `EXISTS` | 9,572 | 2.3 to 4.0 |
+| `LEFT JOIN` with a filter | 4,728 | 1.4 to 3.0 |
+| A join beside an index on `status` | 1,434 | 1.0 to 5.4 |
+| `OR` of two indexes | 566 | 1.0 to 1.6 |
+| `ORDER BY priority DESC, id` | 255 | 0.9 to 5.8 |
+| `LIKE 'user424%'`, with a hashed index | 334 | 54 |
+| A report over all tenants, by the join order and the lookup cache | 10,113 | 1,073 to 1,527 |
+
+The machine was busier during the one pass before, when PostgreSQL's times were up to twice as long too.
+
 **Not done.** A `LIKE` pattern that is a parameter, and a correlated `IN`, are not rewritten.
