@@ -1,5 +1,6 @@
 package io.kindb.pgwire;
 
+import io.kindb.runtime.netty.OffloadingWriteHandler;
 import static java.util.Objects.requireNonNull;
 
 import com.ongres.scram.common.util.TlsServerEndpoint;
@@ -45,9 +46,7 @@ final class ClientTls {
   /** Makes the pipeline recognize a direct handshake. Called before the first read. */
   void acceptDirectHandshake() {
     if (configuration != null) {
-      channel
-          .pipeline()
-          .addFirst(
+      OffloadingWriteHandler.addFirstHandler(channel,
               new OptionalSslHandler(configuration.context()) {
                 @Override
                 protected SslHandler newSslHandler(ChannelHandlerContext context, SslContext tls) {
@@ -66,7 +65,7 @@ final class ClientTls {
   /** Starts the handshake that follows an SSLRequest, if {@link #canStart}. */
   void start() {
     if (configuration != null) {
-      channel.pipeline().addFirst(createHandler(configuration));
+      OffloadingWriteHandler.addFirstHandler(channel,createHandler(configuration));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.kindb.pgwire;
 
+import io.kindb.runtime.netty.OffloadingWriteHandler;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.netty.ConnectionLimits;
 import io.kindb.runtime.netty.HandshakeExecutor;
@@ -73,6 +74,7 @@ public final class PgServer implements AutoCloseable {
           @Override
           protected void initChannel(Channel channel) {
             clients.add(channel);
+OffloadingWriteHandler.install(channel);
             EventLoop loop = getEventLoop.apply(channel);
             StartupHandler.install(channel, loop, admission, () -> getSessionFactory.apply(loop));
           }

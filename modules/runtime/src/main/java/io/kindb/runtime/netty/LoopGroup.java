@@ -36,6 +36,7 @@ final class LoopGroup extends MultiThreadIoEventLoopGroup {
 
   static final class Loop extends SingleThreadIoEventLoop {
     private @Nullable IterationListener listener;
+    private @Nullable SocketSender sender;
 
     Loop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlerFactory) {
       super(parent, executor, handlerFactory);
@@ -45,11 +46,29 @@ final class LoopGroup extends MultiThreadIoEventLoopGroup {
       listener = newListener;
     }
 
+    void setSender(SocketSender newSender) {
+      sender = newSender;
+    }
+
+    @Nullable SocketSender findSender() {
+      return sender;
+    }
+
+    /** Precedes the closing of each descriptor, whose number the next socket may get. */
+    private void finishWrites() {
+      if (sender != null) {
+        sender.finishWrites();
+      }
+    }
+
     @Override
     protected void afterRunningAllTasks() {
       super.afterRunningAllTasks();
       if (listener != null && !isShuttingDown()) {
         listener.handleEndOfIteration();
+      }
+      if (sender != null) {
+        sender.submitWrites();
       }
     }
 
@@ -70,7 +89,7 @@ final class LoopGroup extends MultiThreadIoEventLoopGroup {
     super(
         loopCount,
         createThreadFactory(threadName, started),
-        Epoll.isAvailable() ? PersistentEpollHandler.createFactory() : NioIoHandler.newFactory());
+        Epoll.isAvailable() ? PersistentEpollHandler.createFactory(executor -> ((Loop) executor)::finishWrites) : NioIoHandler.newFactory());
     this.started = started;
     for (EventExecutor executor : this) {
       loops.add((Loop) executor);

@@ -65,7 +65,8 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
     this.transport = new TcpTransport(this, group, options);
     var createdLoops = new ArrayList<EventLoop>();
     for (int index = 0; index < options.loopCount(); index++) {
-      createdLoops.add(new NettyLoop(index, new BufferedSecureRandom(), this, group));
+      group.getLoop(index).setSender(new SocketSender(getIoExecutor(index)));
+createdLoops.add(new NettyLoop(index, new BufferedSecureRandom(), this, group));
     }
     this.loops = List.copyOf(createdLoops);
   }

@@ -1,5 +1,7 @@
 package io.kindb.runtime.netty;
 
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
@@ -12,16 +14,18 @@ import io.netty.channel.epoll.EpollIoOps;
 /**
  * Keeps a descriptor registered with epoll while its event mask is empty, as after a half-close.
  * Netty 4.2.21 deletes it, and the next mask change then fails with ENOENT and closes the channel.
+ *
+ * @param deregistrationListener runs on the loop before any of its descriptors is closed
  */
-record PersistentEpollHandler(IoHandler delegate) implements IoHandler {
-  static IoHandlerFactory createFactory() {
+record PersistentEpollHandler(IoHandler delegate, Runnable deregistrationListener) implements IoHandler {
+  static IoHandlerFactory createFactory(Function<Executor, Runnable> getDeregistrationListener) {
     IoHandlerFactory factory = EpollIoHandler.newFactory();
-    return executor -> new PersistentEpollHandler(factory.newHandler(executor));
+    return executor -> new PersistentEpollHandler(factory.newHandler(executor), getDeregistrationListener.apply(executor));
   }
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    return new Registration(delegate.register(handle));
+    return new Registration(delegate.register(handle), deregistrationListener);
   }
 
   @Override
@@ -54,7 +58,7 @@ record PersistentEpollHandler(IoHandler delegate) implements IoHandler {
     return delegate.isCompatible(handleType);
   }
 
-  private record Registration(IoRegistration delegate) implements IoRegistration {
+  private record Registration(IoRegistration delegate, Runnable deregistrationListener) implements IoRegistration {
     /** EPOLLET alone requests no event, and reports a reset only once, so the loop cannot spin. */
     @Override
     public long submit(IoOps operations) {
@@ -74,7 +78,8 @@ record PersistentEpollHandler(IoHandler delegate) implements IoHandler {
 
     @Override
     public boolean cancel() {
-      return delegate.cancel();
+      deregistrationListener.run();
+return delegate.cancel();
     }
   }
 }
