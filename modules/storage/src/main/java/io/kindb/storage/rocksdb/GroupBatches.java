@@ -1,5 +1,6 @@
 package io.kindb.storage.rocksdb;
 
+import io.kindb.runtime.EventLoop;
 import io.kindb.storage.Storage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import org.rocksdb.RocksDB;
@@ -16,11 +17,11 @@ import org.rocksdb.WriteOptions;
  * journal/design/storage.md.
  */
 final class GroupBatches implements AutoCloseable {
-  // These bound the time for which one batch occupies the event loop.
+  // These bound the time for which a read or a checkpoint can wait for one batch.
   private static final int MAX_BATCH_BYTES = 64 << 10;
   private static final int MAX_BATCH_RECORD_COUNT = 512;
 
-  private static final int MIN_HINTED_BATCH_BYTES = 4 << 10;
+  
 
   /** A batch copies a value up to three times on the heap. */
   private static final int MIN_UNBATCHED_VALUE_BYTES = 1 << 20;
@@ -32,19 +33,11 @@ final class GroupBatches implements AutoCloseable {
   private final Int2ObjectLinkedOpenHashMap<PendingBatch> batchesByGroupId =
       new Int2ObjectLinkedOpenHashMap<>();
 
-  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final BatchWriter writer;
+ private long memoryBytes;
 
-  /** The hint halves the cost of a large batch whose keys are in order. */
-  private final WriteOptions hintedWriteOptions =
-      new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
-
-  private PendingBatch reusableBatch = new PendingBatch();
-  private long memoryBytes;
-
-  GroupBatches(RocksDB database, long maxMemoryBytes) {
-    this.database = database;
-    this.maxMemoryBytes = maxMemoryBytes;
-  }
+  GroupBatches(RocksDB database, BatchWriter writer, long maxMemoryBytes) {
+this.database = database; this.maxMemoryBytes = maxMemoryBytes; this.writer = writer; }
 
   void addPut(byte[] key, byte[] value) {
     if (value.length >= MIN_UNBATCHED_VALUE_BYTES) {
@@ -60,24 +53,11 @@ final class GroupBatches implements AutoCloseable {
     finishWrite(key, batch, batch.addDelete(key));
   }
 
-  /** Submits the writes of {@code writes} from a reused buffer, while they are in the CPU cache. */
-  void writeAtOnce(int groupId, Runnable writes) {
-    submitGroup(groupId);
-    addBatch(groupId, reusableBatch);
-    writes.run();
-    submitGroup(groupId);
-    if (reusableBatch.getSizeBytes() > 2 * MAX_BATCH_BYTES) {
-      reusableBatch = new PendingBatch();
-    } else {
-      reusableBatch.clear();
-    }
-  }
-
   /** Writes at once: RocksDB crashes if a hinted batch contains a range deletion. */
   void deleteRange(byte[] startKey, byte[] endKey) {
     submitRange(startKey, endKey);
     try {
-      database.deleteRange(writeOptions, startKey, endKey);
+      database.deleteRange(writer.getWriteOptions(), startKey, endKey);
     } catch (RocksDBException exception) {
       throw RocksStorage.createError(exception);
     }
@@ -87,9 +67,9 @@ final class GroupBatches implements AutoCloseable {
   void submitPrefix(byte[] key, int length) {
     int groupId = Storage.getGroupId(key);
     PendingBatch batch = batchesByGroupId.get(groupId);
-    if (batch != null && batch.mayAffectPrefix(key, length)) {
-      submitGroup(groupId);
-    }
+    if (batch != null && batch.mayAffectPrefix(key, length)) { submitGroup(groupId); }
+PendingBatch queued = writer.findQueuedBatch(groupId);
+if (queued != null && queued.mayAffectPrefix(key, length)) { writer.finishGroup(groupId); }
   }
 
   /** Submits the writes that may lie in {@code [startKey, endKey)}. */
@@ -101,35 +81,18 @@ final class GroupBatches implements AutoCloseable {
   }
 
   void submitGroup(int groupId) {
-    PendingBatch batch = batchesByGroupId.remove(groupId);
-    if (batch == null) {
-      return;
-    }
-    memoryBytes -= PendingBatch.OVERHEAD_BYTES + batch.getSizeBytes();
-    boolean hinted = batch.getSizeBytes() >= MIN_HINTED_BATCH_BYTES;
-    try (var nativeBatch = new WriteBatch(batch.serialize())) {
-      database.write(hinted ? hintedWriteOptions : writeOptions, nativeBatch);
-    } catch (RocksDBException exception) {
-      throw RocksStorage.createError(exception);
-    }
-  }
+if (batchesByGroupId.containsKey(groupId)) { writer.writeBatch(groupId, removeBatch(groupId)); } else { writer.finishGroup(groupId); } }
 
-  void submitAll() {
-    while (!batchesByGroupId.isEmpty()) {
-      submitGroup(batchesByGroupId.firstIntKey());
-    }
-  }
+void submitAll() { writer.finishAll();
+while (!batchesByGroupId.isEmpty()) { submitGroup(batchesByGroupId.firstIntKey()); } }
 
-  @Override
-  public void close() {
-    writeOptions.close();
-    hintedWriteOptions.close();
-  }
+@Override
+public void close() { writer.close(); }
 
   private void writeUnbatchedValue(byte[] key, byte[] value) {
     submitGroup(Storage.getGroupId(key));
     try {
-      database.put(writeOptions, key, value);
+      database.put(writer.getWriteOptions(), key, value);
     } catch (RocksDBException exception) {
       throw RocksStorage.createError(exception);
     }
@@ -140,24 +103,21 @@ final class GroupBatches implements AutoCloseable {
     PendingBatch batch = batchesByGroupId.get(groupId);
     if (batch == null) {
       batch = new PendingBatch();
-      addBatch(groupId, batch);
+      batchesByGroupId.put(groupId, batch); memoryBytes += batch.getMemoryBytes();
     }
     return batch;
   }
 
-  private void addBatch(int groupId, PendingBatch batch) {
-    batchesByGroupId.put(groupId, batch);
-    memoryBytes += PendingBatch.OVERHEAD_BYTES;
-  }
+  private PendingBatch removeBatch(int groupId) { PendingBatch batch = batchesByGroupId.remove(groupId); memoryBytes -= batch.getMemoryBytes(); return batch; }
+
+private void enqueueGroup(int groupId) { writer.enqueueBatch(groupId, removeBatch(groupId)); }
 
   private void finishWrite(byte[] key, PendingBatch batch, int addedBytes) {
     memoryBytes += addedBytes;
     if (batch.getSizeBytes() >= MAX_BATCH_BYTES
-        || batch.getRecordCount() >= MAX_BATCH_RECORD_COUNT) {
-      submitGroup(Storage.getGroupId(key));
+        || batch.getRecordCount() >= MAX_BATCH_RECORD_COUNT) { enqueueGroup(Storage.getGroupId(key));
     }
-    while (memoryBytes > maxMemoryBytes) {
-      submitGroup(batchesByGroupId.firstIntKey());
+    while (memoryBytes > maxMemoryBytes) { enqueueGroup(batchesByGroupId.firstIntKey());
     }
   }
 }

@@ -65,13 +65,7 @@ final class PendingBatch {
     return offsets.size() / OFFSETS_PER_RECORD;
   }
 
-  void clear() {
-    Arrays.fill(prefixFilter, 0);
-    Arrays.fill(longPrefixFilter, 0);
-    records.truncate(HEADER_SIZE_BYTES);
-    offsets.clear();
-    isSorted = true;
-  }
+  int getMemoryBytes() { return OVERHEAD_BYTES + getSizeBytes(); }
 
   int getSizeBytes() {
     return records.getSize() - HEADER_SIZE_BYTES;

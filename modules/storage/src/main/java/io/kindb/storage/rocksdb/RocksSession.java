@@ -35,7 +35,7 @@ final class RocksSession implements DiskSession {
       PrefixLimit prefixLimit,
       long batchBytes) {
     this.databaseOptions = databaseOptions;
-    this.batches = new GroupBatches(database, batchBytes);
+    this.batches = new GroupBatches(database, new BatchWriter(loop::executeBlocking, database, batchBytes / 2), batchBytes);
     this.loop = loop;
     this.database = database;
     this.prefixLimit = prefixLimit;
@@ -102,10 +102,7 @@ final class RocksSession implements DiskSession {
     batches.addDelete(key);
   }
 
-  @Override
-  public void writeBatch(int groupId, Runnable writes) {
-    batches.writeAtOnce(groupId, writes);
-  }
+  
 
   @Override
   public void deleteRange(byte[] startKey, byte[] endKey) {

@@ -1,0 +1,153 @@
+package io.kindb.storage.rocksdb;
+
+import io.kindb.runtime.Promise;
+import java.util.function.Supplier;
+import java.util.function.Function;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Unit;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * Sorts a session's full batches and inserts them into the memtable, on a worker thread. The loop
+ * writes a queued batch itself when it needs the result or the worker is behind.
+ *
+ * <p>Invariant: a group has at most one queued batch, so its batches are written in order.
+ */
+final class BatchWriter implements AutoCloseable {
+  private static final int MIN_HINTED_BATCH_BYTES = 4 << 10;
+
+  /** A batch that no longer changes. The first thread that needs it written writes it. */
+  private final class QueuedBatch {
+    final int groupId;
+    final PendingBatch batch;
+    private boolean isFinished;
+
+    QueuedBatch(int groupId, PendingBatch batch) {
+      this.groupId = groupId;
+      this.batch = batch;
+    }
+
+    synchronized void writeOnce() {
+      if (!isFinished) {
+        writeToMemtable(batch);
+        isFinished = true;
+      }
+    }
+
+    synchronized void discard() {
+      isFinished = true;
+    }
+  }
+
+  private final Function<Supplier<Unit>, Promise<Unit>> executeBlocking;
+  private final RocksDB database;
+  private final long maxMemoryBytes;
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+
+  /** The hint halves the cost of a large batch whose keys are in order. */
+  private final WriteOptions hintedWriteOptions =
+      new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+
+  /** Oldest first. */
+  private final Int2ObjectLinkedOpenHashMap<QueuedBatch> batchesByGroupId =
+      new Int2ObjectLinkedOpenHashMap<>();
+
+  private long memoryBytes;
+  private boolean isWorkerRunning;
+
+  /** {@code executeBlocking} is {@link EventLoop#executeBlocking} of the session's loop. */
+BatchWriter(Function<Supplier<Unit>, Promise<Unit>> executeBlocking, RocksDB database, long maxMemoryBytes) {
+    this.executeBlocking = executeBlocking;
+    this.database = database;
+    this.maxMemoryBytes = maxMemoryBytes;
+  }
+
+  WriteOptions getWriteOptions() {
+    return writeOptions;
+  }
+
+  /** Returns the batch of {@code groupId} that the memtable may lack. */
+  @Nullable PendingBatch findQueuedBatch(int groupId) {
+    QueuedBatch queued = batchesByGroupId.get(groupId);
+    return queued == null ? null : queued.batch;
+  }
+
+  void enqueueBatch(int groupId, PendingBatch batch) {
+    finishGroup(groupId);
+    batchesByGroupId.put(groupId, new QueuedBatch(groupId, batch));
+    memoryBytes += batch.getMemoryBytes();
+    while (memoryBytes > maxMemoryBytes) {
+      // The worker starts with the oldest.
+      finishGroup(batchesByGroupId.lastIntKey());
+    }
+    startWorker();
+  }
+
+  /** Writes {@code batch} on the calling loop. */
+  void writeBatch(int groupId, PendingBatch batch) {
+    finishGroup(groupId);
+    writeToMemtable(batch);
+  }
+
+  /** Returns when the queued batch of {@code groupId} is in the memtable. */
+  void finishGroup(int groupId) {
+    QueuedBatch queued = batchesByGroupId.remove(groupId);
+    if (queued != null) {
+      memoryBytes -= queued.batch.getMemoryBytes();
+      queued.writeOnce();
+    }
+  }
+
+  void finishAll() {
+    while (!batchesByGroupId.isEmpty()) {
+      finishGroup(batchesByGroupId.lastIntKey());
+    }
+  }
+
+  /** Discards the queued batches, which are as volatile as the memtable. */
+  @Override
+  public void close() {
+    batchesByGroupId.values().forEach(QueuedBatch::discard);
+    writeOptions.close();
+    hintedWriteOptions.close();
+  }
+
+  private void startWorker() {
+    if (isWorkerRunning || batchesByGroupId.isEmpty()) {
+      return;
+    }
+    isWorkerRunning = true;
+    List<QueuedBatch> batches = List.copyOf(batchesByGroupId.values());
+    executeBlocking.apply(
+            () -> {
+              batches.forEach(QueuedBatch::writeOnce);
+              return Unit.VALUE;
+            })
+        .onValue(_ -> handleWritten(batches));
+  }
+
+  private void handleWritten(List<QueuedBatch> batches) {
+    for (QueuedBatch queued : batches) {
+      if (queued.equals(batchesByGroupId.get(queued.groupId))) {
+        finishGroup(queued.groupId);
+      }
+    }
+    isWorkerRunning = false;
+    startWorker();
+  }
+
+  private void writeToMemtable(PendingBatch batch) {
+    boolean hinted = batch.getSizeBytes() >= MIN_HINTED_BATCH_BYTES;
+    try (var nativeBatch = new WriteBatch(batch.serialize())) {
+      database.write(hinted ? hintedWriteOptions : writeOptions, nativeBatch);
+    } catch (RocksDBException exception) {
+      throw RocksStorage.createError(exception);
+    }
+  }
+}
