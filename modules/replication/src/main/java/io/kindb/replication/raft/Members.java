@@ -18,7 +18,7 @@ final class Members {
   private final RaftState state;
   private final long termStartIndex;
   private MemberProgress[] peers = {};
-  private Configuration configuration;
+  private Configuration configuration; private int totalVoterCount;
 
   Members(RaftState state) {
     this.state = state;
@@ -69,7 +69,7 @@ final class Members {
     }
     peers = nodeIds.stream().map(this::findOrCreatePeer).toArray(MemberProgress[]::new);
     configuration = state.log.getLatestConfiguration();
-    local.isVoter = configuration.isVoter(local.nodeId);
+    totalVoterCount = configuration.voters().size(); local.isVoter = configuration.isVoter(local.nodeId);
     for (MemberProgress peer : peers) {
       peer.isVoter = configuration.isVoter(peer.nodeId);
     }
@@ -164,9 +164,11 @@ final class Members {
     if (candidate <= best) {
       return best;
     }
-    IntPredicate hasReached = nodeId -> value.applyAsLong(getMember(nodeId)) >= candidate;
-    return configuration.hasQuorum(hasReached) ? candidate : best;
-  }
+    int voterCount = local.isVoter && value.applyAsLong(local) >= candidate ? 1 : 0;
+for (MemberProgress peer : peers) { voterCount += peer.isVoter && value.applyAsLong(peer) >= candidate ? 1 : 0; }
+// Only for exactly half of the voters does it matter which they are.
+boolean hasQuorum = 2 * voterCount == totalVoterCount ? configuration.hasQuorum(nodeId -> value.applyAsLong(getMember(nodeId)) >= candidate) : 2 * voterCount > totalVoterCount;
+return hasQuorum ? candidate : best; }
 
   private MemberProgress getMember(int nodeId) {
     return nodeId == local.nodeId ? local : requireNonNull(findPeer(nodeId));

@@ -218,9 +218,9 @@ final class ClientSession implements Session {
           if (statementName.isEmpty()) {
             objects.recordUnnamedStatementUse();
           }
-          var portal = new Portal(statement, parameters, resultFormats, state.getNameScope());
+          var portal = new Portal(portalName, statement, parameters, resultFormats, state.getNameScope());
           portal.setSavepointNumber(block.getLastSavepointNumber());
-          objects.addPortal(portalName, portal);
+          objects.addPortal(portal);
           if (portalName.isEmpty()) {
             state.getResultMemory().reserveForUnnamedPortal();
           } else {

@@ -18,14 +18,21 @@ final class NamedObjects {
   private static final int MAX_STATEMENT_COUNT = 10_000;
   private static final int MAX_PORTAL_COUNT = 1000;
 
-  private final Map<String, PreparedStatement> statements = new LinkedHashMap<>();
-  private final Map<String, Portal> portals = new LinkedHashMap<>();
+  private final Map<String, PreparedStatement> namedStatements = new LinkedHashMap<>();
+
+/** Nearly always has at most one element, and each statement visits all of them anyway. */
+private final List<Portal> portals = new ArrayList<>(1);
+
+
 
   private final SharedStatements sharedStatements;
   private final IdleStatements idleStatements;
   private final SessionMemory memory;
 
-  /** Whether a Bind or an error has followed the Parse of the unnamed statement. */
+  private @Nullable PreparedStatement unnamedStatement;
+private boolean isUnnamedStatementLarge;
+
+/** Whether a Bind or an error has followed the Parse of the unnamed statement. */
   private boolean isUnnamedStatementUsed;
 
   NamedObjects(
@@ -36,24 +43,25 @@ final class NamedObjects {
   }
 
   void addStatement(String name, PreparedStatement statement) {
-    if (!name.isEmpty() && statements.containsKey(name)) {
+    if (namedStatements.containsKey(name)) {
       throw new SqlException(
           SqlState.DUPLICATE_PREPARED_STATEMENT,
           "prepared statement \"" + name + "\" already exists");
     }
-    checkCount(statements.size(), MAX_STATEMENT_COUNT, "prepared statements");
+    checkCount(namedStatements.size() + (unnamedStatement == null ? 0 : 1), MAX_STATEMENT_COUNT, "prepared statements");
     idleStatements.evictStatements();
     if (name.isEmpty()) {
       isUnnamedStatementUsed = false;
       memory.resizePart(SessionMemory.Part.UNNAMED_STATEMENT, statement.estimateBytes());
-      statements.put(name, statement);
+      unnamedStatement = statement; isUnnamedStatementLarge = statement.estimateBytes() > IdleStatements.MIN_EVICTED_BYTES;
     } else {
-      statements.put(name, sharedStatements.acquireStatement(name, statement, memory));
+      // The connections of a pool use the same names, whose one copy stays in the CPU cache.
+namedStatements.put(name.intern(), sharedStatements.acquireStatement(name, statement, memory));
     }
   }
 
   PreparedStatement getStatement(String name) {
-    PreparedStatement statement = statements.get(name);
+    PreparedStatement statement = name.isEmpty() ? unnamedStatement : namedStatements.get(name);
     if (statement == null) {
       throw new SqlException(
           SqlState.INVALID_SQL_STATEMENT_NAME,
@@ -63,12 +71,11 @@ final class NamedObjects {
   }
 
   void removeStatement(String name) {
-    PreparedStatement statement = statements.remove(name);
+    PreparedStatement statement = name.isEmpty() ? unnamedStatement : namedStatements.remove(name);
     if (statement == null) {
       return;
     }
-    portals.values().forEach(portal -> portal.recordClosedStatement(statement));
-    if (name.isEmpty()) {
+    portals.forEach(portal -> portal.recordClosedStatement(statement)); if (name.isEmpty()) { unnamedStatement = null; isUnnamedStatementLarge = false;
       idleStatements.removeHolder(this);
       memory.forcePart(SessionMemory.Part.UNNAMED_STATEMENT, 0);
     } else {
@@ -84,50 +91,40 @@ final class NamedObjects {
 
   /** Called for a Sync outside a transaction block, which closes all portals. */
   void allowUnnamedStatementEviction() {
-    PreparedStatement statement = statements.get("");
-    if (statement != null
-        && isUnnamedStatementUsed
-        && statement.estimateBytes() > IdleStatements.MIN_EVICTED_BYTES) {
-      idleStatements.addHolder(this);
+    if (isUnnamedStatementLarge && isUnnamedStatementUsed) { idleStatements.addHolder(this);
     }
   }
 
   void removeNamedStatements() {
-    statements.keySet().stream()
-        .filter(name -> !name.isEmpty())
-        .toList()
+    List.copyOf(namedStatements.keySet())
         .forEach(this::removeStatement);
   }
 
   long measurePortalBytes() {
     long byteCount = 0;
-    for (Map.Entry<String, Portal> portal : portals.entrySet()) {
-      byteCount += portal.getKey().length() + portal.getValue().measureRetainedBytes();
-    }
+    for (int index = 0; index < portals.size(); index++) { byteCount += portals.get(index).measureRetainedBytes(); }
     return byteCount;
   }
 
-  void addPortal(String name, Portal portal) {
-    if (!name.isEmpty() && portals.containsKey(name)) {
+  void addPortal(Portal portal) { String name = portal.getName();
+    if (!name.isEmpty() && findPortalIndex(name) >= 0) {
       throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
     }
     closePortal(name);
     checkCount(portals.size(), MAX_PORTAL_COUNT, "portals");
-    portals.put(name, portal);
+    portals.add(portal);
   }
 
   Portal getPortal(String name) {
-    Portal portal = portals.get(name);
-    if (portal == null) {
+    int index = findPortalIndex(name); if (index < 0) {
       throw new SqlException(
-          SqlState.INVALID_CURSOR_NAME, "portal \"" + name + "\" does not exist");
-    }
-    return portal;
-  }
+          SqlState.INVALID_CURSOR_NAME, "portal \"" + name + "\" does not exist"); } return portals.get(index); }
+
+private int findPortalIndex(String name) { int index = portals.size() - 1; while (index >= 0 && !portals.get(index).getName().equals(name)) { index--; } return index; }
 
   /** Returns a portal of a query that has not started, other than {@code excluded}. */
   @Nullable Portal findUnstartedQuery(@Nullable Portal excluded) {
-    for (Portal portal : portals.values()) {
+    for (int index = 0; index < portals.size(); index++) { Portal portal = portals.get(index);
       if (portal.isUnstartedQuery() && !portal.equals(excluded)) {
         return portal;
       }
@@ -136,29 +133,24 @@ final class NamedObjects {
   }
 
   void closePortal(String name) {
-    Portal portal = portals.remove(name);
-    if (portal != null) {
-      portal.close();
-    }
+    int index = findPortalIndex(name); if (index >= 0) { portals.remove(index).close(); }
   }
 
   Promise<Unit> holdPortals(ConnectionAccount account, Interruption caller) {
     return Batches.forEachSerially(
-        List.copyOf(portals.values()), portal -> portal.holdRows(account, caller));
+        List.copyOf(portals), portal -> portal.holdRows(account, caller));
   }
 
   void closePortals() {
-    portals.values().forEach(Portal::close);
+    portals.forEach(Portal::close);
     portals.clear();
   }
 
   /** Closes the portals of the savepoint's subtransaction, or all if its number is 0. */
   void closePortalsStartedAfter(long savepointNumber) {
-    portals.keySet().stream()
-        .filter(name -> getPortal(name).getSavepointNumber() >= savepointNumber)
-        .toList()
+    portals.stream().filter(portal -> portal.getSavepointNumber() >= savepointNumber).map(Portal::getName).toList()
         .forEach(this::closePortal);
-    portals.values().forEach(portal -> portal.recordRollback(savepointNumber));
+    portals.forEach(portal -> portal.recordRollback(savepointNumber));
   }
 
   static void checkCount(int count, int maxCount, String kind) {

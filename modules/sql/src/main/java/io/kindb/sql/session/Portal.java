@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Portal implements PlanRun.PlanResolver {
   private static final @Nullable Object[] NO_PARAMETERS = {};
 
-  private final PreparedStatement statement;
+  private final String name;
+private final PreparedStatement statement;
 
   private final short[] resultFormats;
 
@@ -56,19 +57,20 @@ final class Portal implements PlanRun.PlanResolver {
   /** The number of the session's last savepoint when the portal was bound or, later, started. */
   private long savepointNumber;
 
-  Portal(
-      PreparedStatement statement,
+  Portal(String name, PreparedStatement statement,
       @Nullable Object[] parameters,
       short[] resultFormats,
       NameScope bindScope) {
-    this.bindScope = bindScope;
+    this.name = name; this.bindScope = bindScope;
     this.statement = statement;
     this.parameters = parameters;
     parameterBytes = HeapSizes.estimateRowBytes(parameters);
     this.resultFormats = resultFormats;
   }
 
-  PortalDescription describe() {
+  String getName() { return name; }
+
+PortalDescription describe() {
     return new PortalDescription(statement.getDescription().columns(), resultFormats);
   }
 
@@ -95,7 +97,7 @@ final class Portal implements PlanRun.PlanResolver {
     if (plannedBytes == 0 && source != null && runnable) {
       plannedBytes = StatementCache.estimatePlannedBytes(getReportedText());
     }
-    return closedStatementBytes
+    return name.length() + closedStatementBytes
         + parameterBytes
         + plannedBytes
         + (unsentRows == null ? 0 : unsentRows.measureUnreservedBytes());

@@ -36,7 +36,8 @@ final class SessionCursors {
   }
 
   long measureRetainedBytes() {
-    long byteCount = 0;
+    if (isEmpty()) { return 0; }
+long byteCount = 0;
     for (Entry entry : entriesByName.values()) {
       byteCount += entry.cursor.measureRetainedBytes();
     }

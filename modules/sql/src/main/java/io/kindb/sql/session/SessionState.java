@@ -389,7 +389,7 @@ final class SessionState implements SessionContext {
 
   @Override
   public NameScope getNameScope() {
-    String searchPath = settings.getCurrent().getValue(Setting.SEARCH_PATH);
+    String searchPath = settings.getCurrent().getSearchPath();
     if (!searchPath.equals(parsedSearchPath)) {
       var scope = new NameScope(databaseEntry.id(), SettingParsers.parseSearchPath(searchPath));
       nameScope = scope.equals(NameScope.DEFAULT) ? NameScope.DEFAULT : scope;

@@ -31,7 +31,8 @@ final class Settings {
   private final long lockTimeoutMillis;
   private final long deadlockTimeoutMillis;
   private final long slowStatementMillis;
-  private final OutputStyle outputStyle;
+  private final String searchPath;
+private final OutputStyle outputStyle;
   private final @Nullable String lockToken;
   private final ConnectionSettings connectionSettings;
 
@@ -53,7 +54,8 @@ final class Settings {
     deadlockTimeoutMillis = SettingParsers.parseDurationMillis(getValue(Setting.DEADLOCK_TIMEOUT));
     slowStatementMillis =
         SettingParsers.parseOptionalDurationMillis(getValue(Setting.LOG_MIN_DURATION_STATEMENT));
-    outputStyle =
+    searchPath = getValue(Setting.SEARCH_PATH);
+outputStyle =
         new OutputStyle(
             TimeZones.getNamedZone(getValue(Setting.TIME_ZONE)),
             IntervalStyle.valueOf(getValue(Setting.INTERVAL_STYLE).toUpperCase(Locale.ROOT)));
@@ -151,7 +153,9 @@ final class Settings {
     return slowStatementMillis;
   }
 
-  OutputStyle getOutputStyle() {
+  String getSearchPath() { return searchPath; }
+
+OutputStyle getOutputStyle() {
     return outputStyle;
   }
 

@@ -26,6 +26,13 @@ final class GroupCache {
 
   /** Returns the value, null if the key is known to be absent, or {@link DiskSession#MISS}. */
   byte @Nullable [] findValue(byte[] key) {
+long keyHash = AdmissionFilter.computeHash(key);
+int hint = pool.getHints().findHint(keyHash);
+if (hint != RecordHints.NO_HINT) {
+ Page hinted = pool.getPage(RecordHints.getPageIndex(hint));
+ int index = RecordHints.getRecordIndex(hint);
+ if (tree.equals(hinted.tree) && index < hinted.getCount() && hinted.compareKey(index, key, 0) == 0) { return readRecord(hinted, index); }
+}
     Page page = tree.findPage(key);
     if (page == null) {
       return DiskSession.MISS;
@@ -39,9 +46,10 @@ final class GroupCache {
       page.markReferenced(~found);
       return null;
     }
-    page.markReferenced(found);
-    return switch (page.getKind(found)) {
-      case PRESENT -> page.readValue(found);
+    pool.getHints().putHint(keyHash, page.poolIndex, found); return readRecord(page, found); }
+
+private static byte @Nullable [] readRecord(Page page, int index) {
+page.markReferenced(index); return switch (page.getKind(index)) { case PRESENT -> page.readValue(index);
       case ABSENT -> null;
       case UNKNOWN -> DiskSession.MISS;
     };

@@ -43,7 +43,9 @@ final class Page {
   /** This many consecutive inserts at consecutive indexes count as an ascending run. */
   private static final int MIN_RUN_LENGTH = 4;
 
-  /** Null while the page is free. */
+  final int poolIndex;
+
+/** Null while the page is free. */
   @Nullable PageTree tree;
 
   @Nullable Page previous;
@@ -64,7 +66,7 @@ final class Page {
   private int nextRunIndex;
   private int runLength;
 
-  Page(ByteBuffer buffer, int base, byte[] scratch) {
+  Page(int poolIndex, ByteBuffer buffer, int base, byte[] scratch) { this.poolIndex = poolIndex;
     this.buffer = buffer;
     this.base = base;
     this.scratch = scratch;

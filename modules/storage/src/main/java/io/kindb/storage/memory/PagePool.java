@@ -25,6 +25,7 @@ final class PagePool {
   private final int pageBytes;
   private final int maxPageCount;
   private final byte[] scratch;
+private final RecordHints hints = new RecordHints();
   private final List<Page> pages = new ArrayList<>();
   private final ArrayDeque<Page> freePages = new ArrayDeque<>();
   private int usedCount;
@@ -43,7 +44,11 @@ final class PagePool {
     return pageBytes;
   }
 
-  boolean hasFreePage() {
+  RecordHints getHints() { return hints; }
+
+Page getPage(int poolIndex) { return pages.get(poolIndex); }
+
+boolean hasFreePage() {
     return usedCount < maxPageCount;
   }
 
@@ -98,8 +103,8 @@ final class PagePool {
     int pageCount = Math.min(PAGES_PER_CHUNK, maxPageCount - pages.size());
     ByteBuffer chunk = allocator.apply(pageCount * pageBytes);
     for (int index = 0; index < pageCount; index++) {
-      pages.add(new Page(chunk, index * pageBytes, scratch));
+      pages.add(new Page(pages.size(), chunk, index * pageBytes, scratch));
       freePages.add(pages.getLast());
-    }
+    } hints.ensureCapacity(pages.size());
   }
 }
