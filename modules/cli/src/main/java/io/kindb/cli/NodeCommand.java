@@ -91,7 +91,7 @@ final class NodeCommand extends Subcommand {
       names = "--cpus",
       paramLabel = "LIST",
       description =
-          "One CPU for each event loop, then the CPUs of all other threads, such as 0,1,2,3; or 'none'. Linux only. Default: all available, if the loops are three quarters of at least four.")
+          "One CPU for each event loop, then the CPUs of all other threads, such as 0,1,2,3; or 'none'. Linux only. Default: all available, if the loops are three quarters of at least three, rounded down.")
   @Nullable String cpuList;
 
   @Option(

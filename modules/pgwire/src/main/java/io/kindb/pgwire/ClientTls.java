@@ -1,6 +1,5 @@
 package io.kindb.pgwire;
 
-import io.kindb.runtime.netty.OffloadingWriteHandler;
 import static java.util.Objects.requireNonNull;
 
 import com.ongres.scram.common.util.TlsServerEndpoint;
@@ -8,6 +7,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.netty.HandshakeExecutor;
+import io.kindb.runtime.netty.OffloadingWriteHandler;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.OptionalSslHandler;
@@ -46,14 +46,15 @@ final class ClientTls {
   /** Makes the pipeline recognize a direct handshake. Called before the first read. */
   void acceptDirectHandshake() {
     if (configuration != null) {
-      OffloadingWriteHandler.addFirstHandler(channel,
-              new OptionalSslHandler(configuration.context()) {
-                @Override
-                protected SslHandler newSslHandler(ChannelHandlerContext context, SslContext tls) {
-                  isDirect = true;
-                  return createHandler(requireNonNull(configuration));
-                }
-              });
+      OffloadingWriteHandler.addFirstHandler(
+          channel,
+          new OptionalSslHandler(configuration.context()) {
+            @Override
+            protected SslHandler newSslHandler(ChannelHandlerContext context, SslContext tls) {
+              isDirect = true;
+              return createHandler(requireNonNull(configuration));
+            }
+          });
     }
   }
 
@@ -65,7 +66,7 @@ final class ClientTls {
   /** Starts the handshake that follows an SSLRequest, if {@link #canStart}. */
   void start() {
     if (configuration != null) {
-      OffloadingWriteHandler.addFirstHandler(channel,createHandler(configuration));
+      OffloadingWriteHandler.addFirstHandler(channel, createHandler(configuration));
     }
   }
 

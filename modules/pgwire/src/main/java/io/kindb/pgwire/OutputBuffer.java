@@ -1,7 +1,5 @@
 package io.kindb.pgwire;
 
-import io.netty.util.concurrent.FastThreadLocal;
-import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.ByteWriter;
@@ -9,7 +7,9 @@ import io.kindb.runtime.Bytes;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +22,18 @@ final class OutputBuffer {
   private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
 
   private static final int MAX_SPARE_BUFFER_BYTES = 4 << 10;
-private static final int MAX_SPARE_BUFFER_COUNT = 64;
+  private static final int MAX_SPARE_BUFFER_COUNT = 64;
 
-/** The buffers that the connections of one loop have flushed, the newest first. */
-private static final FastThreadLocal<ArrayDeque<ByteWriter>> SPARE_BUFFERS = new FastThreadLocal<>() { @Override protected ArrayDeque<ByteWriter> initialValue() { return new ArrayDeque<>(); } };
+  /** The buffers that the connections of one loop have flushed, the newest first. */
+  private static final FastThreadLocal<ArrayDeque<ByteWriter>> SPARE_BUFFERS =
+      new FastThreadLocal<>() {
+        @Override
+        protected ArrayDeque<ByteWriter> initialValue() {
+          return new ArrayDeque<>();
+        }
+      };
 
-private final Channel channel;
+  private final Channel channel;
   private @Nullable ByteWriter buffer;
 
   /** The end of the last complete message. Bytes after it are never sent. */
@@ -48,7 +54,8 @@ private final Channel channel;
   /** Starts a message, in place of any that a failure left incomplete. Returns its buffer. */
   ByteWriter beginMessage(char type) {
     if (buffer == null) {
-      buffer = SPARE_BUFFERS.get().poll(); buffer = buffer != null ? buffer : new ByteWriter(INITIAL_CAPACITY);
+      buffer = SPARE_BUFFERS.get().poll();
+      buffer = buffer != null ? buffer : new ByteWriter(INITIAL_CAPACITY);
     }
     buffer.truncate(completedLength);
     buffer.writeByte(type);
@@ -79,8 +86,11 @@ private final Channel channel;
             channel.alloc().ioBuffer(length).writeBytes(pending.getBuffer(), 0, length),
             channel.voidPromise());
       }
-ArrayDeque<ByteWriter> spareBuffers = SPARE_BUFFERS.get();
-if (pending.getBuffer().length <= MAX_SPARE_BUFFER_BYTES && spareBuffers.size() < MAX_SPARE_BUFFER_COUNT) { spareBuffers.push(pending); }
+      ArrayDeque<ByteWriter> spareBuffers = SPARE_BUFFERS.get();
+      if (pending.getBuffer().length <= MAX_SPARE_BUFFER_BYTES
+          && spareBuffers.size() < MAX_SPARE_BUFFER_COUNT) {
+        spareBuffers.push(pending);
+      }
     }
   }
 

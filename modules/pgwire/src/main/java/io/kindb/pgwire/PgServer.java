@@ -1,10 +1,10 @@
 package io.kindb.pgwire;
 
-import io.kindb.runtime.netty.OffloadingWriteHandler;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.netty.ConnectionLimits;
 import io.kindb.runtime.netty.HandshakeExecutor;
 import io.kindb.runtime.netty.LoopBufferAllocator;
+import io.kindb.runtime.netty.OffloadingWriteHandler;
 import io.kindb.runtime.netty.SocketLimiter;
 import io.kindb.sql.session.SessionFactory;
 import io.netty.bootstrap.ServerBootstrap;
@@ -74,7 +74,7 @@ public final class PgServer implements AutoCloseable {
           @Override
           protected void initChannel(Channel channel) {
             clients.add(channel);
-OffloadingWriteHandler.install(channel);
+            OffloadingWriteHandler.install(channel);
             EventLoop loop = getEventLoop.apply(channel);
             StartupHandler.install(channel, loop, admission, () -> getSessionFactory.apply(loop));
           }

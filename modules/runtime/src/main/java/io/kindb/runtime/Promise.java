@@ -28,10 +28,9 @@ public sealed class Promise<T> {
 
   private @Nullable T value;
   private @Nullable RuntimeException failure;
-  
 
-/** A {@link CallbackList} if there are several.  */
-private @Nullable Callback<T> callbacks;
+  /** A {@link CallbackList} if there are several. */
+  private @Nullable Callback<T> callbacks;
 
   public static <T> Promise<T> of(T value) {
     var promise = new Promise<T>();
@@ -137,12 +136,22 @@ private @Nullable Callback<T> callbacks;
   public void onComplete(Callback<T> callback) {
     if (isDone()) {
       callback.accept(value, failure);
-    } else if (callbacks == null) { callbacks = callback; } else if (callbacks instanceof CallbackList<T> list) { list.addCallback(callback); } else { callbacks = new CallbackList<>(callbacks, callback); }
+    } else if (callbacks == null) {
+      callbacks = callback;
+    } else if (callbacks instanceof CallbackList<T> list) {
+      list.addCallback(callback);
+    } else {
+      callbacks = new CallbackList<>(callbacks, callback);
+    }
   }
 
   /** Reverts {@link #onComplete}, unless the promise is done. */
   public void removeCallback(Callback<T> callback) {
-    if (callback.equals(callbacks)) { callbacks = null; } else if (callbacks instanceof CallbackList<T> list) { callbacks = list.removeCallback(callback); }
+    if (callback.equals(callbacks)) {
+      callbacks = null;
+    } else if (callbacks instanceof CallbackList<T> list) {
+      callbacks = list.removeCallback(callback);
+    }
   }
 
   /** Consumes the value of an operation that must not fail. A failure stops the node. */
@@ -199,7 +208,11 @@ private @Nullable Callback<T> callbacks;
 
   /** Runs {@code action} on either result, before the callbacks of the returned promise. */
   public Promise<T> andFinally(Runnable action) {
-    if (isDone()) { action.run(); } else { onComplete(new Finalizer<>(action)); }
+    if (isDone()) {
+      action.run();
+    } else {
+      onComplete(new Finalizer<>(action));
+    }
     return this;
   }
 
@@ -255,12 +268,18 @@ private @Nullable Callback<T> callbacks;
 
   /** Returns the promise that the last callback has given a result, if its callbacks must run. */
   private @Nullable Promise<?> runCallbacks() {
-    Callback<T> pending = callbacks; callbacks = null;
-if (!(pending instanceof CallbackList<T> list)) { return pending == null ? null : invokeCallback(pending); }
-propagateResult(invokeCallback(list.first));
-Promise<?> dependent = invokeCallback(list.second);
-for (int index = 0; list.later != null && index < list.later.size(); index++) { propagateResult(dependent); dependent = invokeCallback(list.later.get(index)); }
-return dependent;
+    Callback<T> pending = callbacks;
+    callbacks = null;
+    if (!(pending instanceof CallbackList<T> list)) {
+      return pending == null ? null : invokeCallback(pending);
+    }
+    propagateResult(invokeCallback(list.first));
+    Promise<?> dependent = invokeCallback(list.second);
+    for (int index = 0; list.later != null && index < list.later.size(); index++) {
+      propagateResult(dependent);
+      dependent = invokeCallback(list.later.get(index));
+    }
+    return dependent;
   }
 
   /** Testing for the common classes is much cheaper than an interface call with many targets. */
@@ -282,24 +301,47 @@ return dependent;
   }
 
   /** Two or more callbacks, which {@link #runCallbacks} calls one by one. */
-private static final class CallbackList<T> implements Callback<T> {
-Callback<T> first; Callback<T> second; @Nullable List<Callback<T>> later;
+  private static final class CallbackList<T> implements Callback<T> {
+    Callback<T> first;
+    Callback<T> second;
+    @Nullable List<Callback<T>> later;
 
-CallbackList(Callback<T> first, Callback<T> second) { this.first = first; this.second = second; }
+    CallbackList(Callback<T> first, Callback<T> second) {
+      this.first = first;
+      this.second = second;
+    }
 
-void addCallback(Callback<T> callback) { if (later == null) { later = new ArrayList<>(2); } later.add(callback); }
+    void addCallback(Callback<T> callback) {
+      if (later == null) {
+        later = new ArrayList<>(2);
+      }
+      later.add(callback);
+    }
 
-/** Returns the remaining callbacks. */
-Callback<T> removeCallback(Callback<T> callback) {
- if (callback.equals(first)) { first = second; } else if (!callback.equals(second)) { if (later != null) { later.remove(callback); } return this; }
- if (later == null || later.isEmpty()) { return first; }
- second = later.removeFirst(); return this; }
+    /** Returns the remaining callbacks. */
+    Callback<T> removeCallback(Callback<T> callback) {
+      if (callback.equals(first)) {
+        first = second;
+      } else if (!callback.equals(second)) {
+        if (later != null) {
+          later.remove(callback);
+        }
+        return this;
+      }
+      if (later == null || later.isEmpty()) {
+        return first;
+      }
+      second = later.removeFirst();
+      return this;
+    }
 
-@Override
-public void accept(@Nullable T result, @Nullable RuntimeException cause) { throw new AssertionError("a list of callbacks was called as one"); }
-}
+    @Override
+    public void accept(@Nullable T result, @Nullable RuntimeException cause) {
+      throw new AssertionError("a list of callbacks was called as one");
+    }
+  }
 
-private record Finalizer<T>(Runnable action) implements Callback<T> {
+  private record Finalizer<T>(Runnable action) implements Callback<T> {
     @Override
     public void accept(@Nullable T result, @Nullable RuntimeException cause) {
       action.run();

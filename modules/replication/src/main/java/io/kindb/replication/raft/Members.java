@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.replication.Configuration;
 import java.util.SortedSet;
-import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -18,7 +17,8 @@ final class Members {
   private final RaftState state;
   private final long termStartIndex;
   private MemberProgress[] peers = {};
-  private Configuration configuration; private int totalVoterCount;
+  private Configuration configuration;
+  private int totalVoterCount;
 
   Members(RaftState state) {
     this.state = state;
@@ -69,7 +69,8 @@ final class Members {
     }
     peers = nodeIds.stream().map(this::findOrCreatePeer).toArray(MemberProgress[]::new);
     configuration = state.log.getLatestConfiguration();
-    totalVoterCount = configuration.voters().size(); local.isVoter = configuration.isVoter(local.nodeId);
+    totalVoterCount = configuration.voters().size();
+    local.isVoter = configuration.isVoter(local.nodeId);
     for (MemberProgress peer : peers) {
       peer.isVoter = configuration.isVoter(peer.nodeId);
     }
@@ -165,10 +166,16 @@ final class Members {
       return best;
     }
     int voterCount = local.isVoter && value.applyAsLong(local) >= candidate ? 1 : 0;
-for (MemberProgress peer : peers) { voterCount += peer.isVoter && value.applyAsLong(peer) >= candidate ? 1 : 0; }
-// Only for exactly half of the voters does it matter which they are.
-boolean hasQuorum = 2 * voterCount == totalVoterCount ? configuration.hasQuorum(nodeId -> value.applyAsLong(getMember(nodeId)) >= candidate) : 2 * voterCount > totalVoterCount;
-return hasQuorum ? candidate : best; }
+    for (MemberProgress peer : peers) {
+      voterCount += peer.isVoter && value.applyAsLong(peer) >= candidate ? 1 : 0;
+    }
+    // Only for exactly half of the voters does it matter which they are.
+    boolean hasQuorum =
+        2 * voterCount == totalVoterCount
+            ? configuration.hasQuorum(nodeId -> value.applyAsLong(getMember(nodeId)) >= candidate)
+            : 2 * voterCount > totalVoterCount;
+    return hasQuorum ? candidate : best;
+  }
 
   private MemberProgress getMember(int nodeId) {
     return nodeId == local.nodeId ? local : requireNonNull(findPeer(nodeId));

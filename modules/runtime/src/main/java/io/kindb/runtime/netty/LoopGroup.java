@@ -89,7 +89,9 @@ final class LoopGroup extends MultiThreadIoEventLoopGroup {
     super(
         loopCount,
         createThreadFactory(threadName, started),
-        Epoll.isAvailable() ? PersistentEpollHandler.createFactory(executor -> ((Loop) executor)::finishWrites) : NioIoHandler.newFactory());
+        Epoll.isAvailable()
+            ? PersistentEpollHandler.createFactory(executor -> ((Loop) executor)::finishWrites)
+            : NioIoHandler.newFactory());
     this.started = started;
     for (EventExecutor executor : this) {
       loops.add((Loop) executor);

@@ -66,7 +66,7 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
     var createdLoops = new ArrayList<EventLoop>();
     for (int index = 0; index < options.loopCount(); index++) {
       group.getLoop(index).setSender(new SocketSender(getIoExecutor(index)));
-createdLoops.add(new NettyLoop(index, new BufferedSecureRandom(), this, group));
+      createdLoops.add(new NettyLoop(index, new BufferedSecureRandom(), this, group));
     }
     this.loops = List.copyOf(createdLoops);
   }

@@ -1,7 +1,5 @@
 package io.kindb.runtime.netty;
 
-import java.util.concurrent.Executor;
-import java.util.function.Function;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
@@ -10,6 +8,8 @@ import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollIoOps;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /**
  * Keeps a descriptor registered with epoll while its event mask is empty, as after a half-close.
@@ -17,10 +17,13 @@ import io.netty.channel.epoll.EpollIoOps;
  *
  * @param deregistrationListener runs on the loop before any of its descriptors is closed
  */
-record PersistentEpollHandler(IoHandler delegate, Runnable deregistrationListener) implements IoHandler {
+record PersistentEpollHandler(IoHandler delegate, Runnable deregistrationListener)
+    implements IoHandler {
   static IoHandlerFactory createFactory(Function<Executor, Runnable> getDeregistrationListener) {
     IoHandlerFactory factory = EpollIoHandler.newFactory();
-    return executor -> new PersistentEpollHandler(factory.newHandler(executor), getDeregistrationListener.apply(executor));
+    return executor ->
+        new PersistentEpollHandler(
+            factory.newHandler(executor), getDeregistrationListener.apply(executor));
   }
 
   @Override
@@ -58,7 +61,8 @@ record PersistentEpollHandler(IoHandler delegate, Runnable deregistrationListene
     return delegate.isCompatible(handleType);
   }
 
-  private record Registration(IoRegistration delegate, Runnable deregistrationListener) implements IoRegistration {
+  private record Registration(IoRegistration delegate, Runnable deregistrationListener)
+      implements IoRegistration {
     /** EPOLLET alone requests no event, and reports a reset only once, so the loop cannot spin. */
     @Override
     public long submit(IoOps operations) {
@@ -79,7 +83,7 @@ record PersistentEpollHandler(IoHandler delegate, Runnable deregistrationListene
     @Override
     public boolean cancel() {
       deregistrationListener.run();
-return delegate.cancel();
+      return delegate.cancel();
     }
   }
 }

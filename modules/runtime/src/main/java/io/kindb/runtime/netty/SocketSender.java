@@ -11,10 +11,10 @@ import java.util.concurrent.locks.LockSupport;
  * journal/design/client-sender.md.
  */
 final class SocketSender {
-  private static final int MIN_OFFLOADED_WRITE_COUNT = Integer.getInteger("x.min", 2);
+  private static final int MIN_OFFLOADED_WRITE_COUNT = 2;
 
   /** Bounds the writes that wait for an I/O thread which has no CPU. */
-  private static final int MAX_SUBMITTED_BATCH_COUNT = Integer.getInteger("x.max", 2);
+  private static final int MAX_SUBMITTED_BATCH_COUNT = 2;
 
   private static final long POLL_NANOS = 10_000;
 
@@ -69,7 +69,9 @@ final class SocketSender {
     }
   }
 
-  /** Returns when no thread uses a descriptor for any write so far. It waits for at most one call. */
+  /**
+   * Returns when no thread uses a descriptor for any write so far. It waits for at most one call.
+   */
   void finishWrites() {
     for (Batch batch : submittedBatches) {
       batch.sendWrites();

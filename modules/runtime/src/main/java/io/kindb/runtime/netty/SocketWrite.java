@@ -1,13 +1,10 @@
 package io.kindb.runtime.netty;
 
-import java.util.Arrays;
-
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.unix.Socket;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** One non-blocking system call, which the first thread that calls {@link #trySend} makes. */
@@ -61,7 +58,8 @@ final class SocketWrite {
     } catch (IOException _) {
       sentCount = 0; // The channel repeats the write, and reports its failure.
     }
-    unsentBytes = sentCount == length ? NO_BYTES : Arrays.copyOfRange(unsentBytes, sentCount, length);
+    unsentBytes =
+        sentCount == length ? NO_BYTES : Arrays.copyOfRange(unsentBytes, sentCount, length);
     if (state.getAndSet(State.FINISHED) == State.AWAITED || sentCount < length) {
       listener.run();
     }
@@ -71,9 +69,12 @@ final class SocketWrite {
     return state.get() == State.FINISHED;
   }
 
-  /** Follows {@link #trySend}. Returns true if the call is still running and the listener will run. */
+  /**
+   * Follows {@link #trySend}. Returns true if the call is still running and the listener will run.
+   */
   boolean tryAwait() {
-    return !isFinished() && state.compareAndExchange(State.SENDING, State.AWAITED) != State.FINISHED;
+    return !isFinished()
+        && state.compareAndExchange(State.SENDING, State.AWAITED) != State.FINISHED;
   }
 
   /** The write must be finished. */

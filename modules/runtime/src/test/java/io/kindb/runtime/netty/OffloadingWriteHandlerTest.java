@@ -1,6 +1,5 @@
 package io.kindb.runtime.netty;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -20,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -95,7 +95,8 @@ class OffloadingWriteHandlerTest {
     Client client = connect();
     byte[] content = createContent(1000 * SocketWrite.MAX_BYTES);
     for (int index = 0; index < 1000; index++) {
-      var piece = Unpooled.wrappedBuffer(content, index * SocketWrite.MAX_BYTES, SocketWrite.MAX_BYTES);
+      var piece =
+          Unpooled.wrappedBuffer(content, index * SocketWrite.MAX_BYTES, SocketWrite.MAX_BYTES);
       group.submit(() -> client.channel.writeAndFlush(piece)).sync();
     }
     assertThat(client.channel.isWritable()).isFalse();
@@ -151,7 +152,8 @@ class OffloadingWriteHandlerTest {
     // A scheduled task runs in a later turn.
     channel
         .eventLoop()
-        .schedule(() -> sendInPieces(channel, content, offset + length, random), 0, TimeUnit.SECONDS);
+        .schedule(
+            () -> sendInPieces(channel, content, offset + length, random), 0, TimeUnit.SECONDS);
   }
 
   private static byte[] createContent(int length) {

@@ -16,7 +16,7 @@ public record ThreadPlacement(List<Integer> loopCpus, List<Integer> spareCpus) {
   private static final Pattern LOOP_THREAD_NAME = Pattern.compile("loop-\\d+-(\\d+)");
 
   /** With fewer CPUs for each node, the spare one would be idle for too large a share. */
-  private static final int MIN_CPUS_PER_NODE = 4;
+  private static final int MIN_CPUS_PER_NODE = 3;
 
   /** The first {@code loopCount} of {@code cpus} are for the loops. */
   public static ThreadPlacement divideCpus(List<Integer> cpus, int loopCount) {

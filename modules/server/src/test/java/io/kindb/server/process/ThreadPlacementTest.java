@@ -31,8 +31,14 @@ class ThreadPlacementTest {
   @Test
   void loopsThatDoNotFillTheCpusAreNotPlaced() {
     assertThat(ThreadPlacement.selectDefault(TWELVE_CPUS, 2, 0, 1)).isEqualTo(ThreadPlacement.NONE);
-    assertThat(ThreadPlacement.selectDefault(TWELVE_CPUS, 2, 0, 4)).isEqualTo(ThreadPlacement.NONE);
+    assertThat(ThreadPlacement.selectDefault(TWELVE_CPUS, 1, 0, 6)).isEqualTo(ThreadPlacement.NONE);
     assertThat(ThreadPlacement.selectDefault(List.of(), 3, 0, 1)).isEqualTo(ThreadPlacement.NONE);
+  }
+
+  @Test
+  void threeCpusHoldTwoLoops() {
+    assertThat(ThreadPlacement.selectDefault(List.of(0, 1, 2), 2, 0, 1))
+        .isEqualTo(new ThreadPlacement(List.of(0, 1), List.of(2)));
   }
 
   @Test

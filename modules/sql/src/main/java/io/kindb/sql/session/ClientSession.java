@@ -218,7 +218,8 @@ final class ClientSession implements Session {
           if (statementName.isEmpty()) {
             objects.recordUnnamedStatementUse();
           }
-          var portal = new Portal(portalName, statement, parameters, resultFormats, state.getNameScope());
+          var portal =
+              new Portal(portalName, statement, parameters, resultFormats, state.getNameScope());
           portal.setSavepointNumber(block.getLastSavepointNumber());
           objects.addPortal(portal);
           if (portalName.isEmpty()) {

@@ -6,6 +6,7 @@ import io.kindb.runtime.ConnectionAccount;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.Batches;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,19 +21,17 @@ final class NamedObjects {
 
   private final Map<String, PreparedStatement> namedStatements = new LinkedHashMap<>();
 
-/** Nearly always has at most one element, and each statement visits all of them anyway. */
-private final List<Portal> portals = new ArrayList<>(1);
-
-
+  /** Nearly always has at most one element, and each statement visits all of them anyway. */
+  private final List<Portal> portals = new ArrayList<>(1);
 
   private final SharedStatements sharedStatements;
   private final IdleStatements idleStatements;
   private final SessionMemory memory;
 
   private @Nullable PreparedStatement unnamedStatement;
-private boolean isUnnamedStatementLarge;
+  private boolean isUnnamedStatementLarge;
 
-/** Whether a Bind or an error has followed the Parse of the unnamed statement. */
+  /** Whether a Bind or an error has followed the Parse of the unnamed statement. */
   private boolean isUnnamedStatementUsed;
 
   NamedObjects(
@@ -48,15 +47,20 @@ private boolean isUnnamedStatementLarge;
           SqlState.DUPLICATE_PREPARED_STATEMENT,
           "prepared statement \"" + name + "\" already exists");
     }
-    checkCount(namedStatements.size() + (unnamedStatement == null ? 0 : 1), MAX_STATEMENT_COUNT, "prepared statements");
+    checkCount(
+        namedStatements.size() + (unnamedStatement == null ? 0 : 1),
+        MAX_STATEMENT_COUNT,
+        "prepared statements");
     idleStatements.evictStatements();
     if (name.isEmpty()) {
       isUnnamedStatementUsed = false;
       memory.resizePart(SessionMemory.Part.UNNAMED_STATEMENT, statement.estimateBytes());
-      unnamedStatement = statement; isUnnamedStatementLarge = statement.estimateBytes() > IdleStatements.MIN_EVICTED_BYTES;
+      unnamedStatement = statement;
+      isUnnamedStatementLarge = statement.estimateBytes() > IdleStatements.MIN_EVICTED_BYTES;
     } else {
       // The connections of a pool use the same names, whose one copy stays in the CPU cache.
-namedStatements.put(name.intern(), sharedStatements.acquireStatement(name, statement, memory));
+      namedStatements.put(
+          name.intern(), sharedStatements.acquireStatement(name, statement, memory));
     }
   }
 
@@ -75,7 +79,10 @@ namedStatements.put(name.intern(), sharedStatements.acquireStatement(name, state
     if (statement == null) {
       return;
     }
-    portals.forEach(portal -> portal.recordClosedStatement(statement)); if (name.isEmpty()) { unnamedStatement = null; isUnnamedStatementLarge = false;
+    portals.forEach(portal -> portal.recordClosedStatement(statement));
+    if (name.isEmpty()) {
+      unnamedStatement = null;
+      isUnnamedStatementLarge = false;
       idleStatements.removeHolder(this);
       memory.forcePart(SessionMemory.Part.UNNAMED_STATEMENT, 0);
     } else {
@@ -91,22 +98,25 @@ namedStatements.put(name.intern(), sharedStatements.acquireStatement(name, state
 
   /** Called for a Sync outside a transaction block, which closes all portals. */
   void allowUnnamedStatementEviction() {
-    if (isUnnamedStatementLarge && isUnnamedStatementUsed) { idleStatements.addHolder(this);
+    if (isUnnamedStatementLarge && isUnnamedStatementUsed) {
+      idleStatements.addHolder(this);
     }
   }
 
   void removeNamedStatements() {
-    List.copyOf(namedStatements.keySet())
-        .forEach(this::removeStatement);
+    List.copyOf(namedStatements.keySet()).forEach(this::removeStatement);
   }
 
   long measurePortalBytes() {
     long byteCount = 0;
-    for (int index = 0; index < portals.size(); index++) { byteCount += portals.get(index).measureRetainedBytes(); }
+    for (int index = 0; index < portals.size(); index++) {
+      byteCount += portals.get(index).measureRetainedBytes();
+    }
     return byteCount;
   }
 
-  void addPortal(Portal portal) { String name = portal.getName();
+  void addPortal(Portal portal) {
+    String name = portal.getName();
     if (!name.isEmpty() && findPortalIndex(name) >= 0) {
       throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
     }
@@ -116,15 +126,26 @@ namedStatements.put(name.intern(), sharedStatements.acquireStatement(name, state
   }
 
   Portal getPortal(String name) {
-    int index = findPortalIndex(name); if (index < 0) {
+    int index = findPortalIndex(name);
+    if (index < 0) {
       throw new SqlException(
-          SqlState.INVALID_CURSOR_NAME, "portal \"" + name + "\" does not exist"); } return portals.get(index); }
+          SqlState.INVALID_CURSOR_NAME, "portal \"" + name + "\" does not exist");
+    }
+    return portals.get(index);
+  }
 
-private int findPortalIndex(String name) { int index = portals.size() - 1; while (index >= 0 && !portals.get(index).getName().equals(name)) { index--; } return index; }
+  private int findPortalIndex(String name) {
+    int index = portals.size() - 1;
+    while (index >= 0 && !portals.get(index).getName().equals(name)) {
+      index--;
+    }
+    return index;
+  }
 
   /** Returns a portal of a query that has not started, other than {@code excluded}. */
   @Nullable Portal findUnstartedQuery(@Nullable Portal excluded) {
-    for (int index = 0; index < portals.size(); index++) { Portal portal = portals.get(index);
+    for (int index = 0; index < portals.size(); index++) {
+      Portal portal = portals.get(index);
       if (portal.isUnstartedQuery() && !portal.equals(excluded)) {
         return portal;
       }
@@ -133,7 +154,10 @@ private int findPortalIndex(String name) { int index = portals.size() - 1; while
   }
 
   void closePortal(String name) {
-    int index = findPortalIndex(name); if (index >= 0) { portals.remove(index).close(); }
+    int index = findPortalIndex(name);
+    if (index >= 0) {
+      portals.remove(index).close();
+    }
   }
 
   Promise<Unit> holdPortals(ConnectionAccount account, Interruption caller) {
@@ -148,7 +172,10 @@ private int findPortalIndex(String name) { int index = portals.size() - 1; while
 
   /** Closes the portals of the savepoint's subtransaction, or all if its number is 0. */
   void closePortalsStartedAfter(long savepointNumber) {
-    portals.stream().filter(portal -> portal.getSavepointNumber() >= savepointNumber).map(Portal::getName).toList()
+    portals.stream()
+        .filter(portal -> portal.getSavepointNumber() >= savepointNumber)
+        .map(Portal::getName)
+        .toList()
         .forEach(this::closePortal);
     portals.forEach(portal -> portal.recordRollback(savepointNumber));
   }

@@ -17,7 +17,7 @@ final class Portal implements PlanRun.PlanResolver {
   private static final @Nullable Object[] NO_PARAMETERS = {};
 
   private final String name;
-private final PreparedStatement statement;
+  private final PreparedStatement statement;
 
   private final short[] resultFormats;
 
@@ -57,20 +57,25 @@ private final PreparedStatement statement;
   /** The number of the session's last savepoint when the portal was bound or, later, started. */
   private long savepointNumber;
 
-  Portal(String name, PreparedStatement statement,
+  Portal(
+      String name,
+      PreparedStatement statement,
       @Nullable Object[] parameters,
       short[] resultFormats,
       NameScope bindScope) {
-    this.name = name; this.bindScope = bindScope;
+    this.name = name;
+    this.bindScope = bindScope;
     this.statement = statement;
     this.parameters = parameters;
     parameterBytes = HeapSizes.estimateRowBytes(parameters);
     this.resultFormats = resultFormats;
   }
 
-  String getName() { return name; }
+  String getName() {
+    return name;
+  }
 
-PortalDescription describe() {
+  PortalDescription describe() {
     return new PortalDescription(statement.getDescription().columns(), resultFormats);
   }
 
@@ -97,7 +102,8 @@ PortalDescription describe() {
     if (plannedBytes == 0 && source != null && runnable) {
       plannedBytes = StatementCache.estimatePlannedBytes(getReportedText());
     }
-    return name.length() + closedStatementBytes
+    return name.length()
+        + closedStatementBytes
         + parameterBytes
         + plannedBytes
         + (unsentRows == null ? 0 : unsentRows.measureUnreservedBytes());

@@ -36,8 +36,10 @@ final class SessionCursors {
   }
 
   long measureRetainedBytes() {
-    if (isEmpty()) { return 0; }
-long byteCount = 0;
+    if (isEmpty()) {
+      return 0;
+    }
+    long byteCount = 0;
     for (Entry entry : entriesByName.values()) {
       byteCount += entry.cursor.measureRetainedBytes();
     }

@@ -32,7 +32,7 @@ final class Settings {
   private final long deadlockTimeoutMillis;
   private final long slowStatementMillis;
   private final String searchPath;
-private final OutputStyle outputStyle;
+  private final OutputStyle outputStyle;
   private final @Nullable String lockToken;
   private final ConnectionSettings connectionSettings;
 
@@ -55,7 +55,7 @@ private final OutputStyle outputStyle;
     slowStatementMillis =
         SettingParsers.parseOptionalDurationMillis(getValue(Setting.LOG_MIN_DURATION_STATEMENT));
     searchPath = getValue(Setting.SEARCH_PATH);
-outputStyle =
+    outputStyle =
         new OutputStyle(
             TimeZones.getNamedZone(getValue(Setting.TIME_ZONE)),
             IntervalStyle.valueOf(getValue(Setting.INTERVAL_STYLE).toUpperCase(Locale.ROOT)));
@@ -153,9 +153,11 @@ outputStyle =
     return slowStatementMillis;
   }
 
-  String getSearchPath() { return searchPath; }
+  String getSearchPath() {
+    return searchPath;
+  }
 
-OutputStyle getOutputStyle() {
+  OutputStyle getOutputStyle() {
     return outputStyle;
   }
 

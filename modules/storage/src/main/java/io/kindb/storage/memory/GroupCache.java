@@ -26,13 +26,17 @@ final class GroupCache {
 
   /** Returns the value, null if the key is known to be absent, or {@link DiskSession#MISS}. */
   byte @Nullable [] findValue(byte[] key) {
-long keyHash = AdmissionFilter.computeHash(key);
-int hint = pool.getHints().findHint(keyHash);
-if (hint != RecordHints.NO_HINT) {
- Page hinted = pool.getPage(RecordHints.getPageIndex(hint));
- int index = RecordHints.getRecordIndex(hint);
- if (tree.equals(hinted.tree) && index < hinted.getCount() && hinted.compareKey(index, key, 0) == 0) { return readRecord(hinted, index); }
-}
+    long keyHash = AdmissionFilter.computeHash(key);
+    int hint = pool.getHints().findHint(keyHash);
+    if (hint != RecordHints.NO_HINT) {
+      Page hinted = pool.getPage(RecordHints.getPageIndex(hint));
+      int index = RecordHints.getRecordIndex(hint);
+      if (tree.equals(hinted.tree)
+          && index < hinted.getCount()
+          && hinted.compareKey(index, key, 0) == 0) {
+        return readRecord(hinted, index);
+      }
+    }
     Page page = tree.findPage(key);
     if (page == null) {
       return DiskSession.MISS;
@@ -46,10 +50,14 @@ if (hint != RecordHints.NO_HINT) {
       page.markReferenced(~found);
       return null;
     }
-    pool.getHints().putHint(keyHash, page.poolIndex, found); return readRecord(page, found); }
+    pool.getHints().putHint(keyHash, page.poolIndex, found);
+    return readRecord(page, found);
+  }
 
-private static byte @Nullable [] readRecord(Page page, int index) {
-page.markReferenced(index); return switch (page.getKind(index)) { case PRESENT -> page.readValue(index);
+  private static byte @Nullable [] readRecord(Page page, int index) {
+    page.markReferenced(index);
+    return switch (page.getKind(index)) {
+      case PRESENT -> page.readValue(index);
       case ABSENT -> null;
       case UNKNOWN -> DiskSession.MISS;
     };

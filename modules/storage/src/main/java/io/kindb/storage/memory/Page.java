@@ -45,7 +45,7 @@ final class Page {
 
   final int poolIndex;
 
-/** Null while the page is free. */
+  /** Null while the page is free. */
   @Nullable PageTree tree;
 
   @Nullable Page previous;
@@ -66,7 +66,8 @@ final class Page {
   private int nextRunIndex;
   private int runLength;
 
-  Page(int poolIndex, ByteBuffer buffer, int base, byte[] scratch) { this.poolIndex = poolIndex;
+  Page(int poolIndex, ByteBuffer buffer, int base, byte[] scratch) {
+    this.poolIndex = poolIndex;
     this.buffer = buffer;
     this.base = base;
     this.scratch = scratch;

@@ -25,7 +25,7 @@ final class PagePool {
   private final int pageBytes;
   private final int maxPageCount;
   private final byte[] scratch;
-private final RecordHints hints = new RecordHints();
+  private final RecordHints hints = new RecordHints();
   private final List<Page> pages = new ArrayList<>();
   private final ArrayDeque<Page> freePages = new ArrayDeque<>();
   private int usedCount;
@@ -44,11 +44,15 @@ private final RecordHints hints = new RecordHints();
     return pageBytes;
   }
 
-  RecordHints getHints() { return hints; }
+  RecordHints getHints() {
+    return hints;
+  }
 
-Page getPage(int poolIndex) { return pages.get(poolIndex); }
+  Page getPage(int poolIndex) {
+    return pages.get(poolIndex);
+  }
 
-boolean hasFreePage() {
+  boolean hasFreePage() {
     return usedCount < maxPageCount;
   }
 
@@ -105,6 +109,7 @@ boolean hasFreePage() {
     for (int index = 0; index < pageCount; index++) {
       pages.add(new Page(pages.size(), chunk, index * pageBytes, scratch));
       freePages.add(pages.getLast());
-    } hints.ensureCapacity(pages.size());
+    }
+    hints.ensureCapacity(pages.size());
   }
 }

@@ -24,7 +24,8 @@ final class RecordHints {
 
   /** Forgets all hints if the table grows. */
   void ensureCapacity(int pageCount) {
-    int length = Integer.highestOneBit(Math.clamp((long) HINTS_PER_PAGE * pageCount, 1, MAX_HINT_COUNT));
+    int length =
+        Integer.highestOneBit(Math.clamp((long) HINTS_PER_PAGE * pageCount, 1, MAX_HINT_COUNT));
     if (length > entries.length) {
       entries = new long[length];
     }

@@ -1,12 +1,12 @@
 package io.kindb.storage.rocksdb;
 
-import io.kindb.runtime.Promise;
-import java.util.function.Supplier;
-import java.util.function.Function;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -62,7 +62,10 @@ final class BatchWriter implements AutoCloseable {
   private boolean isWorkerRunning;
 
   /** {@code executeBlocking} is {@link EventLoop#executeBlocking} of the session's loop. */
-BatchWriter(Function<Supplier<Unit>, Promise<Unit>> executeBlocking, RocksDB database, long maxMemoryBytes) {
+  BatchWriter(
+      Function<Supplier<Unit>, Promise<Unit>> executeBlocking,
+      RocksDB database,
+      long maxMemoryBytes) {
     this.executeBlocking = executeBlocking;
     this.database = database;
     this.maxMemoryBytes = maxMemoryBytes;
@@ -124,7 +127,8 @@ BatchWriter(Function<Supplier<Unit>, Promise<Unit>> executeBlocking, RocksDB dat
     }
     isWorkerRunning = true;
     List<QueuedBatch> batches = List.copyOf(batchesByGroupId.values());
-    executeBlocking.apply(
+    executeBlocking
+        .apply(
             () -> {
               batches.forEach(QueuedBatch::writeOnce);
               return Unit.VALUE;

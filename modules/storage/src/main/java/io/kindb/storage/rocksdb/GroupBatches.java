@@ -1,12 +1,9 @@
 package io.kindb.storage.rocksdb;
 
-import io.kindb.runtime.EventLoop;
 import io.kindb.storage.Storage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /**
  * A session's unsubmitted writes, in one batch for each group.
@@ -21,8 +18,6 @@ final class GroupBatches implements AutoCloseable {
   private static final int MAX_BATCH_BYTES = 64 << 10;
   private static final int MAX_BATCH_RECORD_COUNT = 512;
 
-  
-
   /** A batch copies a value up to three times on the heap. */
   private static final int MIN_UNBATCHED_VALUE_BYTES = 1 << 20;
 
@@ -34,10 +29,13 @@ final class GroupBatches implements AutoCloseable {
       new Int2ObjectLinkedOpenHashMap<>();
 
   private final BatchWriter writer;
- private long memoryBytes;
+  private long memoryBytes;
 
   GroupBatches(RocksDB database, BatchWriter writer, long maxMemoryBytes) {
-this.database = database; this.maxMemoryBytes = maxMemoryBytes; this.writer = writer; }
+    this.database = database;
+    this.maxMemoryBytes = maxMemoryBytes;
+    this.writer = writer;
+  }
 
   void addPut(byte[] key, byte[] value) {
     if (value.length >= MIN_UNBATCHED_VALUE_BYTES) {
@@ -67,9 +65,13 @@ this.database = database; this.maxMemoryBytes = maxMemoryBytes; this.writer = wr
   void submitPrefix(byte[] key, int length) {
     int groupId = Storage.getGroupId(key);
     PendingBatch batch = batchesByGroupId.get(groupId);
-    if (batch != null && batch.mayAffectPrefix(key, length)) { submitGroup(groupId); }
-PendingBatch queued = writer.findQueuedBatch(groupId);
-if (queued != null && queued.mayAffectPrefix(key, length)) { writer.finishGroup(groupId); }
+    if (batch != null && batch.mayAffectPrefix(key, length)) {
+      submitGroup(groupId);
+    }
+    PendingBatch queued = writer.findQueuedBatch(groupId);
+    if (queued != null && queued.mayAffectPrefix(key, length)) {
+      writer.finishGroup(groupId);
+    }
   }
 
   /** Submits the writes that may lie in {@code [startKey, endKey)}. */
@@ -81,13 +83,24 @@ if (queued != null && queued.mayAffectPrefix(key, length)) { writer.finishGroup(
   }
 
   void submitGroup(int groupId) {
-if (batchesByGroupId.containsKey(groupId)) { writer.writeBatch(groupId, removeBatch(groupId)); } else { writer.finishGroup(groupId); } }
+    if (batchesByGroupId.containsKey(groupId)) {
+      writer.writeBatch(groupId, removeBatch(groupId));
+    } else {
+      writer.finishGroup(groupId);
+    }
+  }
 
-void submitAll() { writer.finishAll();
-while (!batchesByGroupId.isEmpty()) { submitGroup(batchesByGroupId.firstIntKey()); } }
+  void submitAll() {
+    writer.finishAll();
+    while (!batchesByGroupId.isEmpty()) {
+      submitGroup(batchesByGroupId.firstIntKey());
+    }
+  }
 
-@Override
-public void close() { writer.close(); }
+  @Override
+  public void close() {
+    writer.close();
+  }
 
   private void writeUnbatchedValue(byte[] key, byte[] value) {
     submitGroup(Storage.getGroupId(key));
@@ -103,21 +116,30 @@ public void close() { writer.close(); }
     PendingBatch batch = batchesByGroupId.get(groupId);
     if (batch == null) {
       batch = new PendingBatch();
-      batchesByGroupId.put(groupId, batch); memoryBytes += batch.getMemoryBytes();
+      batchesByGroupId.put(groupId, batch);
+      memoryBytes += batch.getMemoryBytes();
     }
     return batch;
   }
 
-  private PendingBatch removeBatch(int groupId) { PendingBatch batch = batchesByGroupId.remove(groupId); memoryBytes -= batch.getMemoryBytes(); return batch; }
+  private PendingBatch removeBatch(int groupId) {
+    PendingBatch batch = batchesByGroupId.remove(groupId);
+    memoryBytes -= batch.getMemoryBytes();
+    return batch;
+  }
 
-private void enqueueGroup(int groupId) { writer.enqueueBatch(groupId, removeBatch(groupId)); }
+  private void enqueueGroup(int groupId) {
+    writer.enqueueBatch(groupId, removeBatch(groupId));
+  }
 
   private void finishWrite(byte[] key, PendingBatch batch, int addedBytes) {
     memoryBytes += addedBytes;
     if (batch.getSizeBytes() >= MAX_BATCH_BYTES
-        || batch.getRecordCount() >= MAX_BATCH_RECORD_COUNT) { enqueueGroup(Storage.getGroupId(key));
+        || batch.getRecordCount() >= MAX_BATCH_RECORD_COUNT) {
+      enqueueGroup(Storage.getGroupId(key));
     }
-    while (memoryBytes > maxMemoryBytes) { enqueueGroup(batchesByGroupId.firstIntKey());
+    while (memoryBytes > maxMemoryBytes) {
+      enqueueGroup(batchesByGroupId.firstIntKey());
     }
   }
 }

@@ -65,7 +65,9 @@ final class PendingBatch {
     return offsets.size() / OFFSETS_PER_RECORD;
   }
 
-  int getMemoryBytes() { return OVERHEAD_BYTES + getSizeBytes(); }
+  int getMemoryBytes() {
+    return OVERHEAD_BYTES + getSizeBytes();
+  }
 
   int getSizeBytes() {
     return records.getSize() - HEADER_SIZE_BYTES;

@@ -35,7 +35,9 @@ final class RocksSession implements DiskSession {
       PrefixLimit prefixLimit,
       long batchBytes) {
     this.databaseOptions = databaseOptions;
-    this.batches = new GroupBatches(database, new BatchWriter(loop::executeBlocking, database, batchBytes / 2), batchBytes);
+    this.batches =
+        new GroupBatches(
+            database, new BatchWriter(loop::executeBlocking, database, batchBytes / 2), batchBytes);
     this.loop = loop;
     this.database = database;
     this.prefixLimit = prefixLimit;
@@ -101,8 +103,6 @@ final class RocksSession implements DiskSession {
   public void delete(byte[] key) {
     batches.addDelete(key);
   }
-
-  
 
   @Override
   public void deleteRange(byte[] startKey, byte[] endKey) {

@@ -1,15 +1,15 @@
 package io.kindb.storage.rocksdb;
 
-import io.kindb.storage.Storage;
-import io.kindb.runtime.Unit;
-import io.kindb.runtime.Promise;
-import java.util.function.Supplier;
-import java.util.Arrays;
-import java.util.ArrayDeque;
 import static io.kindb.testing.Allocations.measureAllocatedBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.storage.Storage;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDB;
@@ -65,7 +65,6 @@ class GroupBatchesTest {
     }
   }
 
-
   /** The metadata group's checkpoint is one value, and contains the whole catalog twice. */
   @Test
   void writesALargeValueInOrderWithoutACopyOnTheHeap(@TempDir Path directory)
@@ -89,7 +88,8 @@ class GroupBatchesTest {
   }
 
   private GroupBatches createBatches(RocksDB database) {
-    return new GroupBatches(database, new BatchWriter(this::deferWork, database, 512 << 10), 1 << 20);
+    return new GroupBatches(
+        database, new BatchWriter(this::deferWork, database, 512 << 10), 1 << 20);
   }
 
   private Promise<Unit> deferWork(Supplier<Unit> work) {
