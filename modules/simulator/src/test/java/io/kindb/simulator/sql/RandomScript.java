@@ -177,13 +177,14 @@ final class RandomScript {
             bounds.get(random.nextInt(Math.max(1, start), 5)).formatted(random.nextInt(4)));
   }
 
+  /** PostgreSQL 15 does not sort by a bare column that WHERE fixes, although a set nulls it. */
   private String generateGroupingSets() {
     return "SELECT * FROM (SELECT k, x, y + 1 AS y, grouping(k, y + 1) AS id, %s AS z FROM c t WHERE %s GROUP BY %s) t WHERE %s"
         .formatted(
             pick(
                 "count(*)",
                 "sum(x)",
-                "sum(count(*)) OVER (PARTITION BY x)",
+                "sum(count(*)) OVER (PARTITION BY x + 0)",
                 "(SELECT t.x)",
                 "mode() WITHIN GROUP (ORDER /**/ BY x DESC)",
                 "percentile_%s(0.%d) WITHIN GROUP (ORDER /**/ BY x)"
