@@ -88,7 +88,7 @@ final class HealthMonitor {
   /** {@code timerDelayMillis} is the time by which the event loop ran this tick late. */
   void countTick(
       long tick, long timerDelayMillis, LoopDelay loopDelay, SortedMap<Integer, PeerState> peers) {
-    stalledTickBits = (stalledTickBits << 1) | (2 * timerDelayMillis >= intervalMillis ? 1 : 0);
+    stalledTickBits = (stalledTickBits << 1) | (4 * timerDelayMillis >= intervalMillis ? 1 : 0);
     lateLinkCount = 0;
     var steadyNodeIds = new ArrayList<Integer>();
     var linkedNodeIds = new ArrayList<Integer>();

@@ -27,6 +27,7 @@ public final class AddressBook implements Network {
   /** The source address of each peer's last admitted connection. */
   private final Map<Integer, NodeAddress> announcedAddressesByNodeId = new ConcurrentHashMap<>();
 
+  private final Map<Integer, Integer> detoursByNodeId = new ConcurrentHashMap<>();
   private volatile Identity identity = new Identity(0, NO_NODE);
   private volatile IntSet avoidedNodeIds = new IntOpenHashSet();
 
@@ -92,6 +93,17 @@ public final class AddressBook implements Network {
     return avoidedNodeIds.contains(nodeId);
   }
 
+  /**
+   * Returns the relay that the {@link CallRoutes} of any loop have chosen last, or {@code NO_NODE}.
+   */
+  int getDetourNodeId(int nodeId) {
+    return detoursByNodeId.getOrDefault(nodeId, NO_NODE);
+  }
+
+  void setDetourNodeId(int nodeId, int relayNodeId) {
+    detoursByNodeId.put(nodeId, relayNodeId);
+  }
+
   PeerGraph getPeerGraph() {
     return peerGraph.get();
   }
@@ -135,9 +147,9 @@ public final class AddressBook implements Network {
         .toList();
   }
 
-  Hello createHello(int loopIndex, int destinationNodeId) {
+  Hello createHello(int destinationNodeId) {
     Identity local = identity;
     int sourceNodeId = destinationNodeId == NO_NODE ? NO_NODE : local.nodeId();
-    return new Hello(local.clusterId(), sourceNodeId, loopIndex, localAddress, destinationNodeId);
+    return new Hello(local.clusterId(), sourceNodeId, 0, localAddress, destinationNodeId);
   }
 }

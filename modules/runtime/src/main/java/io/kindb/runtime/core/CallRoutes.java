@@ -159,13 +159,14 @@ final class CallRoutes {
             });
   }
 
-  private static void setRelay(Route route, int relayNodeId) {
+  private void setRelay(Route route, int relayNodeId) {
     if (relayNodeId != NO_NODE) {
       LOGGER.info("calls to nodeId={} go through nodeId={}", route.nodeId, relayNodeId);
     } else if (route.relayNodeId != NO_NODE) {
       LOGGER.info("calls to nodeId={} are direct again", route.nodeId);
     }
     route.relayNodeId = relayNodeId;
+    messenger.getContext().getNetwork().setDetourNodeId(route.nodeId, relayNodeId);
   }
 
   private Promise<Boolean> sendPing(Route route, int relayNodeId) {
@@ -173,11 +174,7 @@ final class CallRoutes {
     Promise<Boolean> response =
         relayNodeId == NO_NODE
             ? sender.callDirectly(
-                PING,
-                messenger.getConnectionPool().getConnection(route.nodeId),
-                shard,
-                true,
-                PING_TIMEOUT_MILLIS)
+                PING, messenger.getConnection(route.nodeId), shard, true, PING_TIMEOUT_MILLIS)
             : sender.callThroughRelay(
                 PING, route.nodeId, relayNodeId, shard, true, PING_TIMEOUT_MILLIS);
     return response.recover(_ -> Promise.of(false));

@@ -22,13 +22,13 @@ final class Relays {
 
   private final LoopMessenger messenger;
   private final Overlay overlay;
-  private final CallRoutes routes;
-  private Predicate<long[]> claimVerifier = _ -> false;
 
-  Relays(LoopMessenger messenger, Overlay overlay, CallRoutes routes) {
+  private volatile Predicate<long[]> claimVerifier = _ -> false;
+
+  Relays(LoopMessenger messenger, Overlay overlay) {
     this.messenger = messenger;
     this.overlay = overlay;
-    this.routes = routes;
+
     messenger.subscribe(RelayedEnvelope.TOPIC, (nodeId, _, relayed) -> receive(nodeId, relayed));
   }
 
@@ -95,7 +95,7 @@ final class Relays {
    */
   private void forwardEnvelope(RelayedEnvelope relayed, byte[] envelope) {
     int nodeId = relayed.destinationNodeId();
-    int nextNodeId = routes.getRelayNodeId(nodeId);
+    int nextNodeId = messenger.getContext().getNetwork().getDetourNodeId(nodeId);
     Route route = Route.DIRECT;
     if (nextNodeId == Network.NO_NODE && nodeId != getLocalNodeId()) {
       nextNodeId = overlay.selectRelay(nodeId);
@@ -137,28 +137,18 @@ final class Relays {
     return messenger.getContext().getNetwork().getLocalNodeId();
   }
 
-  private final class RelayedPath implements ReplyPath {
-    private final int relayNodeId;
-    private final int originNodeId;
-    private final Route route;
-
-    RelayedPath(int relayNodeId, int originNodeId, Route route) {
-      this.relayNodeId = relayNodeId;
-      this.originNodeId = originNodeId;
-      this.route = route;
-    }
-
+  private record RelayedPath(int relayNodeId, int originNodeId, Route route) implements ReplyPath {
     @Override
     public int getPeerNodeId() {
       return originNodeId;
     }
 
     @Override
-    public void sendReply(OutgoingEnvelope<?> reply) {
+    public void sendReply(LoopMessenger sender, OutgoingEnvelope<?> reply) {
       if (route == Route.DETOUR) {
-        sendOnDetour(reply, originNodeId, relayNodeId);
-      } else if (!trySendOnOverlay(reply, originNodeId)) {
-        messenger.getConnectionPool().getConnection(originNodeId).append(reply);
+        sender.getRelays().sendOnDetour(reply, originNodeId, relayNodeId);
+      } else if (!sender.getRelays().trySendOnOverlay(reply, originNodeId)) {
+        sender.writeEnvelope(sender.getConnection(originNodeId), reply);
       }
     }
   }

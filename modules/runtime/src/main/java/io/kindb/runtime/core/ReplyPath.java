@@ -1,9 +1,15 @@
 package io.kindb.runtime.core;
 
-/** The way by which an envelope arrived. Used only on the loop that received the envelope. */
+/** The way by which an envelope arrived. Thread-safe. */
 interface ReplyPath {
   /** Returns the node that created the envelope. */
   int getPeerNodeId();
 
-  void sendReply(OutgoingEnvelope<?> reply);
+  /** Called on the loop of {@code sender}. */
+  void sendReply(LoopMessenger sender, OutgoingEnvelope<?> reply);
+
+  /**
+   * Counts the envelopes that wait for a loop. {@code byteCount} is negative once one is handled.
+   */
+  default void addUnhandledBytes(int byteCount) {}
 }

@@ -9,19 +9,18 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslContext;
 
 /**
- * The end that accepted a connection. Once the peer has authenticated, the channel moves to the
- * loop that corresponds to the peer's loop. The peer sends nothing until the move is complete.
+ * The end that accepted a connection. Once the peer has authenticated, the channel moves to the I/O
+ * loop of that peer. The peer sends nothing until the move is complete.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class IncomingLink extends TcpLink {
   private final NettyRuntime runtime;
-  private final LoopGroup group;
+
   private boolean requestReceived;
 
-  IncomingLink(TcpTransport transport, NettyRuntime runtime, LoopGroup group) {
+  IncomingLink(TcpTransport transport, NettyRuntime runtime) {
     super(transport);
     this.runtime = runtime;
-    this.group = group;
   }
 
   @Override
@@ -76,12 +75,11 @@ final class IncomingLink extends TcpLink {
   }
 
   private void moveToLoop(Hello hello) {
-    EventLoop loop = runtime.getEventLoop(hello.sourceLoopIndex());
+    var loop = (NettyLoop) runtime.getIoMessenger(hello.sourceNodeId()).getLoop();
     Channel channel = getChannel();
     Runnable register =
         () ->
-            group
-                .getLoop(loop.getIndex())
+            loop.getExecutor()
                 .register(channel)
                 .addListener(
                     registration -> {
@@ -94,7 +92,7 @@ final class IncomingLink extends TcpLink {
 
   private void completeHandshake(EventLoop loop, Hello hello) {
     sendHandshakeFrame(handshake.createAcceptance());
-    Connection connection = runtime.getMessenger(loop.getIndex()).acceptLink(hello, this);
+    Connection connection = runtime.getIoMessenger(hello.sourceNodeId()).acceptLink(hello, this);
     establish(connection);
     getChannel().closeFuture().addListener(_ -> loop.execute(connection::handleClose));
   }

@@ -10,7 +10,6 @@ import java.lang.management.ThreadMXBean;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 
 /** An event loop whose turn is one iteration of a Netty loop. */
 final class NettyLoop extends AbstractEventLoop implements LoopGroup.IterationListener {
@@ -21,12 +20,16 @@ final class NettyLoop extends AbstractEventLoop implements LoopGroup.IterationLi
   private final LoopGroup.Loop executor;
   private final Runnable finishIterationTask = this::finishIteration;
 
-  NettyLoop(int index, RandomGenerator random, NettyRuntime runtime, LoopGroup group) {
-    super(index, random, runtime);
+  NettyLoop(int index, NettyRuntime runtime, LoopGroup group, LoopGroup.Loop executor) {
+    super(index, new BufferedSecureRandom(), runtime);
     this.runtime = runtime;
     this.group = group;
-    this.executor = group.getLoop(index);
+    this.executor = executor;
     executor.setListener(this);
+  }
+
+  LoopGroup.Loop getExecutor() {
+    return executor;
   }
 
   @Override

@@ -16,10 +16,10 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import java.net.InetAddress;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyRuntime implements NodeContext, AutoCloseable {
   private static final int MAX_WORKER_COUNT = 32;
-  private static final int LOOPS_PER_IO_THREAD = 3;
 
   private final @Nullable Disk disk;
   private final Consumer<Throwable> fatalErrorHandler;
@@ -40,6 +39,7 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   private final LoopGroup ioGroup;
   private final TcpTransport transport;
   private final List<EventLoop> loops;
+  private final List<EventLoop> ioLoops;
 
   /** Chosen because it wakes the most recently used thread, whose caches are warm. */
   private final ForkJoinPool workers =
@@ -61,13 +61,18 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
             : new BoundedHybridClock(
                 disk, NettyRuntime::readWallClockMicros, this::executeOnWorker);
     this.group = new LoopGroup("loop", options.loopCount());
-    this.ioGroup = new LoopGroup("io", Math.ceilDiv(options.loopCount(), LOOPS_PER_IO_THREAD));
-    this.transport = new TcpTransport(this, group, options);
-    var createdLoops = new ArrayList<EventLoop>();
-    for (int index = 0; index < options.loopCount(); index++) {
-      createdLoops.add(new NettyLoop(index, new BufferedSecureRandom(), this, group));
-    }
-    this.loops = List.copyOf(createdLoops);
+    this.ioGroup = new LoopGroup("io", Math.ceilDiv(options.loopCount(), LOOPS_PER_IO_LOOP));
+    int ioLoopCount = NodeContext.countIoLoops(options.loopCount());
+    this.transport = new TcpTransport(this, ioLoopCount == 0 ? group : ioGroup, options);
+    this.loops = createLoops(group, 0, options.loopCount());
+    this.ioLoops = ioLoopCount == 0 ? loops : createLoops(ioGroup, loops.size(), ioLoopCount);
+  }
+
+  private List<EventLoop> createLoops(LoopGroup threads, int firstIndex, int count) {
+    return IntStream.range(0, count)
+        .<EventLoop>mapToObj(
+            offset -> new NettyLoop(firstIndex + offset, this, threads, threads.getLoop(offset)))
+        .toList();
   }
 
   @Override
@@ -92,7 +97,7 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
 
   /** Returns the thread that makes system calls for the loop {@code loopIndex}. */
   public io.netty.channel.EventLoop getIoExecutor(int loopIndex) {
-    return ioGroup.getLoop(loopIndex / LOOPS_PER_IO_THREAD);
+    return ioGroup.getLoop(loopIndex / LOOPS_PER_IO_LOOP);
   }
 
   public Class<? extends ServerChannel> getServerChannelClass() {
@@ -107,6 +112,11 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   @Override
   public List<EventLoop> getEventLoops() {
     return loops;
+  }
+
+  @Override
+  public List<EventLoop> getIoLoops() {
+    return ioLoops;
   }
 
   @Override

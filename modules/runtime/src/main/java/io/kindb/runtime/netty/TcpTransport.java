@@ -58,7 +58,7 @@ final class TcpTransport implements Transport {
             .channel(LoopGroup.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(handshakeLimiter)
-            .childHandler(createInitializer(() -> new IncomingLink(this, runtime, group)))
+            .childHandler(createInitializer(() -> new IncomingLink(this, runtime)))
             .bind(address, port)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -145,7 +145,7 @@ final class TcpTransport implements Transport {
       EventLoop loop, InetSocketAddress address, OutgoingLink link, Connection connection) {
     ChannelFuture connecting =
         new Bootstrap()
-            .group(group.getLoop(loop.getIndex()))
+            .group(((NettyLoop) loop).getExecutor())
             .channel(LoopGroup.getChannelClass())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(createInitializer(() -> link))

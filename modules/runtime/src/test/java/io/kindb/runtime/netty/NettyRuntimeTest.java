@@ -150,6 +150,27 @@ class NettyRuntimeTest {
   }
 
   @Test
+  void ioLoopStopsReadingWhileAnEventLoopIsStuck() throws Exception {
+    NettyRuntime peer = startPeer(2, 2, "secret");
+    var resumed = new CompletableFuture<Unit>();
+    peer.getEventLoop(0).execute(resumed::join);
+    try {
+      CompletableFuture<Integer> stuckResponse = call(0, LOOP_INDEX, 2, 0, new byte[2 << 20]);
+      CompletableFuture<Integer> unreadResponse;
+      do {
+        unreadResponse = call(0, LOOP_INDEX, 2, 1, new byte[0]);
+        Thread.sleep(200);
+      } while (unreadResponse.isDone());
+
+      resumed.complete(Unit.VALUE);
+      assertThat(stuckResponse.join()).isZero();
+      assertThat(unreadResponse.join()).isOne();
+    } finally {
+      resumed.complete(Unit.VALUE);
+    }
+  }
+
+  @Test
   void closesAConnectionThatSendsAnotherProtocol() throws IOException {
     try (var socket = new Socket(LOOPBACK, caller.getNetwork().getLocalAddress().getPeerPort())) {
       socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));

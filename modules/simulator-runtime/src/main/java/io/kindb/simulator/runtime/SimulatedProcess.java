@@ -25,6 +25,7 @@ public final class SimulatedProcess implements NodeContext {
   private final MemoryBudget memoryBudget;
   private final ClusterVersion clusterVersion;
   private final List<EventLoop> loops = new ArrayList<>();
+  private final List<EventLoop> ioLoops = new ArrayList<>();
   private final List<Runnable> unfinishedBlockingWork = new ArrayList<>();
   private final List<Runnable> tasksOnResume = new ArrayList<>();
   private boolean running = true;
@@ -52,6 +53,14 @@ public final class SimulatedProcess implements NodeContext {
     for (int index = 0; index < loopCount; index++) {
       loops.add(new SimulatedLoop(simulation, this, index, random.split()));
     }
+    for (int offset = 0; offset < NodeContext.countIoLoops(loopCount); offset++) {
+      ioLoops.add(new SimulatedLoop(simulation, this, loopCount + offset, random.split()));
+    }
+  }
+
+  @Override
+  public List<EventLoop> getIoLoops() {
+    return ioLoops.isEmpty() ? loops : ioLoops;
   }
 
   @Override

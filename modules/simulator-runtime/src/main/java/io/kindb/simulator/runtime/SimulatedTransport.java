@@ -6,6 +6,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.core.Connection;
 import io.kindb.runtime.core.Hello;
+import io.kindb.runtime.core.LoopMessenger;
 import io.kindb.runtime.core.Transport;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -44,6 +45,10 @@ public final class SimulatedTransport implements Transport {
     throw new AssertionError("cannot decode a message from sourceNodeId=" + sourceNodeId, cause);
   }
 
+  int countOpenLinks() {
+    return openLinks.size();
+  }
+
   void closeLinks(boolean notifyPeers) {
     for (SimulatedLink link : openLinks) {
       link.closed = true;
@@ -59,10 +64,10 @@ public final class SimulatedTransport implements Transport {
     if (!process.getNetwork().admitPeer(hello)) {
       return null;
     }
-    var loop = (SimulatedLoop) process.getEventLoop(hello.sourceLoopIndex());
-    var link = new SimulatedLink(loop, source, hello);
+    LoopMessenger messenger = process.getIoMessenger(hello.sourceNodeId());
+    var link = new SimulatedLink((SimulatedLoop) messenger.getLoop(), source, hello);
     link.remoteEnd = initiator;
-    link.connection = process.getMessenger(loop.getIndex()).acceptLink(hello, link);
+    link.connection = messenger.acceptLink(hello, link);
     return link;
   }
 
@@ -93,6 +98,19 @@ public final class SimulatedTransport implements Transport {
     @Override
     public boolean hasCapacity(int byteCount) {
       return true;
+    }
+
+    @Override
+    public void setInputPaused(boolean isPaused) {}
+
+    @Override
+    public void close() {
+      if (!closed) {
+        receiveReset();
+        if (remoteEnd != null) {
+          network.transmitReset(process.getNode(), remoteNode, remoteEnd::receiveReset);
+        }
+      }
     }
 
     private void deliverFrame(byte[] frame) {
