@@ -59,6 +59,7 @@ final class ReadBatcher {
   private final boolean isRemote;
   private final NodeActivity activity;
   private final FollowedTerms followedTerms;
+  private final NodeClocks nodeClocks;
   private final Function<ReadBatch.Item, Promise<ReadResponse>> fallback;
   private final Runnable flushTask = this::flush;
 
@@ -77,13 +78,14 @@ final class ReadBatcher {
       int nodeId,
       boolean isRemote,
       NodeActivity activity,
-      FollowedTerms followedTerms,
+      FollowedTerms followedTerms, NodeClocks nodeClocks,
       Function<ReadBatch.Item, Promise<ReadResponse>> fallback) {
     this.loop = loop;
     this.nodeId = nodeId;
     this.isRemote = isRemote;
     this.activity = activity;
     this.followedTerms = followedTerms;
+    this.nodeClocks = nodeClocks;
     this.fallback = fallback;
   }
 
@@ -94,6 +96,10 @@ final class ReadBatcher {
 
   boolean isAvailable() {
     return !suspended && !activity.silent;
+  }
+
+  boolean hasOpenBatch(int partitionId) {
+    return batches[partitionId % batches.length] != null;
   }
 
   /** Yields the merged page of each loop that leads some of {@code partitionIds}, or nothing. */
@@ -113,7 +119,7 @@ final class ReadBatcher {
         var request = new MergedScan(scan, limit, projection, group.toIntArray(), terms);
         pages.add(
             loop.getMessenger()
-                .call(MergedScan.SERVICE, nodeId, group.getInt(0), request, computeTimeoutMillis())
+                .call(MergedScan.SERVICE, nodeId, group.getInt(0), request, computeTimeoutMillis(loop))
                 .handle(
                     answer -> Promise.of(acceptPage(request, answer)),
                     _ -> {
@@ -179,7 +185,7 @@ final class ReadBatcher {
           isRemote && loop.getMonotonicMillis() >= confirmationAllowedMillis;
       var request = new ReadBatch(batch.items, batch.rowReads, allowsFollowerConfirmation);
       loop.getMessenger()
-          .call(ReadBatch.SERVICE, nodeId, batch.firstPartitionId, request, computeTimeoutMillis())
+          .call(ReadBatch.SERVICE, nodeId, batch.firstPartitionId, request, computeTimeoutMillis(loop))
           .onComplete((answers, _) -> handleAnswers(batch, answers));
     }
   }
@@ -187,6 +193,7 @@ final class ReadBatcher {
   private void handleAnswers(Batch batch, ReadBatch.@Nullable Answers answers) {
     if (answers != null) {
       recordAnswer(answers.loopCount());
+      nodeClocks.recordClock(nodeId, answers.clock());
     } else {
       suspend();
     }
@@ -202,12 +209,13 @@ final class ReadBatcher {
     }
     for (int index = 0; index < batch.rowReads.size(); index++) {
       ReadBatch.RowRead read = batch.rowReads.get(index);
-      StoredRow row =
-          answers != null && isTermUnchanged(Keys.getPartitionId(read.key()), read.followedTerm())
-              ? answers.rows().get(index)
-              : null;
+      
       RowTarget target = batch.rowTargets.get(index);
-      target.fetch.setRow(target.position, row);
+      if (answers != null && isTermUnchanged(Keys.getPartitionId(read.key()), read.followedTerm())) {
+        target.fetch.setRow(target.position, nodeId, answers, index);
+      } else {
+        target.fetch.finishRead();
+      }
     }
   }
 
@@ -235,7 +243,7 @@ final class ReadBatcher {
     loopCount = nodeLoopCount;
   }
 
-  private long computeTimeoutMillis() {
+  static long computeTimeoutMillis(EventLoop loop) {
     long queueDelayNanos = loop.getMessenger().getQueueDelayNanos();
     return MIN_CALL_TIMEOUT_MILLIS
         + TimeUnit.NANOSECONDS.toMillis(CALL_TIMEOUT_PER_QUEUE_DELAY * queueDelayNanos);

@@ -1,5 +1,6 @@
 package io.kindb.partition;
 
+import java.util.function.IntUnaryOperator;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.partition.leader.ClockHistory;
 import io.kindb.partition.leader.LoopContext;
@@ -92,6 +93,7 @@ public final class PartitionHost implements StateMachine.Factory {
   private final CommitContext commits;
   private final FollowedTerms followedTerms;
   private final HolderMonitor holderMonitor;
+  private final RowForwarder rowForwarder;
   private final long startTimestamp;
   private final FollowerBacklog followerBacklog;
   private final ChangeLogLimiter changeLogLimiter;
@@ -122,7 +124,7 @@ public final class PartitionHost implements StateMachine.Factory {
             new HistoryBudget(historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
             new ClockHistory(loop, runtime.getClock()),
             new LongAdder());
-    reads = new ReadContext(loopCount, new PinRegistry(loop, readAdmission), readAdmission);
+    reads = new ReadContext(runtime, new PinRegistry(loop, readAdmission), readAdmission);
     cascades =
         new CascadeContext(
             services.cascadeExecutor,
@@ -145,6 +147,7 @@ public final class PartitionHost implements StateMachine.Factory {
         new StaleEntryStore.Budget(
             computeStaleEntryLimit(runtime.getMemoryBudget().getCapacityBytes()));
     holderMonitor = new HolderMonitor(loop, this::listRowLockTables);
+    rowForwarder = new RowForwarder(loop, runtime.getNetwork(), followedTerms, this::handleBatch);
     loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);
     loop.getMessenger().serve(ReadBatch.SERVICE, this::handleBatch);
     loop.getMessenger().serve(MergedScan.SERVICE, this::handleMergedScan);
@@ -159,6 +162,11 @@ public final class PartitionHost implements StateMachine.Factory {
     var partitionReplica = new PartitionReplica(this, replica, state);
     replicasById.put(replica.getGroupId(), partitionReplica);
     return partitionReplica;
+  }
+
+  /** {@code locator} returns the node to which reads of a partition are forwarded, or {@code NO_NODE}. */
+  public void setLeaderLocator(IntUnaryOperator locator) {
+    rowForwarder.setLeaderLocator(locator);
   }
 
   /** Returns whether this loop holds part of a pinned snapshot. Thread-safe. */
@@ -305,7 +313,11 @@ public final class PartitionHost implements StateMachine.Factory {
       context.loop().getScheduler().recordForegroundRequest();
       leader.getOperations().recordOperation();
     }
-    return leader.handleRequest(sourceNodeId, request);
+    Promise<PartitionResponse> response = leader.handleRequest(sourceNodeId, request);
+    if (request instanceof PartitionRequest.ScanEntries) {
+      response.onValue(page -> rowForwarder.forwardReads(sourceNodeId, request, page));
+    }
+    return response;
   }
 
   /** A client that only waits for a cascade, or lists it, has no latency to protect. */
@@ -318,7 +330,17 @@ public final class PartitionHost implements StateMachine.Factory {
   private Promise<ReadBatch.Answers> handleBatch(int sourceNodeId, ReadBatch batch) {
     context.loop().getScheduler().recordForegroundRequest();
     return Promise.start(
+<<<<<<< HEAD
         () -> BatchReader.answerBatch(sourceNodeId, batch, reads, this::startBatchedRead));
+=======
+        () -> BatchReader.answerBatch(sourceNodeId, batch, reads, this::findReadHandler))
+        .map(answers -> {
+              for (int index = 0; index < batch.items().size(); index++) {
+                rowForwarder.forwardReads(sourceNodeId, batch.items().get(index).request(), answers.responses().get(index));
+              }
+              return answers;
+            });
+>>>>>>> 6608920f (Forward the reads of a list's rows from the index's leader)
   }
 
   private Promise<MergedScan.Answer> handleMergedScan(int sourceNodeId, MergedScan request) {

@@ -1,5 +1,6 @@
 package io.kindb.partition;
 
+import io.kindb.partition.protocol.Write;
 import io.kindb.catalog.Sequence;
 import io.kindb.partition.leader.CatalogFence;
 import io.kindb.partition.leader.Leadership;
@@ -304,8 +305,10 @@ final class PartitionLeader {
     Supplier<Promise<Vote>> handler =
         () -> tombstones.awaitCascade(request, participant.prepare(sourceNodeId, request));
     // Messages order a step after its delete, and before the acknowledgement of that delete.
+    // But a barrier that has scanned entries relies on the delay of each vote that adds one.
     if (request.tag().cascadeStep()) {
-      return handler.get().map(vote -> vote);
+      return request.writes().stream().anyMatch(Write.PutEntry.class::isInstance)
+          ? delayAcknowledgement(handler.get()) : handler.get().map(vote -> vote);
     }
     Promise<Unit> passed = reads.getBarriers().passBarriers(Unit.VALUE);
     return delayAcknowledgement(passed.isDone() ? handler.get() : dispatchAfter(passed, handler));

@@ -15,11 +15,19 @@ public enum ClusterFeature {
   /** An import or a restore can lock its database. */
   DATABASE_LOCKS(5),
 
+  /** A scan of entries that opens a barrier includes the prepared ones, and waits for none. */
+  BARRIER_ENTRY_SCANS(5),
+
   /** Heartbeats report free space, and the image has the disk state of each member. */
   DISK_REPORTS(5),
 
+<<<<<<< HEAD
   /** Columns of inet and oid, and stored calls of functions such as to_char. */
   EXPRESSION_ADDITIONS(5),
+=======
+  /** The leader of an index forwards the reads of the entries' rows, whose leaders answer the gateway. */
+  FORWARDED_READS(5),
+>>>>>>> 6608920f (Forward the reads of a list's rows from the index's leader)
 
   /** Heartbeats carry their sender's loop delay, round trips and progress of its start. */
   HEALTH_MEASUREMENTS(5),
@@ -60,6 +68,9 @@ public enum ClusterFeature {
 
   /** Cascade steps name their cascade, and the removal of a subtree has a timestamp. */
   TIMESTAMPED_SUBTREE_REMOVAL(5),
+
+  /** The answers to a batch of reads carry the node's clock, and a bound of each row's vote. */
+  VOTE_BOUNDS(5),
 
   /** Every store has had a boot that created the marker of its WAL's end. */
   WAL_END_MARKER(4),

@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import org.jspecify.annotations.Nullable;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Sequence;
@@ -94,6 +95,10 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
 
   /** A read of a range of keys, which yields {@code Page}. */
   sealed interface Scan extends Read<PartitionResponse.Page> {
+    byte[] startKey();
+
+    byte[] endKey();
+
     boolean descending();
 
     /** Returns the same scan in another partition. */
@@ -183,6 +188,7 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
    * read time, and possibly others, so each must be confirmed at its row. Yields {@code Page}.
    *
    * @param rowTableId the indexed table, to also read the rows that are in this partition; or 0
+   * @param rowRecipient gets the other rows through {@link ForwardedRead}s; or null
    */
   @Tag(3)
   record ScanEntries(
@@ -192,9 +198,13 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
       byte[] endKey,
       boolean descending,
       int limit,
-      int rowTableId,
-      int maxBytes)
+      int rowTableId, int maxBytes, @Since(5) ForwardedRead.@Nullable Recipient rowRecipient)
       implements Scan {
+    public ScanEntries(FenceTag tag, ReadTime time, byte[] startKey, byte[] endKey, boolean descending, int limit, int rowTableId, int maxBytes) {
+      this(tag, time, startKey, endKey, descending, limit, rowTableId, maxBytes, null);
+    }
+
+
     public ScanEntries(
         FenceTag tag,
         ReadTime time,
@@ -204,6 +214,10 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
         int limit,
         int rowTableId) {
       this(tag, time, startKey, endKey, descending, limit, rowTableId, ANY_SIZE);
+    }
+
+    public ScanEntries withRowRecipient(ForwardedRead.Recipient recipient) {
+      return new ScanEntries(tag, time, startKey, endKey, descending, limit, rowTableId, maxBytes, recipient);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.runtime.Since;
 import io.kindb.runtime.FollowerConfirmed;
 import io.kindb.runtime.Relayable;
 import io.kindb.runtime.Service;
@@ -52,18 +53,25 @@ public record ReadBatch(
    * @param loopCount the node's event loops, by which the sender groups its next reads
    * @param claim the terms that a confirming follower must follow for the results to be valid (I6),
    *     or null
+   * @param clock a value of the node's clock, or 0
+   * @param voteBounds empty, or for each row a value that the node's clock had not passed when the
+   *     last write of that row got its vote
    */
   public record Answers(
       int loopCount,
       List<@Nullable PartitionResponse> responses,
       List<@Nullable StoredRow> rows,
-      @Nullable Claim claim)
+      @Nullable Claim claim, @Since(5) long clock, @Since(5) long[] voteBounds)
       implements FollowerConfirmed {
     public Answers(
         int loopCount,
         List<@Nullable PartitionResponse> responses,
         List<@Nullable StoredRow> rows) {
-      this(loopCount, responses, rows, null);
+      this(loopCount, responses, rows, null, 0, new long[0]);
+    }
+
+    public Answers withClaim(@Nullable Claim newClaim) {
+      return new Answers(loopCount, responses, rows, newClaim, clock, voteBounds);
     }
   }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class VersionHistory implements ChangeSource {
   static final KeySpan ALL_KEYS = new KeySpan(new byte[0], new byte[] {-1, -1, -1});
 
-  private static final byte[] ENTRY_VALUE = {};
+  static final byte[] ENTRY_VALUE = {};
 
   private final HistoryBudget budget;
   private final TreeMap<byte[], Change> newestChanges = new TreeMap<>(Bytes.ORDER);
@@ -52,6 +52,15 @@ public final class VersionHistory implements ChangeSource {
     this.startTimestamp = startTimestamp;
     oldestReadableTimestamp = startTimestamp;
     insertPeriod = budget.getPeriod();
+  }
+
+  public long getStartTimestamp() {
+    return startTimestamp;
+  }
+
+  /** Returns at least the timestamp of each removal since {@link #getStartTimestamp}. */
+  public long getLastRemovalBound() {
+    return Math.max(Math.max(newestTimestamp, newestBulkRemovalTimestamp), oldestReadableTimestamp);
   }
 
   /** Continues the history of the previous leader. It must precede every recorded change. */

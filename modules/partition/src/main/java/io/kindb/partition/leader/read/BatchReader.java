@@ -1,5 +1,7 @@
 package io.kindb.partition.leader.read;
 
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.NodeRuntime;
 import io.kindb.catalog.Keys;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -40,14 +42,14 @@ public final class BatchReader {
   private long responseBytes;
   private @Nullable NonBlockingReader storage;
 
-  private BatchReader(int sourceNodeId, int loopCount, ReadBatch batch) {
+  private BatchReader(int sourceNodeId, NodeRuntime runtime, ReadBatch batch) {
     this.sourceNodeId = sourceNodeId;
     allowsFollowerConfirmation = batch.allowsFollowerConfirmation();
-    answers =
-        new ReadBatch.Answers(
-            loopCount,
+    boolean reportsVotes = runtime.getClusterVersion().isActive(ClusterFeature.VOTE_BOUNDS);
+    answers = new ReadBatch.Answers(runtime.getEventLoops().size(),
             new ArrayList<>(batch.items().size()),
-            new ArrayList<>(batch.rowReads().size()));
+            new ArrayList<>(batch.rowReads().size()), null,
+ reportsVotes ? runtime.getClock().nextTimestamp() : 0, new long[reportsVotes ? batch.rowReads().size() : 0]);
   }
 
   /** {@code leaders} returns null for a partition that this event loop does not lead. */
@@ -69,7 +71,7 @@ public final class BatchReader {
       ReadContext context,
       IntFunction<@Nullable ReadHandler> leaders,
       @Nullable NonBlockingReader storage) {
-    var reader = new BatchReader(sourceNodeId, context.loopCount(), batch);
+    var reader = new BatchReader(sourceNodeId, context.runtime(), batch);
     reader.storage = storage;
     for (ReadBatch.Item item : batch.items()) {
       reader.answerItem(item, leaders.apply(item.partitionId()));
@@ -112,7 +114,10 @@ public final class BatchReader {
     int sizeBytes = row == null ? 0 : row.getSizeBytes();
     responseBytes += sizeBytes;
     answers.rows().add(sizeBytes <= read.maxBytes() ? row : null);
-    if (leader != null && answers.rows().getLast() != null) {
+    if (leader != null && row != null && sizeBytes <= read.maxBytes()) {
+      if (answers.voteBounds().length > 0) {
+        answers.voteBounds()[answers.rows().size() - 1] = leader.computeVoteBound(row.value());
+      }
       confirmLastResult(answers.rows(), leader, read.followedTerm());
     }
   }
@@ -130,7 +135,7 @@ public final class BatchReader {
     FollowerConfirmed.Claim claim = createClaim();
     if (claim != null) {
       result.complete(
-          new ReadBatch.Answers(answers.loopCount(), answers.responses(), answers.rows(), claim));
+          answers.withClaim(claim));
       return;
     }
     unconfirmedResults.forEach(this::confirmByRound);

@@ -1,7 +1,8 @@
 package io.kindb.partition.leader.read;
 
+import io.kindb.runtime.NodeRuntime;
 import io.kindb.partition.read.PinRegistry;
 import io.kindb.partition.read.ReadAdmission;
 
 /** What the reads of one event loop's partitions share. */
-public record ReadContext(int loopCount, PinRegistry pins, ReadAdmission readAdmission) {}
+public record ReadContext(NodeRuntime runtime, PinRegistry pins, ReadAdmission readAdmission) {}

@@ -1,5 +1,7 @@
 package io.kindb.partition.leader.read;
 
+import io.kindb.partition.lock.LockOwner;
+import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.partition.leader.CatalogFence;
 import io.kindb.partition.leader.Leadership;
@@ -123,6 +125,16 @@ public final class ReadHandler {
   }
 
   /**
+   * Returns a timestamp that this node's clock had not passed at the vote for {@code newestValue},
+   * which is null for an absent row. The votes of earlier leaders precede this leadership.
+   */
+  long computeVoteBound(byte @Nullable [] newestValue) {
+    return Math.max(
+        leadership.history.getStartTimestamp(),
+        newestValue == null ? leadership.history.getLastRemovalBound() : RowCodec.getVersion(newestValue));
+  }
+
+  /**
    * Raises the clock, and chooses the timestamp and observed clock that the request leaves open.
    * Returns null if the request closes a barrier that has not lasted.
    */
@@ -234,7 +246,7 @@ public final class ReadHandler {
                   storage, request, leadership.nextTimestamp(), observedClock, true, reader)
               : Promise.of(new PartitionResponse.SnapshotUnavailable());
       case BLOCKED ->
-          Leadership.awaitReleases(view.getBlockers())
+          Promise.all(view.getBlockers().stream().distinct().map(LockOwner::awaitProgress).toList())
               .then(
                   _ -> attemptRead(storage, request, timestamp, observedClock, mayAdvance, reader));
       // The reader keeps the observed clock, and a deposed leader's may precede acknowledged
