@@ -9,6 +9,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Accepted SQL has PostgreSQL's meaning, or is refused](design/accepted-sql.md)
 - [Advisory locks](design/advisory-locks.md)
 - [Backfill: stale entries, and yielding to clients](design/backfill.md)
+- [DDL beside a long backfill](design/background-jobs.md)
 - [One scheduler, one kind of window, and admission for large cascades](design/background-scheduler.md)
 - [One window for all peers](design/background-window.md)
 - [The baseline](design/baseline.md)
@@ -21,14 +22,17 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Schema changes beside running cascades](design/cascade-drain.md)
 - [What a cascaded row costs, and who waits for it](design/cascade-throughput.md)
 - [Catch-up and repair under load](design/catch-up.md)
+- [Moving socket writes and memtable inserts off the event loops](design/client-sender.md)
 - [Forming a cluster and delivering its image](design/cluster-formation.md)
 - [Cascades within one partition](design/colocated-cascades.md)
 - [Partial and expression indexes](design/computed-indexes.md)
 - [Rounds under a row lock](design/contended-transactions.md)
+- [Costs and statistics](design/cost-model.md)
 - [What the restart rule, the accounts and the restructuring cost the mix](design/cost-of-the-restructuring.md)
 - [Pending deferred checks run before DDL](design/deferred-checks-before-ddl.md)
 - [Fewer serial rounds in deletes](design/delete-rounds.md)
 - [Design review](design/design-review.md)
+- [Showing an operator what is slow](design/diagnosis.md)
 - [Excusing differences from PostgreSQL](design/differential-testing.md)
 - [Reads from the disk](design/disk-reads.md)
 - [Dumping a cluster during a cascade](design/dump.md)
@@ -50,10 +54,13 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [One health signal](design/health-signal.md)
 - [Comparing row locks with PostgreSQL](design/interleaving-test.md)
 - [Large and slow commits](design/large-commits.md)
+- [Data several times a node's memory](design/large-data.md)
 - [Leaders near a majority](design/leader-distance.md)
 - [Confirming leadership for reads](design/leadership-confirmation.md)
+- [Leaderships by load](design/load-balancing.md)
 - [A logical plan](design/logical-plan.md)
 - [Long expression evaluations](design/long-evaluations.md)
+- [Long reads yield to short statements](design/long-read-isolation.md)
 - [A tree of memory accounts, and a governor of the real heap](design/memory-accounts.md)
 - [One memory budget for each node](design/memory-budget.md)
 - [The memory tier](design/memory-tier.md)
@@ -64,6 +71,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Databases and schemas](design/namespaces.md)
 - [A node in 512 MB](design/node-memory.md)
 - [Measuring moves, schema changes and failover](design/operations-measurement.md)
+- [Ordered indexes](design/ordered-indexes.md)
 - [Witnesses and an overlay on 48 nodes](design/overlay.md)
 - [Refusing statements under overload](design/overload.md)
 - [Fewer packets on 48 nodes](design/packets.md)
@@ -73,6 +81,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Placement: a limit for each node, and no repair of a silent zone](design/placement-limits.md)
 - [Placement: copysets that are recovered, not stored](design/placement.md)
 - [Runs beside PostgreSQL](design/postgres-comparison.md)
+- [Query rewrites](design/query-rewrites.md)
 - [Raft without heartbeats](design/raft-quiescence.md)
 - [The read path](design/read-path.md)
 - [Recorded histories](design/recorded-histories.md)
@@ -92,6 +101,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [The simulated runtime](design/simulated-runtime.md)
 - [The whole-cluster simulation](design/simulation.md)
 - [Snapshots across a leadership transfer](design/snapshot-handover.md)
+- [Spilling to disk](design/spilling.md)
 - [The planner and executor](design/sql-executor.md)
 - [Arrays, JSON, enums, indexes, WITH, cursors and COPY beside PostgreSQL](design/sql-feature-timings.md)
 - [The SQL parser](design/sql-parser.md)
@@ -106,6 +116,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Thread placement and the young generation](design/thread-placement.md)
 - [TLS by default](design/tls-by-default.md)
 - [Transport and event loops](design/transport.md)
+- [Three drafts that are in the history, but not in the product](design/unmerged-drafts.md)
 - [Differences in what PostgreSQL leaves unspecified](design/unspecified-sequence-values.md)
 - [The cost of a replicated entry](design/wal-group-commit.md)
 - [The compiler's warm-up](design/warm-up.md)
@@ -486,6 +497,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Each run of a subquery resolved ties differently](bugs/subquery-resolved-ties-differently.md)
 - [Concurrent queries of a system relation exhausted the heap](bugs/system-relations-exhausted-the-heap.md)
 - [A table swap failed a slow UPDATE that had not waited](bugs/table-swap-failed-a-slow-update.md)
+- [A rollback erased the addition of a third voter](bugs/third-voter-forgotten.md)
 - [A CHECK that depends on the time zone stops a restore (open)](bugs/time-zone-check-stops-a-restore.md)
 - [DDL, system relations, setval and advisory locks ignored statement_timeout](bugs/timeout-ignored-by-ddl-setval-and-advisory-locks.md)
 - [statement_timeout was ignored while a partition had no leader](bugs/timeout-ignored-without-a-leader.md)

@@ -1,0 +1,16 @@
+# Long reads yield to short statements
+
+**Problem.** A round of a scan asked for up to 65,536 rows, and a read by key waited behind the rounds of all scanning clients.
+
+**Decision.** While a gateway's loop serves short statements, its long reads take turns, with rounds of 32 KiB and index pages of 512 entries. That bounds the work ahead of a request on the leaders and on the gateway.
+A lower priority at the leaders was not built, because the gateway's own decoding would remain. A loop that has only long reads does not yield.
+
+Three one-loop nodes shared six busy CPUs, with 300,000 rows and twelve scanning clients. Each row is one run. Cells give p50 and p99 of reads by key in ms, and scans a second.
+
+| Rounds | Alone | Table scans | Index scans |
+|---|---|---|---|
+| Unlimited | 1.4; 8.9 | 10.5; 179; 4.7 | 13.3; 59; 10.1 |
+| 64 KiB | 0.7; 5.5 | 0.9; 26; 2.2 | 1.1; 29; 5.0 |
+| 24 KiB | 0.8; 5.7 | 1.0; 14; 2.2 | 0.6; 37; 3.9 |
+
+Scans run at half their rate meanwhile. Smaller rounds did not help index scans, so their pages were limited too. That final form is not measured; `scripts/measure-isolation` is written for it.
