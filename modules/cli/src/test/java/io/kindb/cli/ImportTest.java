@@ -249,7 +249,7 @@ class ImportTest {
 
     try (Connection target = connectToTarget(0)) {
       assertThat(queryLines(target, "SELECT address, n + 1 FROM hosts"))
-          .containsExactly("192.0.2.1\t4", "192.0.2.2\t5");
+          .containsExactly("192.0.2.1/32\t4", "192.0.2.2/32\t5");
     }
     assertFailure(startImport("--skip-unsupported"), "needs an empty database");
   }

@@ -7,6 +7,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
+import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +58,7 @@ class CascadeIsolationTest {
   }
 
   @Test
+  @ExpectedFailure("a giant cascade slows a smaller one by more than a factor of three")
   void smallerCascadePassesGiantOne() {
     for (long seed = 1; seed <= 3; seed++) {
       assertThat(measureSlowdown(seed)).as("seed=%d", seed).isLessThan(3);

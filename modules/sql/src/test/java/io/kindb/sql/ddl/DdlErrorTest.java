@@ -99,7 +99,7 @@ class DdlErrorTest {
       ALTER TABLE children ADD FOREIGN KEY (a, parent_id) REFERENCES parents (a, b) ON DELETE SET NULL => a different foreign key
       ALTER TABLE children ADD FOREIGN KEY (a, c) REFERENCES parents (a, b) MATCH FULL ON DELETE SET NULL (a) => part of a MATCH FULL
       ALTER TABLE children ADD CHECK (a > random()) => volatile function
-      CREATE TABLE t (a oid[]) => a value of type oid[]
+      CREATE TABLE t (a regclass[]) => a value of type regclass[]
       CREATE TABLE t (a char(3) REFERENCES parents (code)) => character to text
       CREATE UNIQUE INDEX ON parents (a) WITH (local) => a local UNIQUE index
       """)
