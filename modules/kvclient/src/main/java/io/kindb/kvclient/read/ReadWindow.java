@@ -123,6 +123,7 @@ final class ReadWindow {
 
   /** Yields the rows of as many of the first {@code keys} as one round holds, and at least one. */
   Promise<List<StoredRow>> readFirstRows(List<byte[]> keys) {
+    recordRows(keys.size());
     int rowBytes = expectedRowBytes;
     int roundBytes = Math.max(rowBytes, computeRoundBytes((long) rowBytes * keys.size()));
     var rows = new StoredRow[Math.min(keys.size(), roundBytes / rowBytes)];
@@ -135,7 +136,6 @@ final class ReadWindow {
               for (; rowCount < rows.length && rows[rowCount] != null; rowCount++) {
                 largestBytes = Math.max(largestBytes, rows[rowCount].getSizeBytes());
               }
-              recordRows(rowCount);
               expectedRowBytes =
                   rowCount == rows.length
                       ? Math.max(addMargin(largestBytes), rowBytes / 2)
