@@ -14,3 +14,5 @@ Three one-loop nodes shared six busy CPUs, with 300,000 rows and twelve scanning
 | 24 KiB | 0.8; 5.7 | 1.0; 14; 2.2 | 0.6; 37; 3.9 |
 
 Scans run at half their rate meanwhile. Smaller rounds did not help index scans, so their pages were limited too. That final form is not measured; `scripts/measure-isolation` is written for it.
+
+**Reverted.** The change is f30936d4. With it, `WideRowTest.setNullThatNeedsTransactionsRunsFewAtATime` sees no reservation for reads. Whether the small rounds need none, or escape the budget, is not established.
