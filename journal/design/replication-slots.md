@@ -1,0 +1,29 @@
+# Replication slots on the change log
+
+**Problem.** `pgoutput` needs one order and LSNs, and each partition has a log of its own. The rejected options were reasoned about, and not built.
+
+| LSNs | Result |
+|---|---|
+| The commit timestamp for all messages | Debezium resumes by the LSN of a change, and could skip the rest of a transaction |
+| Microseconds, with merged transactions | A snapshot can fall inside one, so a subscriber's table synchronization would apply rows twice |
+| A separate, lower range for changes | They would appear older than the rows of a snapshot |
+| A pure count | Needs a decoder that always runs, even for `pg_current_wal_lsn` |
+| **The timestamp, or the predecessor's end if that is higher** | Chosen. A new slot counts on from an existing one, so equal LSNs do not depend on clocks |
+
+| DDL on a published table | Chosen | Rejected |
+|---|---|---|
+| `TRUNCATE` | Runs as a block, whose decision row has a commit timestamp | The metadata log's time, which follows the block's own inserts |
+| A column backfill | An ordinary `UPDATE` | Sending its batches, which a rollback cannot recall; rereading them at the commit, which remains possible |
+
+## Measurements
+
+Three nodes of one loop, 256 partitions, pgbench and a pgjdbc consumer, all on three shared CPUs. Each transaction inserts 20 co-located rows of about 100 bytes. Single-row transactions and 4,096 partitions were not measured.
+
+| Case | Runs |
+|---|---|
+| A backlog of 1.5 million changes, per second | 406,000; 401,000; 433,000 |
+| Lag at 20,000 changes a second for 19 s, p99 and maximum in ms | 409 and 501; 145 and 199; 130 and 165; 188 and 269 |
+
+Of 130 simulator seeds, 19 rebuilt every table from a slot. In 13 the slot was invalidated, which the checker now accepts only after a full-disk fault. One seed showed that `AppliedChangeChecker` expected a scan without a snapshot to wait for a proposed range removal.
+
+**Open.** The order that keeps a consumer's foreign keys valid (L6); polls batched by node; spilling a transaction that exceeds the reader's memory.
