@@ -57,6 +57,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Data several times a node's memory](design/large-data.md)
 - [Leaders near a majority](design/leader-distance.md)
 - [Confirming leadership for reads](design/leadership-confirmation.md)
+- [Importing a live PostgreSQL](design/live-import.md)
 - [Leaderships by load](design/load-balancing.md)
 - [A logical plan](design/logical-plan.md)
 - [Long expression evaluations](design/long-evaluations.md)
@@ -87,6 +88,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Recorded histories](design/recorded-histories.md)
 - [Reference ids from column stamps; the reverse index as an ordinary index](design/reference-ids.md)
 - [Checkpoints, snapshots and restored disks](design/replica-recovery.md)
+- [Replication slots on the change log](design/replication-slots.md)
 - [A store that cannot prove that it is current does not vote](design/restart-rule.md)
 - [Restarts under load](design/restart-under-load.md)
 - [Telling a restore from a restart](design/restore-detection.md)
@@ -278,6 +280,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Idle held cursors made the sorts of other sessions fail (partly open)](bugs/idle-held-cursors-refused-sorts.md)
 - [Idle sessions retained the memory of their unnamed statements](bugs/idle-sessions-retained-unnamed-statements.md)
 - [Idle transactions retained the rows of their last lock request](bugs/idle-transactions-retained-locked-rows.md)
+- [A large source row ended the importing node](bugs/import-row-larger-than-the-heap.md)
 - [IN ran its subquery again after a lock wait](bugs/in-subquery-ran-again-after-a-wait.md)
 - [The size of a transaction omitted its index entries](bugs/index-entries-not-counted.md)
 - [The plan of a multi-row INSERT grew with the table's width](bugs/insert-plan-grows-with-table-width.md)
