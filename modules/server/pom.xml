@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.kindb</groupId>
+      <artifactId>kindb-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kindb</groupId>
       <artifactId>kindb-pgwire</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -87,19 +88,30 @@ final class ClusterCommand {
         description = "Event loops of each node. Default: a share of the processors.")
     @Nullable Integer loopCount;
 
+    @ArgGroup(exclusive = false)
+    @Nullable RestoreOptions restoreOptions;
+
     @Override
     protected void execute() throws InterruptedException {
       checkRange("--nodes", nodeCount, 1, ClusterDefinition.MAX_NODE_COUNT);
       checkRange("--partitions", partitionCount, 1, AdminRequest.MAX_PARTITION_COUNT);
       checkRange("--port", basePort, 1, Arguments.MAX_PORT - ClusterDefinition.MAX_NODE_COUNT);
       checkRange("--loops", loopCount, 1, ResourceBudget.MAX_LOOP_COUNT);
+      RestoreOptions.Source source = restoreOptions == null ? null : selectSource(restoreOptions);
       ClusterDefinition base =
           LocalCluster.exists(directory) ? readExistingDefinition() : createDefinition();
       ResourceBudget budget =
           new ResourceBudget(
               Objects.requireNonNullElse(memoryBytes, base.budget().memoryBytes()),
               Objects.requireNonNullElse(loopCount, base.budget().loopCount()));
-      LocalCluster cluster = LocalCluster.start(directory, base.withBudget(budget));
+      LocalCluster cluster =
+          source == null
+              ? LocalCluster.start(directory, base.withBudget(budget))
+              : LocalCluster.start(
+                  directory,
+                  base.withBudget(budget),
+                  client ->
+                      source.restoreCluster(client, /* replicaCount= */ null, base.nodeCount()));
       printLine(
           "A cluster of %d nodes is running. Connect with:",
           cluster.getNodes().stream().filter(LocalNode::isRunning).count());
@@ -110,6 +122,19 @@ final class ClusterCommand {
               .orElseThrow()
               .getAddress();
       printLine("  psql -h %s -p %d -U kindb kindb", address.host(), address.port());
+    }
+
+    private RestoreOptions.Source selectSource(RestoreOptions options) {
+      if (LocalCluster.exists(directory)
+          && LocalCluster.open(directory).getDefinition().initialized()) {
+        throw new CommandException(
+            "%s already has a cluster; restart it without --from, or restore into another directory",
+            directory);
+      }
+      RestoreOptions.Source source = options.selectSource(partitionCount);
+      partitionCount = source.partitionCount();
+      printProgress("Restoring the state of " + source.getTime());
+      return source;
     }
 
     private ClusterDefinition createDefinition() {

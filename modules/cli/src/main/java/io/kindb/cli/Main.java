@@ -1,5 +1,6 @@
 package io.kindb.cli;
 
+import io.kindb.backup.archive.BackupException;
 import io.kindb.cli.client.CommandException;
 import io.kindb.runtime.UnknownFormatException;
 import io.kindb.server.process.UsageException;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Option;
       ClusterCommand.class,
       NodeCommand.class,
       InitCommand.class,
+      BackupCommand.class,
       StatusCommand.class,
       ConfigureCommand.class,
       DecommissionCommand.class,
@@ -73,6 +75,7 @@ public final class Main {
   /** Prints a stack trace only for an exception that indicates a defect. */
   private static int reportFailure(Exception exception, CommandLine command) throws Exception {
     if (!(exception instanceof CommandException
+        || exception instanceof BackupException
         || exception instanceof UncheckedIOException
         || exception instanceof UnknownFormatException
         || exception instanceof IllegalArgumentException)) {

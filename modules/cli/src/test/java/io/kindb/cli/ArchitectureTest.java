@@ -41,6 +41,7 @@ class ArchitectureTest {
           "cascade",
           "transaction",
           "control",
+          "backup",
           "sql",
           "pgwire",
           "server",
@@ -60,6 +61,11 @@ class ArchitectureTest {
           "io.kindb.cascade..",
           "io.kindb.transaction..",
           "io.kindb.control..",
+          "io.kindb.backup",
+          "io.kindb.backup.archive",
+          "io.kindb.backup.protocol",
+          "io.kindb.backup.restore",
+          "io.kindb.backup.upload",
           "io.kindb.sql..",
           "io.kindb.server");
 

@@ -47,6 +47,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -167,11 +168,13 @@ public final class PartitionHost implements StateMachine.Factory {
   }
 
   /**
-   * Returns null unless this loop leads the partition, and {@code holderId} holds its change log.
+   * Yields nothing unless this loop leads the partition, and {@code holderId} holds its change log.
    */
-  public @Nullable PartitionBase captureBase(int partitionId, long holderId) {
+  public Promise<Optional<PartitionBase>> captureBase(int partitionId, long holderId) {
     PartitionLeader leader = findLeader(partitionId);
-    return leader == null ? null : leader.getChangeLogHandler().captureBase(holderId);
+    return leader == null
+        ? Promise.of(Optional.empty())
+        : leader.getChangeLogHandler().captureBase(holderId);
   }
 
   /** Returns null unless this loop has led the partition for a few seconds. */

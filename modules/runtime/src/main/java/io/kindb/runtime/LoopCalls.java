@@ -3,6 +3,7 @@ package io.kindb.runtime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** Runs a step on every event loop of a node. */
 public final class LoopCalls {
@@ -16,13 +17,19 @@ public final class LoopCalls {
     EventLoop caller = runtime.getEventLoop(0);
     var results = new ArrayList<Promise<T>>();
     for (EventLoop loop : runtime.getEventLoops()) {
-      var result = new Promise<T>();
-      results.add(result);
-      loop.execute(
-          () ->
-              step.apply(loop.getIndex())
-                  .onValue(value -> caller.execute(() -> result.complete(value))));
+      results.add(callLoop(caller, loop, () -> step.apply(loop.getIndex())));
     }
     return Promise.all(results);
+  }
+
+  /**
+   * Calls {@code step} on {@code target}, and delivers its result on {@code caller}. It must not
+   * fail.
+   */
+  public static <T> Promise<T> callLoop(
+      EventLoop caller, EventLoop target, Supplier<Promise<T>> step) {
+    var result = new Promise<T>();
+    target.execute(() -> step.get().onValue(value -> caller.execute(() -> result.complete(value))));
+    return result;
   }
 }

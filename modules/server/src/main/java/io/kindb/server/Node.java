@@ -1,5 +1,7 @@
 package io.kindb.server;
 
+import io.kindb.backup.BackupNode;
+import io.kindb.backup.restore.RestoredStore;
 import io.kindb.cascade.CascadeDriver;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
@@ -68,6 +70,7 @@ public final class Node implements AutoCloseable {
   private final ControlNode control;
   private final boolean startedWithoutImage;
   private final SqlLayer sql;
+  private final BackupNode backup;
   private final List<Gateway> gateways = new ArrayList<>();
   private final List<PartitionHost> partitionHosts = new ArrayList<>();
   private final List<SqlLayer.LoopEngine> engines = new ArrayList<>();
@@ -102,6 +105,10 @@ public final class Node implements AutoCloseable {
     }
     control.setOperationRateGetter(
         id -> partitionHosts.get(id % partitionHosts.size()).getOperationsPerSecond(id));
+
+    backup =
+        new BackupNode(
+            runtime, storage, control, gateways.getFirst(), partitionHosts, options.objectStores());
     control.setPinCheck(
         () -> hasPins() || gateways.stream().anyMatch(gateway -> gateway.pinCount().get() > 0));
   }
@@ -112,10 +119,11 @@ public final class Node implements AutoCloseable {
    */
   public Promise<Unit> start() {
     var ready = new Promise<Unit>();
+    backup.start();
     control
         .joinCluster(
             () -> ReplicationNode.readMetadataReplica(runtime, storage, options.replication()))
-        .map(this::openReplication)
+        .then(nodeId -> backup.prepareStorage().map(_ -> openReplication(nodeId)))
         .then(this::startControl)
         .onComplete(
             (_, failure) -> {
@@ -292,8 +300,9 @@ public final class Node implements AutoCloseable {
         opened, gateways, sql.getRowEvaluator(), runtime.getMemoryBudget().getCacheBytes());
   }
 
-  private StateMachine createStateMachine(Replica replica, byte @Nullable [] state) {
+  private StateMachine createStateMachine(Replica replica, byte @Nullable [] savedState) {
     int groupId = replica.getGroupId();
+    byte[] state = savedState != null ? savedState : RestoredStore.findInitialState(replica);
     return groupId == Replica.METADATA_GROUP_ID
         ? control.createStateMachine(replica, state)
         : getPartitionHost(runtime.getEventLoop(groupId)).createStateMachine(replica, state);

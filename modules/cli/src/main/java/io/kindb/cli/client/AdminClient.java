@@ -1,12 +1,16 @@
 package io.kindb.cli.client;
 
+import io.kindb.backup.protocol.BackupRequest;
+import io.kindb.backup.protocol.BackupResponse;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.runtime.HandlerException;
 import io.kindb.runtime.NodeAddress;
+import io.kindb.runtime.Service;
 import io.kindb.runtime.UnreachableException;
 import io.kindb.runtime.netty.PeerClient;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Sends administrative requests to one node, repeating each until it has a final answer. */
 public final class AdminClient implements AutoCloseable {
@@ -30,8 +34,9 @@ public final class AdminClient implements AutoCloseable {
     long startNanos = System.nanoTime();
     while (true) {
       Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-      AdminResponse response = callOnce(request, elapsed.compareTo(CONNECT_TIMEOUT) < 0);
+      AdminResponse response = callOnce(AdminRequest.SERVICE, request, startNanos);
       switch (response) {
+        case null -> Thread.sleep(RETRY_INTERVAL_MILLIS);
         case AdminResponse.Refused(String message) -> throw new CommandException("%s", message);
         case AdminResponse.Retry(String message) when elapsed.compareTo(RETRY_TIMEOUT) > 0 ->
             throw new CommandException("no result after %d s: %s", elapsed.toSeconds(), message);
@@ -50,17 +55,40 @@ public final class AdminClient implements AutoCloseable {
     return status;
   }
 
+  /** Returns neither {@code Pending} nor {@code Failed}. A task may take any time. */
+  public BackupResponse send(BackupRequest request) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    for (long answerNanos = startNanos; ; Thread.sleep(RETRY_INTERVAL_MILLIS)) {
+      BackupResponse response = callOnce(BackupRequest.SERVICE, request, answerNanos);
+      if (response instanceof BackupResponse.Failed(String message)) {
+        throw new CommandException("%s", message);
+      } else if (response instanceof BackupResponse.Pending) {
+        answerNanos = System.nanoTime();
+      } else if (response != null) {
+        return response;
+      }
+      if (request instanceof BackupRequest.Command
+          && answerNanos - startNanos > RETRY_TIMEOUT.toNanos()) {
+        throw new CommandException(
+            "no result after %d s: the metadata group or the destination does not answer",
+            RETRY_TIMEOUT.toSeconds());
+      }
+    }
+  }
+
   @Override
   public void close() {
     client.close();
   }
 
-  private AdminResponse callOnce(AdminRequest request, boolean retryIfUnreachable) {
+  /** Returns null if the node is unreachable soon after {@code startNanos}. */
+  private <Q, R> @Nullable R callOnce(Service<Q, R> service, Q request, long startNanos) {
+    boolean retryIfUnreachable = System.nanoTime() - startNanos < CONNECT_TIMEOUT.toNanos();
     try {
-      return client.call(AdminRequest.SERVICE, address, request, AdminRequest.TIMEOUT_MILLIS);
+      return client.call(service, address, request, AdminRequest.TIMEOUT_MILLIS);
     } catch (UnreachableException | HandlerException exception) {
       if (retryIfUnreachable) {
-        return new AdminResponse.Retry(exception.toString());
+        return null;
       }
       throw new CommandException(
           "cannot reach a node at %s: check that it runs, that its peer port %d is open and that the cluster secret matches",

@@ -16,7 +16,9 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes under one directory. Node {@code i} has the data directory {@code node<i>} and the log
@@ -24,6 +26,11 @@ import java.util.stream.IntStream;
  * only, and have no password.
  */
 public final class LocalCluster {
+  /** Makes a cluster of nodes that have just started for the first time. */
+  public interface Initializer {
+    void formCluster(AdminClient client) throws InterruptedException;
+  }
+
   private static final String DEFINITION_FILE_NAME = "cluster.json";
   private static final int MAX_JOIN_ADDRESS_COUNT = 8;
   private static final ObjectMapper MAPPER =
@@ -37,6 +44,7 @@ public final class LocalCluster {
 
   private final Path directory;
   private ClusterDefinition definition;
+  private Initializer initializer = this::formEmptyCluster;
 
   private LocalCluster(Path directory, ClusterDefinition definition) {
     this.directory = directory;
@@ -68,6 +76,13 @@ public final class LocalCluster {
   /** Starts every node that is not running, and returns when all accept SQL. */
   public static LocalCluster start(Path directory, ClusterDefinition definition)
       throws InterruptedException {
+    return start(directory, definition, null);
+  }
+
+  /** As above. A new cluster is empty unless {@code initializer} forms it. */
+  public static LocalCluster start(
+      Path directory, ClusterDefinition definition, @Nullable Initializer initializer)
+      throws InterruptedException {
     LocalCluster cluster;
     try {
       cluster = new LocalCluster(Files.createDirectories(directory).toRealPath(), definition);
@@ -75,6 +90,7 @@ public final class LocalCluster {
       throw new CommandException("cannot create the directory %s: %s", directory, exception);
     }
 
+    cluster.initializer = Objects.requireNonNullElse(initializer, cluster.initializer);
     cluster.startNodes(cluster.getNodes().stream().filter(node -> !node.isRemoved()).toList());
     return cluster;
   }
@@ -145,14 +161,18 @@ public final class LocalCluster {
       node.waitUntilListening();
     }
     try (var client = new AdminClient(getNodes().getFirst().getAddress(), "")) {
-      client.send(
-          new AdminRequest.Initialize(
-              definition.partitionCount(),
-              ClusterSettings.DEFAULT.replicaCount(),
-              definition.nodeCount()));
+      initializer.formCluster(client);
     }
     definition = definition.markInitialized();
     saveDefinition();
+  }
+
+  private void formEmptyCluster(AdminClient client) throws InterruptedException {
+    client.send(
+        new AdminRequest.Initialize(
+            definition.partitionCount(),
+            ClusterSettings.DEFAULT.replicaCount(),
+            definition.nodeCount()));
   }
 
   private List<NodeAddress> selectJoinAddresses() {

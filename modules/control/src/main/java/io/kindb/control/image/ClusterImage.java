@@ -37,9 +37,19 @@ public record ClusterImage(
   /** Returns revision 1 of a cluster whose nodes, numbered from 1, are {@code founders}. */
   public static ClusterImage createFoundingImage(
       long clusterId, List<NodeDescriptor> founders, int partitionCount, ClusterSettings settings) {
+    return createFoundingImage(clusterId, 1, founders, partitionCount, settings);
+  }
+
+  /** As above, with nodes that are numbered from {@code firstNodeId}. */
+  public static ClusterImage createFoundingImage(
+      long clusterId,
+      int firstNodeId,
+      List<NodeDescriptor> founders,
+      int partitionCount,
+      ClusterSettings settings) {
     var members = new TreeMap<Integer, Member>();
     for (NodeDescriptor founder : founders) {
-      int nodeId = members.size() + 1;
+      int nodeId = firstNodeId + members.size();
       members.put(nodeId, new Member(nodeId, founder, Member.State.ACTIVE));
     }
     List<List<Integer>> voters =
@@ -50,7 +60,7 @@ public record ClusterImage(
     var topology =
         new Topology(
             settings,
-            members.size() + 1,
+            firstNodeId + members.size(),
             members,
             voters.stream().map(Assignment::of).toList(),
             founders.stream().mapToInt(NodeDescriptor::maxClusterVersion).min().orElseThrow());

@@ -26,6 +26,42 @@ import java.util.Optional;
  */
 public final class ClusterInitializer {
 
+  /** One request to form a cluster. */
+  public interface Founding {
+    /** The request yields {@code Retry} until this many nodes are found. */
+    int getMinimumNodeCount();
+
+    /** Has {@code founder} handle the same request. */
+    Promise<AdminResponse> forwardTo(NodeAddress founder);
+
+    /** Yields the first image of {@code nodes}, which are reserved. A failure forms no cluster. */
+    Promise<ClusterImage> createImage(long clusterId, List<NodeDescriptor> nodes);
+  }
+
+  /** The founding of a cluster without data. */
+  private record EmptyFounding(
+      EventLoop loop, AdminRequest.Initialize request, ClusterSettings settings)
+      implements Founding {
+    @Override
+    public int getMinimumNodeCount() {
+      return request.minimumNodeCount();
+    }
+
+    @Override
+    public Promise<AdminResponse> forwardTo(NodeAddress founder) {
+      return loop.getMessenger()
+          .callAddress(AdminRequest.SERVICE, founder, request, FORWARD_TIMEOUT_MILLIS);
+    }
+
+    @Override
+    public Promise<ClusterImage> createImage(long clusterId, List<NodeDescriptor> nodes) {
+      return loop.executeBlocking(
+          () ->
+              ClusterImage.createFoundingImage(
+                  clusterId, nodes, request.partitionCount(), settings));
+    }
+  }
+
   private static final long RESERVE_TIMEOUT_MILLIS = 5_000;
   private static final long FORWARD_TIMEOUT_MILLIS = 20_000;
 
@@ -54,6 +90,10 @@ public final class ClusterInitializer {
     if (problem.isPresent()) {
       return Promise.of(new AdminResponse.Refused(problem.get()));
     }
+    return formCluster(new EmptyFounding(loop, request, settings));
+  }
+
+  public Promise<AdminResponse> formCluster(Founding request) {
     if (membership.isMember()) {
       return Promise.of(new AdminResponse.AlreadyInitialized());
     }
@@ -67,17 +107,16 @@ public final class ClusterInitializer {
                     : selectFounder(request, discovery.listNodes()));
   }
 
-  private Promise<AdminResponse> selectFounder(
-      AdminRequest.Initialize request, List<Waiting> nodes) {
+  private Promise<AdminResponse> selectFounder(Founding request, List<Waiting> nodes) {
     NodeDescriptor self = membership.getDescriptor();
     if (nodes.stream().noneMatch(node -> node.node().equals(self))) {
       return Promise.of(
           new AdminResponse.Retry("the node cannot reach its own address " + self.address()));
     }
-    if (nodes.size() < request.minimumNodeCount()) {
+    if (nodes.size() < request.getMinimumNodeCount()) {
       return Promise.of(
           new AdminResponse.Retry(
-              "found %d of %d nodes".formatted(nodes.size(), request.minimumNodeCount())));
+              "found %d of %d nodes".formatted(nodes.size(), request.getMinimumNodeCount())));
     }
     List<NodeAddress> founders =
         nodes.stream().map(Waiting::founder).filter(Objects::nonNull).distinct().toList();
@@ -90,14 +129,16 @@ public final class ClusterInitializer {
     NodeAddress founder =
         founders.isEmpty() ? nodes.getFirst().node().address() : founders.getFirst();
     if (!founder.equals(self.address())) {
-      return loop.getMessenger()
-          .callAddress(AdminRequest.SERVICE, founder, request, FORWARD_TIMEOUT_MILLIS)
+      return request
+          .forwardTo(founder)
           .recover(
-              _ ->
-                  Promise.of(
-                      new AdminResponse.Retry(
-                          "node %s runs the initialization and is unreachable"
-                              .formatted(founder))));
+              failure ->
+                  !(failure instanceof UnreachableException)
+                      ? Promise.failed(failure)
+                      : Promise.of(
+                          new AdminResponse.Retry(
+                              "node %s runs the initialization and is unreachable"
+                                  .formatted(founder))));
     }
     if (founding) {
       return Promise.of(new AdminResponse.Retry("another initialization is in progress"));
@@ -108,18 +149,11 @@ public final class ClusterInitializer {
   }
 
   /** Reserves the first node before the others, so that competing founders meet there. */
-  private Promise<AdminResponse> foundCluster(
-      AdminRequest.Initialize request, List<NodeDescriptor> nodes) {
+  private Promise<AdminResponse> foundCluster(Founding request, List<NodeDescriptor> nodes) {
     long clusterId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
-    ClusterSettings settings = ClusterSettings.DEFAULT.withReplicaCount(request.replicaCount());
     return reserveNode(nodes.getFirst())
         .then(_ -> Parallel.forEach(nodes, nodes.size(), this::reserveNode))
-        .then(
-            _ ->
-                loop.executeBlocking(
-                    () ->
-                        ClusterImage.createFoundingImage(
-                            clusterId, nodes, request.partitionCount(), settings)))
+        .then(_ -> request.createImage(clusterId, nodes))
         .then(
             image ->
                 membership.isMember()

@@ -104,4 +104,9 @@ public sealed interface MetadataCommand {
   @Tag(42)
   @Since(5)
   record ResumeJob(long jobId, long catalogVersion) implements MetadataCommand {}
+
+  /** Replaces the state of the cluster's backup, which the group only stores. */
+  @Tag(32)
+  @Since(5)
+  record SaveBackupState(byte[] state) implements MetadataCommand {}
 }

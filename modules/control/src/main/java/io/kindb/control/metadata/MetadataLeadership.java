@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One uninterrupted period in which this node leads the metadata group. Owned by loop 0. When it
@@ -23,6 +24,7 @@ public final class MetadataLeadership {
   private final Function<MetadataCommand, byte[]> commandEncoder;
   private final Supplier<MetadataState> stateSupplier;
   private final MetadataLog log;
+  private final Supplier<byte @Nullable []> backupStateSupplier;
   private final ConditionQueue waiters;
   private final SortedMap<Long, Promise<Unit>> proposals = new TreeMap<>();
   private boolean ended;
@@ -31,7 +33,9 @@ public final class MetadataLeadership {
       Replica replica,
       Function<MetadataCommand, byte[]> commandEncoder,
       Supplier<MetadataState> stateSupplier,
-      MetadataLog log) {
+      MetadataLog log,
+      Supplier<byte @Nullable []> backupStateSupplier) {
+    this.backupStateSupplier = backupStateSupplier;
     this.log = log;
     this.replica = replica;
     this.commandEncoder = commandEncoder;
@@ -46,6 +50,11 @@ public final class MetadataLeadership {
   /** Returns the applied state. */
   public MetadataState getState() {
     return stateSupplier.get();
+  }
+
+  /** Returns the last applied {@link MetadataCommand.SaveBackupState}, if there is one. */
+  public byte @Nullable [] findBackupState() {
+    return backupStateSupplier.get();
   }
 
   public MetadataLog getLog() {

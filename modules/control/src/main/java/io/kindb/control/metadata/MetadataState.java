@@ -107,7 +107,10 @@ public record MetadataState(
   Transition applyCommand(MetadataCommand command) {
     var unchanged = new Transition(this, null);
     return switch (command) {
-      case MetadataCommand.Found _, MetadataCommand.UpdateLogHold _ -> unchanged;
+      case MetadataCommand.Found _,
+          MetadataCommand.UpdateLogHold _,
+          MetadataCommand.SaveBackupState _ ->
+          unchanged;
       case MetadataCommand.Stamped stamped -> applyCommand(stamped.command());
       case MetadataCommand.AdoptImage(ClusterImage other, long generation) ->
           adoptImage(other, generation);

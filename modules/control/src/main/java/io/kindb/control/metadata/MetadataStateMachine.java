@@ -32,7 +32,10 @@ public final class MetadataStateMachine implements StateMachine {
       RecordCodec.create(MetadataCommand.class);
   private static final Codec<Checkpoint> CHECKPOINT_CODEC = RecordCodec.create(Checkpoint.class);
 
-  record Checkpoint(@Nullable MetadataState state, @Since(5) MetadataLog.@Nullable Image log) {}
+  record Checkpoint(
+      @Nullable MetadataState state,
+      @Since(5) MetadataLog.@Nullable Image log,
+      @Since(5) byte @Nullable [] backupState) {}
 
   private final Replica replica;
   private final ClusterVersion clusterVersion;
@@ -41,6 +44,7 @@ public final class MetadataStateMachine implements StateMachine {
   private final ImageStore imageStore;
   private final Consumer<MetadataLeadership> leadershipListener;
   private @Nullable MetadataState state;
+  private byte @Nullable [] backupState;
   private @Nullable MetadataLeadership leadership;
 
   public MetadataStateMachine(
@@ -57,6 +61,7 @@ public final class MetadataStateMachine implements StateMachine {
     Checkpoint checkpoint = decodeCheckpoint(clusterVersion, serializedState);
     state = checkpoint.state;
     log = new MetadataLog(checkpoint.log);
+    backupState = checkpoint.backupState;
     if (state != null) {
       imageStore.applyUpdate(new ImageUpdate.Snapshot(state.image()));
     }
@@ -75,13 +80,13 @@ public final class MetadataStateMachine implements StateMachine {
 
   /** Returns the serialized state of a group that starts with {@code state}. */
   public static byte[] encodeInitialState(ClusterVersion clusterVersion, MetadataState state) {
-    return clusterVersion.encode(CHECKPOINT_CODEC, new Checkpoint(state, null));
+    return clusterVersion.encode(CHECKPOINT_CODEC, new Checkpoint(state, null, null));
   }
 
   private static Checkpoint decodeCheckpoint(
       ClusterVersion clusterVersion, byte @Nullable [] checkpoint) {
     return checkpoint == null
-        ? new Checkpoint(null, null)
+        ? new Checkpoint(null, null, null)
         : clusterVersion.decode(CHECKPOINT_CODEC, checkpoint, "a metadata checkpoint");
   }
 
@@ -115,7 +120,9 @@ public final class MetadataStateMachine implements StateMachine {
     long revision = getState().image().revision();
     MetadataState.Transition transition = getState().applyCommand(command);
     state = transition.state();
-    if (command instanceof MetadataCommand.Stamped stamped) {
+    if (command instanceof MetadataCommand.Stamped(_, MetadataCommand.SaveBackupState save)) {
+      backupState = save.state();
+    } else if (command instanceof MetadataCommand.Stamped stamped) {
       log.applyCommand(stamped, entry.length, state);
     }
     ImageDelta delta = transition.delta();
@@ -132,12 +139,15 @@ public final class MetadataStateMachine implements StateMachine {
 
   @Override
   public byte[] serializeState() {
-    return clusterVersion.encode(CHECKPOINT_CODEC, new Checkpoint(state, log.createImage()));
+    return clusterVersion.encode(
+        CHECKPOINT_CODEC, new Checkpoint(state, log.createImage(), backupState));
   }
 
   @Override
   public void onLeadershipGained() {
-    var newLeadership = new MetadataLeadership(replica, this::encodeCommand, this::getState, log);
+    var newLeadership =
+        new MetadataLeadership(
+            replica, this::encodeCommand, this::getState, log, () -> backupState);
     leadership = newLeadership;
     replica.getEventLoop().execute(() -> startLeading(newLeadership));
   }

@@ -72,7 +72,9 @@ public final class ControlNode {
   private final ImageFetcher fetcher;
   private final List<MetadataClient> clients;
   private final Membership membership;
+  private final ClusterInitializer initializer;
   private final ImageWatcher watcher;
+  private final List<Consumer<MetadataLeadership>> leadershipListeners = new ArrayList<>();
   private final List<ReplicaAgent> agents = new ArrayList<>();
   private final Promise<Gateway> controlGateway = new Promise<>();
   private final Promise<Unit> removal = new Promise<>();
@@ -95,6 +97,7 @@ public final class ControlNode {
     clients =
         runtime.getEventLoops().stream().map(loop -> new MetadataClient(loop, fetcher)).toList();
     membership = new Membership(runtime, options, store, clients.getFirst());
+    initializer = new ClusterInitializer(controlLoop, membership);
     watcher = new ImageWatcher(controlLoop, store, clients.getFirst());
   }
 
@@ -151,6 +154,15 @@ public final class ControlNode {
     return store.getTopology();
   }
 
+  public ClusterInitializer getInitializer() {
+    return initializer;
+  }
+
+  /** Calls {@code listener} on loop 0 whenever this node starts to lead the metadata group. */
+  public void addLeadershipListener(Consumer<MetadataLeadership> listener) {
+    leadershipListeners.add(listener);
+  }
+
   public ClusterInspector getInspector(EventLoop loop) {
     return new PollingInspector(loop, store, getClient(loop));
   }
@@ -187,7 +199,7 @@ public final class ControlNode {
     var admin =
         new AdminService(
             controlLoop,
-            new ClusterInitializer(controlLoop, membership),
+            initializer,
             store,
             getClient(controlLoop),
             getInspector(controlLoop),
@@ -339,6 +351,7 @@ public final class ControlNode {
     if (leadership.isActive()) {
       leader = new MetadataLeader(gateway, leadership, store, getInspector(controlLoop));
       leader.start();
+      leadershipListeners.forEach(listener -> listener.accept(leadership));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.kindb.server.process;
 
+import io.kindb.backup.store.ObjectStores;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.node.DecommissionProgress;
@@ -102,7 +103,8 @@ final class Server implements AutoCloseable {
                   options.control(),
                   ReplicationOptions.DEFAULT.withWalLimits(
                       budget.getCheckpointWalBytes(), budget.getRetainedWalBytes()),
-                  CascadeThresholds.DEFAULT));
+                  CascadeThresholds.DEFAULT,
+                  new ObjectStores()));
     } catch (RuntimeException exception) {
       runtime.close();
       storage.close();

@@ -3,6 +3,9 @@ package io.kindb.simulator.cluster;
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.backup.archive.Archive;
+import io.kindb.backup.protocol.BackupRequest;
+import io.kindb.backup.protocol.BackupResponse;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
@@ -21,6 +24,7 @@ import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Service;
 import io.kindb.server.Node;
 import io.kindb.server.NodeOptions;
 import io.kindb.simulator.runtime.SimulatedNode;
@@ -31,12 +35,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +67,7 @@ public final class SimulatedCluster {
   private final Simulation simulation;
   private final List<SimulatedNode> machines = new ArrayList<>();
   private final Map<Integer, RunningNode> runningNodes = new TreeMap<>();
+  private final Map<String, SimulatedObjectStore> objectStoresByUrl = new TreeMap<>();
   private final Set<Integer> removedNodeIndexes = new TreeSet<>();
   private final List<Consumer<Effect>> effectListeners = new ArrayList<>();
   private ChangeListener changeListener = ChangeListener.NONE;
@@ -156,6 +163,42 @@ public final class SimulatedCluster {
     checkInvariant(response instanceof AdminResponse.Initialized, "init answered %s", response);
     cluster.waitUntilReady();
     return cluster;
+  }
+
+  /**
+   * Returns nodes without a cluster, in a simulation of their own, that share the object stores so
+   * far.
+   */
+  public SimulatedCluster startEmptyNodes(int nodeCount) {
+    var other =
+        new SimulatedCluster(
+            new Simulation(simulation.getRandom().nextLong()), nodeCount, maxLoopCount, thresholds);
+    other.objectStoresByUrl.putAll(objectStoresByUrl);
+    int version =
+        machines.stream().mapToInt(SimulatedNode::getMaxClusterVersion).max().orElseThrow();
+    other.machines.forEach(machine -> machine.setMaxClusterVersion(version));
+    IntStream.range(0, nodeCount).forEach(other::startNode);
+    return other;
+  }
+
+  public SimulatedObjectStore getObjectStore(String url) {
+    return objectStoresByUrl.computeIfAbsent(url, _ -> new SimulatedObjectStore());
+  }
+
+  public Archive openArchive(String url) {
+    return new Archive(this::getObjectStore, url, new ClusterVersion(ClusterVersion.LATEST + 1));
+  }
+
+  /**
+   * Sends {@code request} until it has an answer other than {@code Pending}. A command goes to each
+   * node in turn.
+   */
+  public Promise<BackupResponse> callBackup(BackupRequest request) {
+    return callUntilAnswered(
+        BackupRequest.SERVICE,
+        request,
+        request instanceof BackupRequest.Command,
+        BackupResponse.Pending.class);
   }
 
   public Simulation getSimulation() {
@@ -322,7 +365,11 @@ public final class SimulatedCluster {
         machines.stream().limit(MAX_JOIN_ADDRESS_COUNT).map(SimulatedNode::getAddress).toList();
     SimulatedProcess process = machine.start();
     var options =
-        new NodeOptions(new ControlOptions(joinAddresses, ""), REPLICATION_OPTIONS, thresholds);
+        new NodeOptions(
+            new ControlOptions(joinAddresses, ""),
+            REPLICATION_OPTIONS,
+            thresholds,
+            this::getObjectStore);
     var running = new RunningNode(process, new Node(process, process.getStorage(), options));
     runningNodes.put(nodeIndex, running);
     for (EventLoop loop : process.getEventLoops()) {
@@ -381,9 +428,12 @@ public final class SimulatedCluster {
    * Sends {@code request} to the nodes in turn, until one gives an answer other than {@code Retry}.
    */
   public Promise<AdminResponse> callAdmin(AdminRequest request) {
-    var response = new Promise<AdminResponse>();
-    adminLoop.execute(() -> callAdmin(request, 0, response));
-    return response;
+    // Two nodes must not both form a cluster.
+    return callUntilAnswered(
+        AdminRequest.SERVICE,
+        request,
+        !(request instanceof AdminRequest.Initialize),
+        AdminResponse.Retry.class);
   }
 
   /** Describes the queries that running nodes have not answered yet, the oldest first. */
@@ -404,25 +454,29 @@ public final class SimulatedCluster {
         .toList();
   }
 
-  private void callAdmin(AdminRequest request, int attemptCount, Promise<AdminResponse> response) {
-    // Two nodes must not both form a cluster.
-    int nodeIndex = request instanceof AdminRequest.Initialize ? 0 : attemptCount % machines.size();
-    adminLoop
-        .getMessenger()
-        .callAddress(
-            AdminRequest.SERVICE,
-            getMachine(nodeIndex).getAddress(),
-            request,
-            AdminRequest.TIMEOUT_MILLIS)
-        .onComplete(
-            (answer, _) -> {
-              if (answer == null || answer instanceof AdminResponse.Retry) {
-                adminLoop.schedule(
-                    RETRY_DELAY_MILLIS, () -> callAdmin(request, attemptCount + 1, response));
-              } else {
-                simulation.schedule(0, () -> response.complete(answer));
-              }
-            });
+  private <Q, R> Promise<R> callUntilAnswered(
+      Service<Q, R> service, Q request, boolean triesAllNodes, Class<? extends R> retryType) {
+    var response = new Promise<R>();
+    int[] attemptCount = {0};
+    Supplier<Promise<Optional<R>>> attempt =
+        () -> {
+          NodeAddress address =
+              getMachine(triesAllNodes ? attemptCount[0]++ % machines.size() : 0).getAddress();
+          Supplier<Promise<Optional<R>>> retry =
+              () -> adminLoop.sleep(RETRY_DELAY_MILLIS).map(_ -> Optional.empty());
+          return adminLoop
+              .getMessenger()
+              .callAddress(service, address, request, AdminRequest.TIMEOUT_MILLIS)
+              .handle(
+                  answer ->
+                      retryType.isInstance(answer) ? retry.get() : Promise.of(Optional.of(answer)),
+                  _ -> retry.get());
+        };
+    adminLoop.execute(
+        () ->
+            Promise.repeatUntilPresent(attempt)
+                .onValue(answer -> simulation.schedule(0, () -> response.complete(answer))));
+    return response;
   }
 
   private Stream<Schema> listSchemas(Function<SchemaRegistry, @Nullable Schema> finder) {

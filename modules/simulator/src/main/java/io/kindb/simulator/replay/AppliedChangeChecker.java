@@ -102,6 +102,35 @@ public final class AppliedChangeChecker {
         .forEach(row -> checkVersion(row.key, row.timestamp, row.version));
   }
 
+  /**
+   * Returns a checker for a cluster that is about to be restored to {@code timestamp}. That must
+   * end with this cluster's changes up to there, and with no others but its own later ones.
+   */
+  public AppliedChangeChecker createRestoreChecker(SimulatedCluster restored, long timestamp) {
+    var checker = new AppliedChangeChecker(restored);
+    versionsByKey.forEach(
+        (key, versions) ->
+            checker.versionsByKey.put(key, new TreeMap<>(versions.headMap(timestamp, true))));
+    rangeRemovals.stream()
+        .filter(removal -> removal.timestamp <= timestamp)
+        .forEach(checker.rangeRemovals::add);
+    restored.setChangeListener(
+        (changeTimestamp, id, writes, ranges) -> {
+          if (changeTimestamp > timestamp) {
+            checker.recordChange(changeTimestamp, id, writes, ranges);
+          }
+        });
+    return checker;
+  }
+
+  /** Returns the timestamps of all changes from {@code minTimestamp} to {@code maxTimestamp}. */
+  public List<Long> listTimestamps(long minTimestamp, long maxTimestamp) {
+    return versionsByKey.values().stream()
+        .flatMap(versions -> versions.subMap(minTimestamp, maxTimestamp + 1).keySet().stream())
+        .distinct()
+        .toList();
+  }
+
   /** Returns how many changes the readers of the change log have received. */
   public int countReadChanges() {
     return changePages.stream().mapToInt(read -> read.page.changes().size()).sum();

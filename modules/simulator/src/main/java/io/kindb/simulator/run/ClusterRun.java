@@ -57,6 +57,9 @@ public final class ClusterRun {
   /** A third of the seeds without an upgrade has one. */
   private final @Nullable StreamChecker streamChecker;
 
+  /** Is present in half of the seeds. */
+  private final @Nullable BackupRun backup;
+
   private boolean clientsStopped;
 
   private ClusterRun(long seed, Scenario scenario) {
@@ -84,6 +87,10 @@ public final class ClusterRun {
             : null;
     streamChecker = changeChecker != null && seed % 3 == 1 ? new StreamChecker(cluster) : null;
     simulation = cluster.getSimulation();
+    backup =
+        changeChecker != null && seed % 2 == 1
+            ? new BackupRun(cluster, changeChecker, statistics)
+            : null;
     simulation.setPacingForced(sizes.nextInt(4) == 0);
     faults = new FaultInjector(cluster, replicaCount, statistics);
     workloads = WorkloadMix.drawWorkloads(scenario, cluster, faults, statistics);
@@ -122,6 +129,9 @@ public final class ClusterRun {
     var clients = new ArrayList<Promise<Unit>>();
     for (Workload workload : workloads) {
       workload.listClientRoles().forEach(role -> startClients(role, clients));
+    }
+    if (backup != null) {
+      backup.start();
     }
     List<ChangeLogConsumer> consumers = drawConsumers();
     consumers.forEach(consumer -> clients.add(consumer.start()));
@@ -179,16 +189,12 @@ public final class ClusterRun {
         () -> countBacklog(PartitionHost.Backlog::tombstoneCount) == 0,
         CASCADE_DEADLINE_MILLIS);
     waitUntilSettled();
+    if (backup != null) {
+      backup.stop(/* hasSlot= */ streamChecker != null);
+    }
     waitUntil(
         "every lock and outcome is forgotten",
-        () ->
-            countBacklog(
-                    backlog ->
-                        backlog.preparedCount()
-                            + backlog.tombstoneCount()
-                            + backlog.outcomeCount()
-                            + backlog.staleEntryCount())
-                == 0,
+        () -> hasNoBacklog(cluster),
         CASCADE_DEADLINE_MILLIS);
     SimulatedConnection connection =
         cluster.connect(
@@ -212,6 +218,35 @@ public final class ClusterRun {
             transactionCount > 0 ? "seeds rebuilt from a slot" : "seeds with a lost slot");
       }
     }
+    if (backup != null) {
+      checkRestoredCluster(backup.restoreRandomCut());
+    }
+  }
+
+  /** It must finish the transactions, cascades and schema change of its cut. */
+  private static void checkRestoredCluster(BackupRun.RestoredCluster restored) {
+    SimulatedConnection connection = restored.cluster().connect(0);
+    connection.query("CREATE TABLE after_restore (id bigint PRIMARY KEY)");
+    Simulation restoredSimulation = restored.cluster().getSimulation();
+    long deadlineMillis = restoredSimulation.getNowMillis() + CASCADE_DEADLINE_MILLIS;
+    do {
+      checkInvariant(
+          restoredSimulation.getNowMillis() < deadlineMillis,
+          "the restored cluster does not settle");
+      restoredSimulation.runFor(10 * POLL_MILLIS);
+    } while (!hasNoBacklog(restored.cluster()) || !runAudit(connection));
+    restored.checker().checkTables();
+  }
+
+  private static boolean hasNoBacklog(SimulatedCluster cluster) {
+    return cluster.listBacklogs().stream()
+        .allMatch(
+            backlog ->
+                backlog.preparedCount()
+                        + backlog.tombstoneCount()
+                        + backlog.outcomeCount()
+                        + backlog.staleEntryCount()
+                    == 0);
   }
 
   /**

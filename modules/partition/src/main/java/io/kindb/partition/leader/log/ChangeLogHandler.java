@@ -12,10 +12,10 @@ import io.kindb.runtime.Unit;
 import io.kindb.storage.StorageReader;
 import io.kindb.storage.StorageSnapshot;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Answers the requests for a partition's {@link ChangeLog}. Worker threads read its entries. */
 public final class ChangeLogHandler {
@@ -106,14 +106,29 @@ public final class ChangeLogHandler {
         .then(leadership::confirmResponse);
   }
 
-  /** Returns null unless the log has the later entries for {@code holderId}. */
-  public @Nullable PartitionBase captureBase(long holderId) {
-    return log.findHold(holderId) == null
-        ? null
-        : new PartitionBase(
+  /**
+   * Yields nothing unless the log keeps the later entries for {@code holderId}. A deposed leader
+   * may lack entries that were archived and trimmed, so it yields nothing either.
+   */
+  public Promise<Optional<PartitionBase>> captureBase(long holderId) {
+    if (log.findHold(holderId) == null) {
+      return Promise.of(Optional.empty());
+    }
+    var base =
+        new PartitionBase(
             log.getLastTimestamp(),
             leadership.state.serializeForBackup(leadership.context.runtime().getClusterVersion()),
             leadership.storage.createSnapshot(partitionId));
+    return leadership
+        .confirmLeadership()
+        .map(
+            confirmed -> {
+              if (confirmed) {
+                return Optional.of(base);
+              }
+              base.storage().close();
+              return Optional.empty();
+            });
   }
 
   private Promise<PartitionResponse> readPage(PartitionRequest.ReadLog request) {

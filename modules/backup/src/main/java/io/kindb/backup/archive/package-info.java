@@ -1,0 +1,2 @@
+/** The objects of a backup: their names and formats. */
+package io.kindb.backup.archive;

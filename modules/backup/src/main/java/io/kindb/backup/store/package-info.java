@@ -1,0 +1,2 @@
+/** The object stores of real nodes: a directory, or S3. */
+package io.kindb.backup.store;

@@ -1,0 +1,96 @@
+package io.kindb.backup.upload;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.backup.archive.Archive;
+import io.kindb.backup.archive.BaseChunk;
+import io.kindb.backup.archive.DataObject;
+import io.kindb.backup.protocol.BackupRequest;
+import io.kindb.backup.protocol.BackupResponse;
+import io.kindb.partition.leader.log.PartitionBase;
+import io.kindb.partition.state.LogBlocks;
+import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.storage.Storage;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Copies one partition from its leader's storage to a base. Runs on loop 0. */
+public final class BaseUpload {
+  /** While the node serves clients, each upload pauses for this multiple of its work. */
+  private static final int PAUSE_PER_WORK_DURATION = 5;
+
+  private final EventLoop loop;
+  private final Archive archive;
+  private final BackupRequest.UploadBase request;
+  private final PartitionBase base;
+  private final List<DataObject> objects = new ArrayList<>();
+
+  /** Null after the last chunk. */
+  private byte @Nullable [] nextKey;
+
+  private BaseUpload(
+      EventLoop loop, Archive archive, BackupRequest.UploadBase request, PartitionBase base) {
+    this.loop = loop;
+    this.archive = archive;
+    this.request = request;
+    this.base = base;
+    nextKey = Storage.createGroupPrefix(request.partitionId());
+  }
+
+  /** Closes {@code base}. */
+  public static Promise<BackupResponse> uploadBase(
+      EventLoop loop, Archive archive, BackupRequest.UploadBase request, PartitionBase base) {
+    var upload = new BaseUpload(loop, archive, request, base);
+    return loop.executeBlocking(() -> archive.checkOwner(request.destination().clusterId()))
+        .then(_ -> Promise.repeatWhile(upload::uploadNextChunk))
+        .andFinally(base.storage()::close)
+        .map(_ -> new BackupResponse.Uploaded(upload.objects, 0, 0));
+  }
+
+  private Promise<Boolean> uploadNextChunk() {
+    long objectId = loop.getRandom().nextLong();
+    long startMillis = loop.getMonotonicMillis();
+    return loop.executeBlocking(
+            () ->
+                archive.writeBaseChunk(
+                    request.baseId(), objectId, request.partitionId(), readNextChunk()))
+        .then(
+            object -> {
+              objects.add(object);
+              return loop.getScheduler().isServingClients()
+                  ? loop.sleep(
+                      PAUSE_PER_WORK_DURATION
+                          * (loop.getMonotonicMillis() - startMillis)
+                          * Math.min(object.sizeBytes(), DataObject.TARGET_BYTES)
+                          / DataObject.TARGET_BYTES)
+                  : Promise.done();
+            })
+        .map(_ -> nextKey != null);
+  }
+
+  private BaseChunk readNextChunk() {
+    var pairs = new ByteWriter();
+    byte[] startKey = requireNonNull(nextKey);
+    nextKey = null;
+    base.storage()
+        .scan(
+            startKey,
+            LogBlocks.createPrefix(request.partitionId()),
+            /* descending= */ false,
+            (key, value) -> {
+              pairs.writeBytes(key);
+              pairs.writeBytes(value);
+              if (pairs.getSize() >= DataObject.TARGET_BYTES) {
+                nextKey = Bytes.computeSuccessor(key);
+              }
+              return nextKey == null;
+            });
+    return new BaseChunk(
+        objects.isEmpty() ? new BaseChunk.State(base.timestamp(), base.state()) : null,
+        pairs.toByteArray());
+  }
+}

@@ -1,0 +1,129 @@
+package io.kindb.backup.upload;
+
+import io.kindb.backup.archive.Archive;
+import io.kindb.backup.archive.DataObject;
+import io.kindb.backup.archive.LogChunk;
+import io.kindb.backup.archive.LogInterval;
+import io.kindb.backup.protocol.BackupRequest;
+import io.kindb.backup.protocol.BackupResponse;
+import io.kindb.kvclient.Gateway;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.runtime.Parallel;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Archives one interval of some partitions' change logs, wherever their leaders are. Runs on loop
+ * 0.
+ */
+public final class LogUpload {
+  private static final int PAGE_BYTES = 256 << 10;
+  private static final int MAX_READER_COUNT = 8;
+
+  private final Gateway gateway;
+  private final Archive archive;
+  private final BackupRequest.UploadLog request;
+  private final List<DataObject> objects = new ArrayList<>();
+  private List<LogChunk.Section> sections = new ArrayList<>();
+  private long sectionBytes;
+
+  /** Chunks are written one at a time, so that {@code objects} is in log order. */
+  private Promise<Unit> lastWrite = Promise.done();
+
+  private long startOffset;
+  private long entryBytes;
+  private int lostPartitionId;
+
+  private LogUpload(Gateway gateway, Archive archive, BackupRequest.UploadLog request) {
+    this.gateway = gateway;
+    this.archive = archive;
+    this.request = request;
+  }
+
+  public static Promise<BackupResponse> uploadLog(
+      Gateway gateway, Archive archive, BackupRequest.UploadLog request) {
+    var upload = new LogUpload(gateway, archive, request);
+    List<Integer> partitionIds =
+        IntStream.rangeClosed(request.firstPartitionId(), request.lastPartitionId())
+            .boxed()
+            .toList();
+    return gateway
+        .loop()
+        .executeBlocking(() -> archive.checkOwner(request.destination().clusterId()))
+        .then(_ -> Parallel.forEach(partitionIds, MAX_READER_COUNT, upload::readPartition))
+        .then(_ -> upload.writeChunk())
+        .map(_ -> upload.createResponse());
+  }
+
+  private Promise<Unit> readPartition(int partitionId) {
+    LogInterval interval = request.interval();
+    long[] cursor = {interval.startTimestamp()};
+    return Promise.repeatWhile(
+        () ->
+            gateway
+                .router()
+                .send(
+                    partitionId,
+                    new PartitionRequest.ReadLog(
+                        request.destination().chainId(),
+                        cursor[0],
+                        interval.endTimestamp(),
+                        PAGE_BYTES))
+                .then(
+                    response -> {
+                      if (!(response instanceof PartitionResponse.LogPage page)) {
+                        lostPartitionId = partitionId;
+                        return Promise.of(false);
+                      }
+                      startOffset +=
+                          cursor[0] == interval.startTimestamp() ? page.startOffset() : 0;
+                      if (page.entries().isEmpty()) {
+                        return Promise.of(false);
+                      }
+                      cursor[0] = page.entries().getLast().timestamp();
+                      return addSection(new LogChunk.Section(partitionId, page.entries()))
+                          .map(_ -> page.hasMore());
+                    }));
+  }
+
+  private Promise<Unit> addSection(LogChunk.Section section) {
+    long byteCount = section.entries().stream().mapToLong(entry -> entry.command().length).sum();
+    sections.add(section);
+    sectionBytes += byteCount;
+    entryBytes += byteCount;
+    return sectionBytes >= DataObject.TARGET_BYTES ? writeChunk() : lastWrite;
+  }
+
+  private Promise<Unit> writeChunk() {
+    if (!sections.isEmpty()) {
+      var chunk = new LogChunk(sections);
+      long objectId = gateway.loop().getRandom().nextLong();
+      sections = new ArrayList<>();
+      sectionBytes = 0;
+      lastWrite =
+          lastWrite
+              .then(
+                  _ ->
+                      gateway
+                          .loop()
+                          .executeBlocking(
+                              () -> archive.writeLogChunk(request.interval(), objectId, chunk)))
+              .map(
+                  object -> {
+                    objects.add(object);
+                    return Unit.VALUE;
+                  });
+    }
+    return lastWrite;
+  }
+
+  private BackupResponse createResponse() {
+    return lostPartitionId != 0
+        ? new BackupResponse.LogLost(lostPartitionId)
+        : new BackupResponse.Uploaded(objects, startOffset, startOffset + entryBytes);
+  }
+}

@@ -1,0 +1,191 @@
+package io.kindb.cli;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kindb.backup.archive.Archive;
+import io.kindb.backup.archive.ArchiveIndex;
+import io.kindb.backup.archive.RestorableRange;
+import io.kindb.backup.protocol.BackupRequest;
+import io.kindb.backup.protocol.BackupResponse;
+import io.kindb.backup.store.ObjectStores;
+import io.kindb.cli.backup.ArchiveVerifier;
+import io.kindb.cli.client.AdminClient;
+import io.kindb.cli.client.CommandException;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.ClusterVersion;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code kindb backup} and its subcommands. */
+@Command(
+    name = "backup",
+    description = "Back a cluster up continuously, to a directory or to S3.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      BackupCommand.Start.class,
+      BackupCommand.Stop.class,
+      BackupCommand.Status.class,
+      BackupCommand.Verify.class
+    })
+final class BackupCommand {
+  private static final long POLL_INTERVAL_MILLIS = 200;
+  private static final String URL_DESCRIPTION =
+      "file:///DIRECTORY, which every node must see, or s3://BUCKET/PREFIX.";
+
+  static Archive openArchive(String url) {
+    return new Archive(new ObjectStores(), url, new ClusterVersion(ClusterVersion.LATEST));
+  }
+
+  static BackupResponse.Status sendCommand(AdminClient client, BackupRequest.Command command)
+      throws InterruptedException {
+    return (BackupResponse.Status) client.send(command);
+  }
+
+  static void printStatus(Subcommand command, BackupResponse.Status status) {
+    command.printLine(
+        "The backup to %s is %s.",
+        String.valueOf(status.url()), status.isRunning() ? "running" : "stopped");
+    printRanges(command, status.ranges());
+    if (status.problem() != null) {
+      command.printLine("Warning: %s", status.problem());
+    }
+  }
+
+  private static void printRanges(Subcommand command, List<RestorableRange> ranges) {
+    ranges.forEach(range -> command.printLine("Restorable from %s", range));
+    if (ranges.isEmpty()) {
+      command.printLine("It is not restorable: its first base is incomplete.");
+    }
+  }
+
+  @Command(
+      name = "start",
+      description =
+          "Start a backup, which the cluster keeps running. Returns when it is restorable.")
+  @SuppressWarnings("NullAway.Init")
+  static final class Start extends HostCommand {
+    private static final Duration PROBLEM_TIMEOUT = Duration.ofSeconds(60);
+
+    @Option(
+        names = "--to",
+        paramLabel = "URL",
+        required = true,
+        converter = Arguments.UrlConverter.class,
+        description = URL_DESCRIPTION)
+    String url;
+
+    @Option(
+        names = "--retention",
+        paramLabel = "DURATION",
+        defaultValue = "7d",
+        converter = Arguments.DurationConverter.class,
+        description = "How far back a restore can go. Default: ${DEFAULT-VALUE}.")
+    long retentionSeconds;
+
+    @Override
+    protected void execute() throws InterruptedException {
+      if (retentionSeconds == 0) {
+        throw new CommandLine.ParameterException(getCommandLine(), "--retention must not be 0");
+      }
+      try (AdminClient client = openAdminClient()) {
+        if (!ClusterFeature.CHANGE_LOG.isActiveIn(client.fetchStatus().clusterVersion())) {
+          throw new CommandException("a backup needs every node to run this release");
+        }
+        BackupResponse.Status status =
+            sendCommand(client, new BackupRequest.Start(url, retentionSeconds));
+        for (long progressNanos = System.nanoTime(); !status.isRangeOpen(); ) {
+          if (!status.isRunning()) {
+            throw new CommandException("the backup was stopped before it was restorable");
+          } else if (status.problem() == null) {
+            progressNanos = System.nanoTime();
+          } else if (System.nanoTime() - progressNanos > PROBLEM_TIMEOUT.toNanos()) {
+            throw new CommandException(
+                "%s; the cluster keeps trying until 'kindb backup stop'", status.problem());
+          }
+          Thread.sleep(POLL_INTERVAL_MILLIS);
+          status = sendCommand(client, new BackupRequest.GetStatus());
+        }
+        printStatus(this, status);
+      }
+    }
+  }
+
+  @Command(
+      name = "stop",
+      description = "Archive the latest writes, and end the backup. It stays restorable.")
+  static final class Stop extends HostCommand {
+    @Override
+    protected void execute() throws InterruptedException {
+      try (AdminClient client = openAdminClient()) {
+        BackupResponse.Status status = sendCommand(client, new BackupRequest.Stop());
+        if (status.url() == null) {
+          throw new CommandException("the cluster has no backup");
+        }
+        while (status.isRunning()) {
+          Thread.sleep(POLL_INTERVAL_MILLIS);
+          status = sendCommand(client, new BackupRequest.GetStatus());
+        }
+        printStatus(this, status);
+      }
+    }
+  }
+
+  @SuppressWarnings("NullAway.Init")
+  abstract static class SourceCommand extends Subcommand {
+    @Option(
+        names = "--from",
+        paramLabel = "URL",
+        required = true,
+        converter = Arguments.UrlConverter.class,
+        description = "file:///DIRECTORY or s3://BUCKET/PREFIX.")
+    String url;
+  }
+
+  @Command(name = "status", description = "Show the times to which a backup can be restored.")
+  static final class Status extends SourceCommand {
+    @Option(names = "--json", description = "Print one JSON object.")
+    boolean json;
+
+    @Override
+    protected void execute() {
+      ArchiveIndex index = openArchive(url).readIndex();
+      index.selectPoint(/* time= */ null);
+      List<RestorableRange> ranges = index.listRanges();
+      if (!json) {
+        printRanges(this, ranges);
+        return;
+      }
+      ObjectNode status = formatRange(ranges.getLast());
+      ArrayNode entries = status.putArray("ranges");
+      ranges.forEach(range -> entries.add(formatRange(range)));
+      printLine("%s", status);
+    }
+
+    private static ObjectNode formatRange(RestorableRange range) {
+      return JsonNodeFactory.instance
+          .objectNode()
+          .put("earliest_time", range.getEarliestTime().toString())
+          .put("latest_time", range.getLatestTime().toString());
+    }
+  }
+
+  @Command(
+      name = "verify",
+      description = "Check that every object of a backup is present and intact.")
+  static final class Verify extends SourceCommand {
+    @Override
+    protected void execute() {
+      Archive archive = openArchive(url);
+      ArchiveIndex index = archive.readIndex();
+      index.selectPoint(/* time= */ null);
+      var verifier = new ArchiveVerifier(archive);
+      index.listRestorableBases().forEach(verifier::verifyBase);
+      printLine("All %d objects are intact.", verifier.getObjectCount());
+      printRanges(this, index.listRanges());
+    }
+  }
+}

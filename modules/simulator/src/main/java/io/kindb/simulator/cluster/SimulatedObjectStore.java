@@ -1,0 +1,66 @@
+package io.kindb.simulator.cluster;
+
+import io.kindb.backup.archive.BackupException;
+import io.kindb.backup.archive.ObjectStore;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Objects in memory. A call can be made to fail, before or after its effect. */
+public final class SimulatedObjectStore implements ObjectStore {
+  private final NavigableMap<String, byte[]> objectsByName = new TreeMap<>();
+  private BooleanSupplier failureSource = () -> false;
+
+  /** Each call fails if {@code source} returns true. */
+  public void setFailureSource(BooleanSupplier source) {
+    failureSource = source;
+  }
+
+  /** Returns the objects themselves, for a test to damage. */
+  public NavigableMap<String, byte[]> getObjects() {
+    return objectsByName;
+  }
+
+  @Override
+  public void putObject(String name, byte[] content) {
+    drawFailure();
+    objectsByName.put(name, content);
+    drawFailure();
+  }
+
+  @Override
+  public byte @Nullable [] findObject(String name) {
+    drawFailure();
+    return objectsByName.get(name);
+  }
+
+  @Override
+  public List<String> listNames(String directory) {
+    drawFailure();
+    return getTree(directory).keySet().stream()
+        .map(name -> name.substring(directory.length() + 1).split("/")[0])
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public void deleteTree(String name) {
+    drawFailure();
+    objectsByName.remove(name);
+    getTree(name).clear();
+  }
+
+  private SortedMap<String, byte[]> getTree(String directory) {
+    return objectsByName.subMap(directory + "/", directory + (char) ('/' + 1));
+  }
+
+  private void drawFailure() {
+    if (failureSource.getAsBoolean()) {
+      throw new BackupException("the object store is unreachable");
+    }
+  }
+}

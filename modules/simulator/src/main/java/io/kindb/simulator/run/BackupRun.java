@@ -1,0 +1,142 @@
+package io.kindb.simulator.run;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+
+import io.kindb.backup.archive.ArchiveIndex;
+import io.kindb.backup.archive.RestorableRange;
+import io.kindb.backup.protocol.BackupRequest;
+import io.kindb.backup.protocol.BackupResponse;
+import io.kindb.catalog.Keys;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.state.Effect;
+import io.kindb.partition.state.LogBlocks;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.replay.AppliedChangeChecker;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Backs a cluster up during its faults, to a store that fails too, and restores it to random cuts.
+ */
+final class BackupRun {
+  /** A cluster that serves, and the checker of its tables. */
+  record RestoredCluster(SimulatedCluster cluster, AppliedChangeChecker checker) {}
+
+  private static final String URL = "s3://simulated";
+  private static final long DEADLINE_MILLIS = 60_000;
+  private static final long POLL_MILLIS = 500;
+
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final Choices choices;
+  private final AppliedChangeChecker checker;
+  private final RunStatistics statistics;
+
+  BackupRun(SimulatedCluster cluster, AppliedChangeChecker checker, RunStatistics statistics) {
+    this.cluster = cluster;
+    this.checker = checker;
+    this.statistics = statistics;
+    simulation = cluster.getSimulation();
+    choices = new Choices(simulation.getRandom());
+  }
+
+  /** A short retention causes many bases. */
+  void start() {
+    callCluster(new BackupRequest.Start(URL, choices.drawNumber(10, 40, 86_400)));
+    int failurePercent = choices.drawNumber(0, 2, 15);
+    cluster.getObjectStore(URL).setFailureSource(() -> choices.drawChance(failurePercent));
+  }
+
+  /**
+   * Must be called after the faults. The backup must catch up, and leave no log unless {@code
+   * hasSlot}.
+   */
+  void stop(boolean hasSlot) {
+    cluster.getObjectStore(URL).setFailureSource(() -> false);
+    waitUntil(
+        "the backup is restorable", () -> callCluster(new BackupRequest.GetStatus()).isRangeOpen());
+    // A late duplicate of the start can follow a stop.
+    waitUntil(
+        "the backup stops",
+        () ->
+            !callCluster(new BackupRequest.Stop()).isRunning()
+                && (hasSlot
+                    || !cluster
+                        .listStoredRelationIds()
+                        .contains(Keys.getRelationId(LogBlocks.createPrefix(1)))));
+  }
+
+  /**
+   * Restores the timestamp of a random change, or the one before it, on a random number of nodes.
+   */
+  RestoredCluster restoreRandomCut() {
+    ArchiveIndex index = cluster.openArchive(URL).readIndex();
+    statistics.addCount("backup: gap", index.listRanges().size() - 1);
+    statistics.addCount("backup: retained base", index.bases().size());
+    var points = new ArrayList<ArchiveIndex.RestorePoint>();
+    for (ArchiveIndex.Base base : index.listRestorableBases()) {
+      RestorableRange range = base.range();
+      points.add(new ArchiveIndex.RestorePoint(base, range.latestTimestamp()));
+      for (long timestamp :
+          checker.listTimestamps(range.earliestTimestamp() + 1, range.latestTimestamp())) {
+        points.add(new ArchiveIndex.RestorePoint(base, timestamp - choices.random().nextInt(2)));
+      }
+    }
+    statistics.countEvent(
+        points.size() > index.bases().size()
+            ? "backup: restore during the workload"
+            : "backup: restore after the workload");
+    ArchiveIndex.RestorePoint point = points.get(choices.random().nextInt(points.size()));
+    int nodeCount = choices.drawNumber(1, 3, 5);
+    SimulatedCluster restored = cluster.startEmptyNodes(nodeCount);
+    AppliedChangeChecker restoreChecker = checker.createRestoreChecker(restored, point.timestamp());
+    restored.addEffectListener(this::countResumedWork);
+    BackupResponse response =
+        restored
+            .getSimulation()
+            .await(
+                restored.callBackup(
+                    new BackupRequest.Restore(
+                        1,
+                        URL,
+                        point,
+                        Math.min(nodeCount, SimulatedCluster.REPLICA_COUNT),
+                        nodeCount)));
+    checkInvariant(
+        response instanceof BackupResponse.Restored, "the restore answered %s", response);
+    restored.waitUntilReady();
+    return new RestoredCluster(restored, restoreChecker);
+  }
+
+  private void countResumedWork(Effect effect) {
+    if (effect instanceof Effect.Resolve(_, long commitTimestamp)) {
+      statistics.countEvent(
+          commitTimestamp == PartitionRequest.Resolve.ABORT
+              ? "backup: abort after a restore"
+              : "backup: commit after a restore");
+    } else if (effect instanceof Effect.Mutate) {
+      statistics.countEvent("backup: steps after a restore");
+    } else if (effect instanceof Effect.AdvanceFence) {
+      statistics.countEvent("backup: fence after a restore");
+    }
+  }
+
+  private BackupResponse.Status callCluster(BackupRequest.Command command) {
+    BackupResponse response = simulation.await(cluster.callBackup(command));
+    checkInvariant(response instanceof BackupResponse.Status, "%s answered %s", command, response);
+    return (BackupResponse.Status) response;
+  }
+
+  private void waitUntil(String expectation, BooleanSupplier condition) {
+    for (long deadlineMillis = simulation.getNowMillis() + DEADLINE_MILLIS;
+        !condition.getAsBoolean();
+        simulation.runFor(POLL_MILLIS)) {
+      if (simulation.getNowMillis() > deadlineMillis) {
+        throw new AssertionError(
+            "expected that %s; %s"
+                .formatted(expectation, callCluster(new BackupRequest.GetStatus())));
+      }
+    }
+  }
+}
