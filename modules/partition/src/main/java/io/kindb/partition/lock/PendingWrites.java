@@ -114,6 +114,17 @@ public final class PendingWrites {
     return next != null && Arrays.equals(next.key, key);
   }
 
+  /** Returns the owner of a proposed removal of a range that contains {@code key}, or null. */
+  public @Nullable LockOwner findRangeRemover(byte[] key) {
+    for (int index = 0; index < runs.size(); index++) {
+      if (runs.get(index) instanceof RangeRemoval removal
+          && removal.hasWriteIn(key, Bytes.computeSuccessor(key))) {
+        return removal.owner;
+      }
+    }
+    return null;
+  }
+
   /** Returns the prepared writers of {@code key}, whose outcome would follow a new proposal. */
   public List<LockOwner> listUndecidedWriters(byte[] key) {
     if (!hasWrite(key)) {

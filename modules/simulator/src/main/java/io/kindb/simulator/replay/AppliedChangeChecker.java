@@ -9,7 +9,6 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.partition.protocol.CommittedChange;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect;
@@ -44,7 +43,7 @@ public final class AppliedChangeChecker {
 
   private record RangeRemoval(long timestamp, Effect.KeySpan range) {}
 
-  private record ScannedRow(long timestamp, byte[] key, Version version, boolean hasSnapshot) {}
+  private record ScannedRow(long timestamp, byte[] key, Version version) {}
 
   private record ChangePage(int partitionId, long afterTimestamp, PartitionResponse.Changes page) {}
 
@@ -68,24 +67,23 @@ public final class AppliedChangeChecker {
         .addCallObserver(
             (_, _, request, response) -> {
               if (request instanceof PartitionRequest.Envelope envelope
-                  && envelope.request() instanceof PartitionRequest.ScanRows scan) {
-                response.onComplete(
-                    (value, _) -> recordScan(value, !scan.time().equals(ReadTime.LATEST)));
+                  && envelope.request() instanceof PartitionRequest.ScanRows) {
+                response.onComplete((value, _) -> recordScan(value));
               }
             });
   }
 
   /** Must be called when every replica has applied its whole log, and none is moving. */
   public void checkTables() {
-    // A read without a snapshot does not wait for a proposed removal of pending-delete rows (I6).
-    checkScannedRows(/* hasSnapshot= */ false);
     for (RangeRemoval removal : rangeRemovals) {
       versionsByKey
           .subMap(removal.range.startKey(), removal.range.endKey())
           .values()
           .forEach(versions -> versions.put(removal.timestamp, ABSENT));
     }
-    checkScannedRows(/* hasSnapshot= */ true);
+    for (ScannedRow row : scannedRows) {
+      checkVersion(row.key, row.timestamp, row.version);
+    }
     changePages.forEach(this::checkPage);
     Schema schema = cluster.getLatestSchema();
     for (int partitionId = 1; partitionId <= schema.getPartitionCount(); partitionId++) {
@@ -94,12 +92,6 @@ public final class AppliedChangeChecker {
         checkStoredRows(storage, Keys.createRelationPrefix(partitionId, table.getId()));
       }
     }
-  }
-
-  private void checkScannedRows(boolean hasSnapshot) {
-    scannedRows.stream()
-        .filter(row -> row.hasSnapshot == hasSnapshot)
-        .forEach(row -> checkVersion(row.key, row.timestamp, row.version));
   }
 
   /**
@@ -213,14 +205,13 @@ public final class AppliedChangeChecker {
     versionsByKey.computeIfAbsent(key, _ -> new TreeMap<>()).put(timestamp, version);
   }
 
-  private void recordScan(@Nullable Object response, boolean hasSnapshot) {
+  private void recordScan(@Nullable Object response) {
     if (response instanceof PartitionResponse.Page page) {
       for (int index = 0; index < page.keys().size(); index++) {
         byte[] storedValue = page.values().get(index);
         if (storedValue != null) {
           scannedRows.add(
-              new ScannedRow(
-                  page.timestamp(), page.keys().get(index), Version.of(storedValue), hasSnapshot));
+              new ScannedRow(page.timestamp(), page.keys().get(index), Version.of(storedValue)));
         }
       }
     }

@@ -5,16 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.catalog.KeySubtree;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlState;
+import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which tables a delete removes by range, under the catalogs that DDL statements produce. */
 class KeySubtreeTest {
@@ -64,6 +70,51 @@ class KeySubtreeTest {
 
     assertThat(connection.query("SELECT tenant, count(*) FROM tasks GROUP BY tenant"))
         .containsExactly(List.of("ab", TASK_COUNT));
+    assertThat(connection.query("SELECT * FROM kindb.check")).isEmpty();
+  }
+
+  /** Its before-image would show the row to a read between the two timestamps. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 5, 8, 10, 12})
+  void stepRemovesNoRowOfAProposedRangeRemoval(int delayMillis) {
+    cluster.waitUntilLatestVersionIsActive();
+    connection.query(
+        """
+        INSERT INTO tenants VALUES ('a');
+        INSERT INTO projects SELECT 'a', n, n FROM generate_series(0, 9) n;
+        INSERT INTO tasks SELECT 'a', n, n % 8 FROM generate_series(1, 30000) n""");
+    var connections = IntStream.range(0, 8).mapToObj(index -> cluster.connect(index % 3)).toList();
+    var removalTimestamps = new TreeSet<Long>();
+    var stepTimestamps = new TreeSet<Long>();
+    cluster.setChangeListener(
+        (timestamp, _, writes, removedRanges) -> {
+          if (!removedRanges.isEmpty()) {
+            removalTimestamps.add(timestamp);
+          } else if (writes.stream().anyMatch(Write.RemoveRow.class::isInstance)) {
+            stepTimestamps.add(timestamp);
+          }
+        });
+
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      cluster.getMachine(nodeIndex).setStorageMissPercent(30);
+      cluster.getMachine(nodeIndex).setMaxBlockingLatencyMicros(3_000);
+    }
+    var random = new Random(delayMillis);
+    cluster.getSimulation().setCallDelay(_ -> random.nextInt(4));
+    var deletes = new ArrayList<Promise<SqlResult>>();
+    for (int projectId = 0; projectId < 8; projectId++) {
+      deletes.add(
+          connections
+              .get(projectId)
+              .execute("DELETE FROM projects WHERE tenant = 'a' AND id = " + projectId));
+    }
+    cluster.getSimulation().runUntil(() -> stepTimestamps.size() > 8);
+    cluster.getSimulation().runFor(delayMillis);
+    connection.query("DELETE FROM tenants WHERE id = 'a'");
+    cluster.getSimulation().await(Promise.all(deletes));
+
+    assertThat(removalTimestamps).hasSize(1);
+    assertThat(stepTimestamps.last()).isLessThan(removalTimestamps.first());
     assertThat(connection.query("SELECT * FROM kindb.check")).isEmpty();
   }
 

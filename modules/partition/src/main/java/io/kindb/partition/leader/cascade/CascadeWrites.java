@@ -48,14 +48,15 @@ public final class CascadeWrites {
   }
 
   /**
-   * Locks the row of a local step. Returns false if the row is already removed, or if any owner,
-   * that of the mutation included, holds or awaits a lock on it.
+   * Locks the row of a local step. Returns false if the row is already being removed, or if any
+   * owner, that of the mutation included, holds or awaits a lock on it.
    */
   boolean tryLockRow(byte[] rowKey) {
     var lock = new RowLock(rowKey, LockMode.EXCLUSIVE);
     return !isRemoved(rowKey)
         && !leadership.rowLocks.isBlocked(rowKey, RowLockMode.DELETE, null)
         && leadership.locks.findConflicts(lock).isEmpty()
+        && leadership.pendingWrites.findRangeRemover(rowKey) == null
         && addedLocks.add(lock);
   }
 

@@ -153,6 +153,14 @@ final class StepBatch {
       applied.complete(Unit.VALUE);
       return;
     }
+    // A step's before-image would show its row to reads that follow the range's removal (I6).
+    for (byte[] rowKey : rowKeys) {
+      LockOwner remover = leadership.pendingWrites.findRangeRemover(rowKey);
+      if (remover != null) {
+        evaluateAfter(remover.awaitRelease(), owner, pending);
+        return;
+      }
+    }
     int rowCount = pending.prefetchRows(rowKeys);
     if (pending.hasMisses()) {
       evaluateAfter(pending.loadMisses(), owner, pending);
