@@ -27,6 +27,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.read.HistoryBudget;
 import io.kindb.partition.read.PinRegistry;
 import io.kindb.partition.read.ReadAdmission;
@@ -307,6 +308,11 @@ public final class PartitionHost implements StateMachine.Factory {
     if (envelope.workClass() == WorkClass.FOREGROUND && isClientWork(request)) {
       context.loop().getScheduler().recordForegroundRequest();
       leader.getOperations().recordOperation();
+    }
+    // A cleanup query is late by design, and shows no overload.
+    if (envelope.workClass() != WorkClass.CLEANUP
+        && request instanceof PartitionRequest.RecoverVote(TransactionId id)) {
+      commits.outcomeHorizon().recordRequest(id);
     }
     return leader.handleRequest(sourceNodeId, request);
   }

@@ -56,7 +56,7 @@ public final class OutcomeHorizon {
   }
 
   /** Extends the retention if a request for the attempt {@code id} is late. */
-  void recordRequest(TransactionId id) {
+  public void recordRequest(TransactionId id) {
     if (id.timestamp() < lateTimestamp) {
       extensionEndMillis = samples.getLast().monotonicMillis + EXTENDED_RETENTION_MILLIS;
     }

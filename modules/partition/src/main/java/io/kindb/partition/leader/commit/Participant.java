@@ -209,7 +209,6 @@ public final class Participant {
   }
 
   public Promise<Vote> recoverVote(TransactionId id) {
-    context.outcomeHorizon().recordRequest(id);
     Attempt attempt = attemptsById.get(id);
     if (attempt == null) {
       Promise<Vote> earlierVote = findVote(id);
@@ -235,6 +234,7 @@ public final class Participant {
     if (attempt != null && attempt.phase == Attempt.Phase.PREPARED) {
       proposeOutcome(attempt, request.commitTimestamp());
     } else if (request.commitTimestamp() == PartitionRequest.Resolve.ABORT) {
+      context.outcomeHorizon().recordRequest(request.id());
       return recoverVote(request.id()).map(_ -> PartitionResponse.DONE);
     } else if (attempt == null || attempt.phase == Attempt.Phase.WAITING) {
       // The outcome is applied already, unless this leader is deposed and missed the vote.
