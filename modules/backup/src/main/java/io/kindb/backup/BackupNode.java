@@ -80,7 +80,7 @@ public final class BackupNode {
                                 : Promise.failed(failure)));
     control.addLeadershipListener(
         leadership -> {
-          coordinator = new BackupCoordinator(gateway, leadership, stores);
+          coordinator = new BackupCoordinator(runtime, gateway, leadership, stores);
           coordinator.start();
         });
   }

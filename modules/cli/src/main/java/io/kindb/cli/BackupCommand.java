@@ -153,7 +153,7 @@ final class BackupCommand {
     @Override
     protected void execute() {
       ArchiveIndex index = openArchive(url).readIndex();
-      index.selectPoint(/* time= */ null);
+      index.selectBase(/* time= */ null);
       List<RestorableRange> ranges = index.listRanges();
       if (!json) {
         printRanges(this, ranges);
@@ -168,8 +168,8 @@ final class BackupCommand {
     private static ObjectNode formatRange(RestorableRange range) {
       return JsonNodeFactory.instance
           .objectNode()
-          .put("earliest_time", range.getEarliestTime().toString())
-          .put("latest_time", range.getLatestTime().toString());
+          .put("earliest_time", range.earliest().getTime().toString())
+          .put("latest_time", range.latest().getTime().toString());
     }
   }
 
@@ -181,7 +181,7 @@ final class BackupCommand {
     protected void execute() {
       Archive archive = openArchive(url);
       ArchiveIndex index = archive.readIndex();
-      index.selectPoint(/* time= */ null);
+      index.selectBase(/* time= */ null);
       var verifier = new ArchiveVerifier(archive);
       index.listRestorableBases().forEach(verifier::verifyBase);
       printLine("All %d objects are intact.", verifier.getObjectCount());

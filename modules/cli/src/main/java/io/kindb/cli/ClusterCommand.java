@@ -133,7 +133,7 @@ final class ClusterCommand {
       }
       RestoreOptions.Source source = options.selectSource(partitionCount);
       partitionCount = source.partitionCount();
-      printProgress("Restoring the state of " + source.getTime());
+      printProgress("Restoring the state of " + source.time());
       return source;
     }
 

@@ -70,7 +70,7 @@ final class InitCommand extends HostCommand {
 
   private void restoreCluster(AdminClient client, RestoreOptions.Source source, int minimumCount)
       throws InterruptedException {
-    printProgress("Restoring the state of " + source.getTime());
+    printProgress("Restoring the state of " + source.time());
     int nodeCount = source.restoreCluster(client, replicaCount, minimumCount);
     long deadlineNanos = System.nanoTime() + SERVING_TIMEOUT.toNanos();
     while (!isServing(client.fetchStatus())) {

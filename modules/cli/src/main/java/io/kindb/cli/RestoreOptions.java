@@ -1,12 +1,14 @@
 package io.kindb.cli;
 
+import io.kindb.backup.archive.Archive;
 import io.kindb.backup.archive.ArchiveIndex;
-import io.kindb.backup.archive.Timestamps;
+import io.kindb.backup.archive.PointSelector;
 import io.kindb.backup.protocol.BackupRequest;
 import io.kindb.backup.protocol.BackupResponse;
 import io.kindb.cli.client.AdminClient;
 import io.kindb.cli.client.CommandException;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -15,7 +17,7 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init")
 final class RestoreOptions {
   /** A point of a backup that its index covers. */
-  record Source(String url, ArchiveIndex.RestorePoint point, int partitionCount) {
+  record Source(String url, ArchiveIndex.RestorePoint point, Instant time, int partitionCount) {
     /** Returns the node count of the new cluster. */
     int restoreCluster(AdminClient client, @Nullable Integer replicaCount, int minimumNodeCount)
         throws InterruptedException {
@@ -23,10 +25,6 @@ final class RestoreOptions {
           new BackupRequest.Restore(
               RandomGenerator.getDefault().nextLong(), url, point, replicaCount, minimumNodeCount);
       return ((BackupResponse.Restored) client.send(request)).nodeCount();
-    }
-
-    Instant getTime() {
-      return Timestamps.toInstant(point.timestamp());
     }
   }
 
@@ -49,11 +47,17 @@ final class RestoreOptions {
    * Reads the backup's index. {@code partitionCount} is the value of {@code --partitions}, if any.
    */
   Source selectSource(@Nullable Integer partitionCount) {
-    ArchiveIndex index = BackupCommand.openArchive(url).readIndex();
+    Archive archive = BackupCommand.openArchive(url);
+    ArchiveIndex index = archive.readIndex();
     if (partitionCount != null && partitionCount != index.partitionCount()) {
       throw new CommandException(
           "the backup has %d partitions, which a restore cannot change", index.partitionCount());
     }
-    return new Source(url, index.selectPoint(time), index.partitionCount());
+    ArchiveIndex.RestorePoint point = new PointSelector(archive, index).selectPoint(time);
+    return new Source(
+        url,
+        point,
+        Objects.requireNonNullElse(time, point.base().range().latest().getTime()),
+        index.partitionCount());
   }
 }

@@ -2,7 +2,6 @@ package io.kindb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kindb.testing.TestPorts;
 import java.io.IOException;
 import java.net.URI;
@@ -15,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,12 +57,15 @@ class ContinuousBackupTest {
   @Test
   void directoryRestoresTheTimeBeforeADeleteAndRefusesDamage() throws Exception {
     String url = "file://" + directory.resolve("archive");
-    source.start();
+    assertCommand(0, "is running", listStartArguments("source", source, 1, "--partitions", 4));
     loadRows();
     assertCommand(
         0, "Restorable from", "backup", "start", "--host", source.getAddress(0), "--to", url);
+    // A restart resumes the hybrid clock from a bound that is ahead of the wall clock.
+    source.getNode(0).kill();
+    source.runClusterCommand("start-node", "--node", 0);
     source.execute("INSERT INTO tasks VALUES (0, 1)");
-    Instant time = awaitArchivedTime(url);
+    Instant time = Instant.now();
     source.execute("DELETE FROM projects");
     source.execute("DROP TABLE tasks");
     assertCommand(0, "is stopped", "backup", "stop", "--host", source.getAddress(0));
@@ -128,19 +129,6 @@ class ContinuousBackupTest {
     source.execute(SCHEMA);
     source.execute("INSERT INTO projects DEFAULT VALUES");
     source.execute("INSERT INTO tasks SELECT generate_series(1, 1000), 1");
-  }
-
-  /** Returns the end of an interval that began after this call. */
-  private static Instant awaitArchivedTime(String url) throws Exception {
-    var times = new TreeSet<Instant>();
-    TestCluster.waitUntil(
-        () -> {
-          String status =
-              TestCluster.runCommand("backup", "status", "--from", url, "--json").output();
-          times.add(Instant.parse(new ObjectMapper().readTree(status).get("latest_time").asText()));
-          return times.size() == 3;
-        });
-    return times.last();
   }
 
   private Object[] listStartArguments(

@@ -45,15 +45,14 @@ public record ArchiveIndex(long clusterId, int partitionCount, long timestamp, L
   }
 
   /**
-   * Selects the latest point if {@code time} is null. Throws {@link BackupException} if there is
-   * none.
+   * Returns the last base that leads to {@code time}, or to any time if that is null. Throws {@link
+   * BackupException} if there is none.
    */
-  public RestorePoint selectPoint(@Nullable Instant time) {
+  public Base selectBase(@Nullable Instant time) {
     for (Base base : listRestorableBases().reversed()) {
-      long latest = base.range.latestTimestamp();
+
       if (time == null || base.range.containsTime(time)) {
-        return new RestorePoint(
-            base, time == null ? latest : Math.min(latest, Timestamps.fromInstant(time)));
+        return base;
       }
     }
     if (listRanges().isEmpty()) {
@@ -73,11 +72,8 @@ public record ArchiveIndex(long clusterId, int partitionCount, long timestamp, L
     return withBases(Stream.concat(bases.stream(), Stream.of(base)));
   }
 
-  /**
-   * Returns the index after the log of {@code chainId} has been archived up to {@code
-   * endTimestamp}.
-   */
-  public ArchiveIndex withLogEnd(long chainId, long endTimestamp) {
+  /** Returns the index after the log of {@code chainId} has been archived up to {@code end}. */
+  public ArchiveIndex withLogEnd(long chainId, Cut end) {
     return withBases(
         bases.stream()
             .map(
@@ -88,21 +84,22 @@ public record ArchiveIndex(long clusterId, int partitionCount, long timestamp, L
                             base.id,
                             chainId,
                             base.logStartTimestamp,
-                            new RestorableRange(base.range.earliestTimestamp(), endTimestamp),
+                            new RestorableRange(base.range.earliest(), end),
                             base.sizeBytes)));
   }
 
   /**
-   * Drops the bases that no restore from {@code cutoff} on needs, except the last restorable one.
+   * Drops the bases that no restore from {@code cutoffMicros} on needs, except the last restorable
+   * one.
    */
-  public ArchiveIndex withoutExpiredBases(long cutoff) {
+  public ArchiveIndex withoutExpiredBases(long cutoffMicros) {
     List<Base> restorable = listRestorableBases();
     int expiredCount = 0;
     while (expiredCount + 1 < restorable.size()
         && Math.min(
-                restorable.get(expiredCount).range.latestTimestamp(),
-                restorable.get(expiredCount + 1).range.earliestTimestamp())
-            < cutoff) {
+                restorable.get(expiredCount).range.latest().wallClockMicros(),
+                restorable.get(expiredCount + 1).range.earliest().wallClockMicros())
+            < cutoffMicros) {
       expiredCount++;
     }
     return withBases(restorable.stream().skip(expiredCount)).appendPendingBase(bases);

@@ -9,4 +9,4 @@ import java.util.List;
  * @param objects {@link LogChunk}s, in log order for each partition
  */
 public record LogManifest(
-    List<MetadataCommand.Stamped> metadataCommands, List<DataObject> objects) {}
+    Cut end, List<MetadataCommand.Stamped> metadataCommands, List<DataObject> objects) {}

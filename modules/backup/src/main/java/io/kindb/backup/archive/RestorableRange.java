@@ -2,26 +2,26 @@ package io.kindb.backup.archive;
 
 import java.time.Instant;
 
-/** Timestamps, with both ends, to each of which a backup can be restored. */
-public record RestorableRange(long earliestTimestamp, long latestTimestamp) {
-  public Instant getEarliestTime() {
-    return Timestamps.toInstant(earliestTimestamp);
+/** Two cuts, to which, and between which, a backup can be restored. */
+public record RestorableRange(Cut earliest, Cut latest) {
+  public long earliestTimestamp() {
+    return earliest.timestamp();
   }
 
-  public Instant getLatestTime() {
-    return Timestamps.toInstant(latestTimestamp);
+  public long latestTimestamp() {
+    return latest.timestamp();
   }
 
   boolean isEmpty() {
-    return latestTimestamp < earliestTimestamp;
+    return latestTimestamp() < earliestTimestamp();
   }
 
   boolean containsTime(Instant time) {
-    return !isEmpty() && !time.isBefore(getEarliestTime()) && !time.isAfter(getLatestTime());
+    return !isEmpty() && !time.isBefore(earliest.getTime()) && !time.isAfter(latest.getTime());
   }
 
   @Override
   public String toString() {
-    return getEarliestTime() + " to " + getLatestTime();
+    return earliest.getTime() + " to " + latest.getTime();
   }
 }

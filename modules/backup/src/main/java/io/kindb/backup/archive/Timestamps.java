@@ -3,7 +3,6 @@ package io.kindb.backup.archive;
 import io.kindb.runtime.HybridClock;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.concurrent.TimeUnit;
 
 /** Converts between the timestamps of the hybrid clock and times, in whole microseconds (L8). */
 public final class Timestamps {
@@ -16,10 +15,5 @@ public final class Timestamps {
   /** Returns the last timestamp of the microsecond of {@code time}. */
   public static long fromInstant(Instant time) {
     return ((ChronoUnit.MICROS.between(Instant.EPOCH, time) + 1) << HybridClock.LOGICAL_BITS) - 1;
-  }
-
-  /** Returns the difference between timestamps that are {@code seconds} apart. */
-  public static long fromSeconds(long seconds) {
-    return TimeUnit.SECONDS.toMicros(seconds) << HybridClock.LOGICAL_BITS;
   }
 }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import software.amazon.awssdk.services.s3.S3Client;
 
 /** Opens {@code file:///DIRECTORY} and {@code s3://BUCKET/PREFIX}, each once. Thread-safe. */
 public final class ObjectStores implements ObjectStore.Factory {
@@ -39,7 +38,7 @@ public final class ObjectStores implements ObjectStore.Factory {
       return new DirectoryStore(Path.of(url.substring(FILE_SCHEME.length())));
     }
     Matcher s3Url = matchS3Url(url);
-    return S3Store.open(S3Client.builder(), s3Url.group(1), (s3Url.group(2) + "/").substring(1));
+    return S3Store.open(s3Url.group(1), (s3Url.group(2) + "/").substring(1));
   }
 
   private static Matcher matchS3Url(String url) {

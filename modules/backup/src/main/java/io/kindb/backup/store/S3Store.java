@@ -9,12 +9,18 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -24,15 +30,26 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
 
   /**
-   * Takes the endpoint, the region and the credentials that {@code builder} lacks from the
-   * environment.
+   * Takes the endpoint, the region and the credentials from the environment, or else from the AWS
+   * profile. The SDK's default providers would also ask the instance metadata service, which nobody
+   * has configured.
    */
-  static S3Store open(S3ClientBuilder builder, String bucket, String prefix) {
+  static S3Store open(String bucket, String prefix) {
     try {
       // Other servers than Amazon's have no host name for each bucket, and few have its trailing
       // checksums.
       S3Client client =
-          builder
+          S3Client.builder()
+              .credentialsProvider(
+                  AwsCredentialsProviderChain.of(
+                      EnvironmentVariableCredentialsProvider.create(),
+                      ProfileCredentialsProvider.create()))
+              .region(
+                  new AwsRegionProviderChain(
+                          new SystemSettingsRegionProvider(),
+                          new AwsProfileRegionProvider(),
+                          S3Store::getDefaultRegion)
+                      .getRegion())
               .httpClientBuilder(UrlConnectionHttpClient.builder())
               .forcePathStyle(true)
               .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
@@ -115,6 +132,10 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
                 "delete",
                 name,
                 () -> client.deleteObject(request -> request.bucket(bucket).key(key))));
+  }
+
+  private static Region getDefaultRegion() {
+    return Region.of(System.getenv().getOrDefault("AWS_DEFAULT_REGION", Region.US_EAST_1.id()));
   }
 
   private <T> T callServer(String verb, String name, Supplier<T> call) {

@@ -3,6 +3,7 @@ package io.kindb.backup.upload;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.backup.archive.Archive;
+import io.kindb.backup.archive.Cut;
 import io.kindb.backup.archive.ObjectStore;
 import io.kindb.backup.protocol.BackupRequest;
 import io.kindb.backup.protocol.BackupResponse;
@@ -16,6 +17,7 @@ import io.kindb.kvclient.PartitionRouter;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.OperationalFailure;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
@@ -45,6 +47,7 @@ final class BackupContext {
   final EventLoop loop;
   final MetadataLeadership leadership;
 
+  private final NodeRuntime runtime;
   private final ObjectStore.Factory stores;
 
   /** The last failure of each activity that has not succeeded since. */
@@ -53,7 +56,12 @@ final class BackupContext {
   /** Includes the proposed changes. */
   private @Nullable BackupState state;
 
-  BackupContext(Gateway gateway, MetadataLeadership leadership, ObjectStore.Factory stores) {
+  BackupContext(
+      NodeRuntime runtime,
+      Gateway gateway,
+      MetadataLeadership leadership,
+      ObjectStore.Factory stores) {
+    this.runtime = runtime;
     this.gateway = gateway;
     this.leadership = leadership;
     this.stores = stores;
@@ -109,6 +117,10 @@ final class BackupContext {
     LOGGER.warn("the backup has a gap, and takes a new base: {}", reason);
     return saveState(getState().withoutChain())
         .then(_ -> Promise.failed(new ChainEndedException()));
+  }
+
+  Cut drawCut() {
+    return Cut.drawCut(runtime);
   }
 
   ClusterImage getImage() {
@@ -193,7 +205,14 @@ final class BackupContext {
   }
 
   @Nullable String findProblem() {
-    return problemsByActivity.isEmpty() ? null : problemsByActivity.firstEntry().getValue();
+    if (!problemsByActivity.isEmpty()) {
+      return problemsByActivity.firstEntry().getValue();
+    }
+    BackupState.Chain chain = findChain();
+    return chain == null || chain.end().hasSynchronizedClocks()
+        ? null
+        : "the nodes' clocks are %d ms apart, so only the ends of the log's intervals are restorable"
+            .formatted(chain.end().computeClockOffset().toMillis());
   }
 
   void clearProblems() {

@@ -12,6 +12,7 @@ import io.kindb.control.metadata.LogHoldUpdate;
 import io.kindb.control.metadata.MetadataLeadership;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
@@ -47,9 +48,12 @@ public final class BackupCoordinator {
 
   /** {@code gateway} is that of loop 0. */
   public BackupCoordinator(
-      Gateway gateway, MetadataLeadership leadership, ObjectStore.Factory stores) {
+      NodeRuntime runtime,
+      Gateway gateway,
+      MetadataLeadership leadership,
+      ObjectStore.Factory stores) {
     this.leadership = leadership;
-    context = new BackupContext(gateway, leadership, stores);
+    context = new BackupContext(runtime, gateway, leadership, stores);
   }
 
   public void start() {

@@ -1,6 +1,7 @@
 package io.kindb.backup.upload;
 
 import io.kindb.backup.archive.ArchiveIndex;
+import io.kindb.backup.archive.Cut;
 import io.kindb.backup.archive.RestorableRange;
 import io.kindb.runtime.Tag;
 import java.util.List;
@@ -37,12 +38,17 @@ record BackupState(
    * Intervals of the log without a gap between them.
    *
    * @param id the holder id in the change logs
-   * @param endTimestamp the end of the archived intervals, or 0 until every group has the hold
+   * @param end the end of the archived intervals, or {@link Cut#NONE} until every group has the
+   *     hold
    * @param endOffset the sum of the partitions' offsets there, or {@link #UNKNOWN_OFFSET}
    * @param bytesSinceBase the size of the entries that were archived after the last base
    */
-  record Chain(long id, long endTimestamp, long endOffset, long bytesSinceBase) {
+  record Chain(long id, Cut end, long endOffset, long bytesSinceBase) {
     static final long UNKNOWN_OFFSET = -1;
+
+    long endTimestamp() {
+      return end.timestamp();
+    }
   }
 
   BackupState withSettings(long newRetentionSeconds, Phase newPhase) {

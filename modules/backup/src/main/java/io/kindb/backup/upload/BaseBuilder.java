@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.backup.archive.ArchiveIndex;
 import io.kindb.backup.archive.BackupException;
 import io.kindb.backup.archive.BaseManifest;
+import io.kindb.backup.archive.Cut;
 import io.kindb.backup.archive.DataObject;
 import io.kindb.backup.archive.RestorableRange;
 import io.kindb.backup.archive.Timestamps;
@@ -53,8 +54,8 @@ record BaseBuilder(BackupContext context) {
         chain.bytesSinceBase() > Math.max(MIN_LOG_BYTES_PER_BASE, bases.getLast().sizeBytes());
     long intervalSeconds =
         Math.min(MAX_INTERVAL_SECONDS, retentionSeconds / (isLogLong ? MAX_BASE_COUNT : 2));
-    return chain.endTimestamp() - bases.getLast().range().earliestTimestamp()
-        > Timestamps.fromSeconds(Math.max(1, intervalSeconds));
+    return chain.end().wallClockMicros() - bases.getLast().range().earliest().wallClockMicros()
+        > TimeUnit.SECONDS.toMicros(Math.max(1, intervalSeconds));
   }
 
   /** Must be called only while {@link #isBaseDue}. */
@@ -141,7 +142,7 @@ record BaseBuilder(BackupContext context) {
 
   private Promise<BackupState> finishBase(
       BackupState.Chain start, long baseId, BaseManifest manifest) {
-    long earliestTimestamp = context.gateway.clock().nextTimestamp();
+    Cut earliest = context.drawCut();
     return context
         .retryInChain(
             start.id(),
@@ -155,15 +156,14 @@ record BaseBuilder(BackupContext context) {
                       baseId,
                       chain.id(),
                       start.endTimestamp(),
-                      new RestorableRange(earliestTimestamp, chain.endTimestamp()),
+                      new RestorableRange(earliest, chain.end()),
                       DataObject.sumSizes(manifest.objects()));
               BackupState state = context.getState();
               return context.saveState(
                   state
                       .withIndex(state.index().withBase(base))
                       .withChain(
-                          new BackupState.Chain(
-                              chain.id(), chain.endTimestamp(), chain.endOffset(), 0)));
+                          new BackupState.Chain(chain.id(), chain.end(), chain.endOffset(), 0)));
             });
   }
 }

@@ -1,9 +1,9 @@
 package io.kindb.backup.upload;
 
+import io.kindb.backup.archive.Cut;
 import io.kindb.backup.archive.DataObject;
 import io.kindb.backup.archive.LogInterval;
 import io.kindb.backup.archive.LogManifest;
-import io.kindb.backup.archive.Timestamps;
 import io.kindb.backup.protocol.BackupRequest;
 import io.kindb.backup.protocol.BackupResponse;
 import io.kindb.control.image.Member;
@@ -14,6 +14,7 @@ import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -29,10 +30,10 @@ record LogArchiver(BackupContext context) {
     return establishChain()
         .then(
             chain -> {
-              var interval =
-                  new LogInterval(chain.endTimestamp(), context.gateway.clock().nextTimestamp());
+              Cut end = context.drawCut();
+              var interval = new LogInterval(chain.endTimestamp(), end.timestamp());
               return uploadShares(chain.id(), interval)
-                  .then(shares -> finishInterval(chain, interval, shares));
+                  .then(shares -> finishInterval(chain, end, shares));
             });
   }
 
@@ -43,26 +44,21 @@ record LogArchiver(BackupContext context) {
       return Promise.of(chain);
     }
     long chainId = chain != null ? chain.id() : context.loop.getRandom().nextLong();
-    return saveNewChain(chainId, 0)
+    return saveNewChain(chainId, Cut.NONE)
         .then(
             _ ->
                 context.updateHolds(
                     new LogHoldUpdate(chainId, LogHoldUpdate.Action.ACQUIRE, 0),
                     new PartitionRequest.AcquireLogHold(chainId, /* needsRows= */ false)))
-        .then(
-            _ ->
-                saveNewChain(
-                    context.getChain(chainId).id(), context.gateway.clock().nextTimestamp()))
+        .then(_ -> saveNewChain(context.getChain(chainId).id(), context.drawCut()))
         .map(_ -> context.getChain(chainId));
   }
 
-  private Promise<BackupState> saveNewChain(long chainId, long startTimestamp) {
+  private Promise<BackupState> saveNewChain(long chainId, Cut start) {
     return context.saveState(
         context
             .getState()
-            .withChain(
-                new BackupState.Chain(
-                    chainId, startTimestamp, BackupState.Chain.UNKNOWN_OFFSET, 0)));
+            .withChain(new BackupState.Chain(chainId, start, BackupState.Chain.UNKNOWN_OFFSET, 0)));
   }
 
   private Promise<List<BackupResponse.Uploaded>> uploadShares(long chainId, LogInterval interval) {
@@ -111,7 +107,7 @@ record LogArchiver(BackupContext context) {
   }
 
   private Promise<BackupState> finishInterval(
-      BackupState.Chain chain, LogInterval interval, List<BackupResponse.Uploaded> shares) {
+      BackupState.Chain chain, Cut end, List<BackupResponse.Uploaded> shares) {
     long startOffset = shares.stream().mapToLong(BackupResponse.Uploaded::startOffset).sum();
     long endOffset = shares.stream().mapToLong(BackupResponse.Uploaded::endOffset).sum();
     if (chain.endOffset() != BackupState.Chain.UNKNOWN_OFFSET && startOffset != chain.endOffset()) {
@@ -124,15 +120,13 @@ record LogArchiver(BackupContext context) {
     // An applied proposal closes the earlier timestamps of the metadata group (L2).
     return context
         .saveState(context.getState())
-        .then(_ -> writeManifest(chain.id(), interval, objects))
-        .then(
-            _ ->
-                saveInterval(
-                    chain.id(), interval.endTimestamp(), endOffset, endOffset - startOffset));
+        .then(_ -> writeManifest(chain, end, objects))
+        .then(_ -> saveInterval(chain.id(), end, endOffset, endOffset - startOffset));
   }
 
-  private Promise<Unit> writeManifest(
-      long chainId, LogInterval interval, List<DataObject> objects) {
+  private Promise<Unit> writeManifest(BackupState.Chain chain, Cut end, List<DataObject> objects) {
+    long chainId = chain.id();
+    var interval = new LogInterval(chain.endTimestamp(), end.timestamp());
     List<MetadataCommand.Stamped> commands =
         context
             .leadership
@@ -141,22 +135,20 @@ record LogArchiver(BackupContext context) {
     if (commands == null) {
       return context.endChain(chainId, "the metadata group has dropped its log");
     }
-    var manifest = new LogManifest(commands, objects);
+    var manifest = new LogManifest(end, commands, objects);
     return context.retryInChain(
         chainId,
         "writing the manifest of the log",
         _ -> context.accessArchive(archive -> archive.writeLogManifest(interval, manifest)));
   }
 
-  private Promise<BackupState> saveInterval(
-      long chainId, long endTimestamp, long endOffset, long sizeBytes) {
+  private Promise<BackupState> saveInterval(long chainId, Cut end, long endOffset, long sizeBytes) {
     long bytesSinceBase = context.getChain(chainId).bytesSinceBase() + sizeBytes;
     BackupState state = context.getState();
-    long cutoff = endTimestamp - Timestamps.fromSeconds(state.retentionSeconds());
+    long cutoffMicros = end.wallClockMicros() - TimeUnit.SECONDS.toMicros(state.retentionSeconds());
     return context.saveState(
         state
-            .withChain(new BackupState.Chain(chainId, endTimestamp, endOffset, bytesSinceBase))
-            .withIndex(
-                state.index().withLogEnd(chainId, endTimestamp).withoutExpiredBases(cutoff)));
+            .withChain(new BackupState.Chain(chainId, end, endOffset, bytesSinceBase))
+            .withIndex(state.index().withLogEnd(chainId, end).withoutExpiredBases(cutoffMicros)));
   }
 }

@@ -25,6 +25,9 @@ public final class BoundedHybridClock implements HybridClock {
   private static final int FILE_BYTES = 1 + 2 * Long.BYTES;
   private static final long WALL_CLOCK_MARGIN = 4_000_000L << LOGICAL_BITS;
 
+  /** A longer one shows a wrong wall clock, for which no restart waits. */
+  private static final long MAX_RESTART_LEAD = 2 * WALL_CLOCK_MARGIN;
+
   /** Smaller than the other margin, because each restart advances the clock by the margin. */
   private static final long TIMESTAMP_MARGIN = 500_000L << LOGICAL_BITS;
 
@@ -39,6 +42,7 @@ public final class BoundedHybridClock implements HybridClock {
   private final Disk disk;
   private final LongSupplier wallClockMicros;
   private final Executor blockingExecutor;
+  private final long initialBound;
   private final AtomicLong lastTimestamp;
   private final AtomicLong requestedTimestamp = new AtomicLong();
   private final AtomicBoolean extensionScheduled = new AtomicBoolean();
@@ -51,7 +55,8 @@ public final class BoundedHybridClock implements HybridClock {
     this.disk = disk;
     this.wallClockMicros = wallClockMicros;
     this.blockingExecutor = blockingExecutor;
-    this.durableBound = readBound(disk);
+    this.initialBound = readBound(disk);
+    this.durableBound = initialBound;
     this.lastTimestamp = new AtomicLong(durableBound);
     extendBound();
   }
@@ -85,6 +90,16 @@ public final class BoundedHybridClock implements HybridClock {
     }
     observeTimestamp(timestamp);
     return true;
+  }
+
+  /**
+   * Returns how long the wall clock needs to reach the bound from which a restart has resumed.
+   * Until then the clock would only count, and its timestamps would name no time. Returns 0 for a
+   * lead above {@link #MAX_RESTART_LEAD}.
+   */
+  public long computeRestartDelayMicros() {
+    long lead = initialBound - (wallClockMicros.getAsLong() << LOGICAL_BITS);
+    return lead > MAX_RESTART_LEAD ? 0 : Math.max(0, lead >> LOGICAL_BITS);
   }
 
   /** Starts an extension in the background if {@code timestamp} is near the bound or above it. */

@@ -19,6 +19,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +78,17 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
     return memoryBudget;
   }
 
-  /** Starts the loops. */
+  /**
+   * Starts the loops. After a restart it first waits, usually for less than 4 s, until the wall
+   * clock has reached the hybrid one.
+   */
   public void start() {
+    if (clock instanceof BoundedHybridClock boundedClock) {
+      long delayMicros;
+      while ((delayMicros = boundedClock.computeRestartDelayMicros()) > 0) {
+        LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(delayMicros));
+      }
+    }
     ioGroup.start();
     group.start();
   }
