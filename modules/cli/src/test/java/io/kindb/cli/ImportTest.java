@@ -12,11 +12,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kindb.cli.client.SqlConnections;
 import io.kindb.testing.PostgresServer;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -191,6 +193,49 @@ class ImportTest {
           .containsExactly("not_first");
     }
     cluster.assertClean();
+  }
+
+  @Test
+  void backupHasNoPasswordAndItsClusterLeavesTheSourceAlone(@TempDir Path backupDirectory)
+      throws Exception {
+    execute(
+        source,
+        "CREATE TABLE notes (body text PRIMARY KEY); INSERT INTO notes VALUES ('an imported row')");
+    Path archive = backupDirectory.resolve("archive");
+    assertSuccess(startImport());
+    assertSuccess(
+        TestCluster.runCommand(
+            "backup", "start", "--host", cluster.getAddress(0), "--to", "file://" + archive));
+    // The first start has stored the URL for the base, and this one stores it for the log.
+    assertSuccess(startImport());
+    cluster.execute("CREATE ROLE " + databaseName + " LOGIN PASSWORD '" + PASSWORD + "'");
+    assertSuccess(TestCluster.runCommand("backup", "stop", "--host", cluster.getAddress(0)));
+
+    String content = TestArchives.readContent(archive);
+    assertThat(content.contains("an imported row")).isTrue();
+    assertThat(content.contains(PASSWORD)).isFalse();
+    String key;
+    try (Connection target = connectToTarget(1)) {
+      key = queryLines(target, "SELECT encode(kindb_encryption_key(), 'hex')").getFirst();
+    }
+    assertThat(
+            content.contains(new String(HexFormat.of().parseHex(key), StandardCharsets.ISO_8859_1)))
+        .isFalse();
+
+    var restored = new TestCluster(backupDirectory.resolve("restored"));
+    try {
+      restored.restore(1, "--from", "file://" + archive);
+      assertSuccess(
+          TestCluster.runCommand(
+              "import", "abort", "--host", restored.getAddress(0), "--database", databaseName));
+    } finally {
+      restored.stop();
+    }
+    execute(source, "INSERT INTO notes VALUES ('a later row')");
+    assertSuccess(runImportCommand(0, "finish"));
+    try (Connection target = connectToTarget(0)) {
+      assertEqualTables(target, source, List.of("notes"));
+    }
   }
 
   @Test

@@ -62,6 +62,17 @@ final class TestCluster {
         "start", "--port", basePort, "--partitions", 16, "--memory", memory, "--loops", 2);
   }
 
+  /** {@code options} name the backup. */
+  void restore(int nodeCount, Object... options) {
+    runClusterCommand(
+        "start",
+        Stream.concat(
+                Stream.of(
+                    "--port", basePort, "--nodes", nodeCount, "--memory", "512M", "--loops", 2),
+                Stream.of(options))
+            .toArray());
+  }
+
   void stop() {
     runCommand("cluster", "stop", "--dir", directory);
   }

@@ -17,4 +17,7 @@ public interface ClusterInspector {
 
   /** Yields the recent and running schema changes, oldest first, or fails with SQLSTATE 40001. */
   Promise<List<SchemaChangeStatus>> listSchemaChanges();
+
+  /** Yields the cluster's random key, which is in no backup, or fails with SQLSTATE 40001. */
+  Promise<byte[]> fetchEncryptionKey();
 }

@@ -66,7 +66,7 @@ final class BackupContext {
     this.leadership = leadership;
     this.stores = stores;
     loop = gateway.loop();
-    byte[] storedState = leadership.findBackupState();
+    byte[] storedState = leadership.getUnloggedState().backupState();
     state =
         storedState == null
             ? null

@@ -3,7 +3,6 @@ package io.kindb.cli.importer;
 import io.kindb.catalog.DatabaseLock;
 import io.kindb.cli.client.LockSession;
 import io.kindb.cli.client.SqlSession;
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -38,10 +37,11 @@ record ControlTables(SqlSession session) implements AutoCloseable {
   private static final long MAX_HEARTBEAT_AGE_MILLIS = 2_000;
 
   /**
+   * @param slot absent if this cluster cannot decrypt the source's URL
    * @param jobCount 0 for the default
    * @param clusterId that of the first node which ran the import, or 0
    */
-  record ImportSettings(SourceSlot slot, int jobCount, long clusterId) {}
+  record ImportSettings(String slotName, Optional<SourceSlot> slot, int jobCount, long clusterId) {}
 
   /**
    * The transactions that committed below {@code lsn} are applied, and the first {@code
@@ -90,22 +90,24 @@ record ControlTables(SqlSession session) implements AutoCloseable {
   void resumeImport(SourceUrl url, int jobCount) throws SQLException {
     session.updateRows(
         "UPDATE kindb_import.settings SET url = ?, job_count = ? WHERE id = 1",
-        url.getTextWithPassword().getBytes(StandardCharsets.UTF_8),
+        new UrlCipher(session).encryptUrl(url),
         jobCount);
     setError(null);
   }
 
   ImportSettings readSettings() throws SQLException {
+    var cipher = new UrlCipher(session);
     return session
         .queryRows(
             "SELECT url, slot_name, job_count, cluster_id FROM kindb_import.settings WHERE id = 1",
-            row ->
-                new ImportSettings(
-                    new SourceSlot(
-                        new SourceUrl(new String(row.getBytes(1), StandardCharsets.UTF_8)),
-                        row.getString(2)),
-                    row.getInt(3),
-                    row.getLong(4)))
+            row -> {
+              String slotName = row.getString(2);
+              return new ImportSettings(
+                  slotName,
+                  cipher.decryptUrl(row.getBytes(1)).map(url -> new SourceSlot(url, slotName)),
+                  row.getInt(3),
+                  row.getLong(4));
+            })
         .getFirst();
   }
 

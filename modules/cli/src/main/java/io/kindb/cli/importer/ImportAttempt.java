@@ -41,32 +41,41 @@ final class ImportAttempt {
   void runToEnd(boolean aborts) throws SQLException, InterruptedException {
     if (!aborts && !control.readStatus().phase().isFinal()) {
       // An outage of the source must not cause a catalog version for each attempt.
-      control.readSettings().slot().url().openSession().close();
+      control
+          .readSettings()
+          .slot()
+          .orElseThrow(ImportAttempt::createRestoredError)
+          .url()
+          .openSession()
+          .close();
     }
     renewToken(target.findLock().orElseThrow(DatabaseLock::createStaleTokenError).allowsReads());
     long clusterId = target.context().node().getClusterId();
     control.claimImport(clusterId);
     ControlTables.ImportSettings settings = control.readSettings();
-    boolean ownsSlot = settings.clusterId() == clusterId;
+    Optional<SourceSlot> ownSlot = settings.slot().filter(_ -> settings.clusterId() == clusterId);
     ImportStatus.Phase phase = control.readStatus().phase();
     if (!phase.isFinal()) {
-      if (!aborts && !ownsSlot) {
-        throw new CommandException(
-            "this cluster was restored from a backup, and the source's slot belongs to the original");
-      }
+
       if (!aborts) {
-        try (var source = new ImportSource(settings.slot(), control)) {
+        try (var source =
+            new ImportSource(ownSlot.orElseThrow(ImportAttempt::createRestoredError), control)) {
           importRows(source, phase, settings.jobCount());
         }
       }
       control.setPhase(aborts ? ImportStatus.Phase.ABORTED : ImportStatus.Phase.DRAINED);
     }
-    String warning = ownsSlot ? settings.slot().dropFromSource() : "";
+    String warning = ownSlot.isPresent() ? ownSlot.get().dropFromSource() : "";
     boolean isDrained = control.readStatus().phase() == ImportStatus.Phase.DRAINED;
     control.session().execute("BEGIN");
     control.recordHandover(warning);
     control.getLock().replaceLock(DatabaseLock.CONTROL_TOKEN, isDrained);
     control.session().execute("COMMIT");
+  }
+
+  private static CommandException createRestoredError() {
+    return new CommandException(
+        "this cluster was restored from a backup, and the source's slot belongs to the original");
   }
 
   /** Fences all earlier writes whose outcome is unknown. */

@@ -69,7 +69,7 @@ public final class ImportClient implements AutoCloseable {
 
   private void checkSameSource(SourceUrl url) throws SQLException {
     Set<String> facts = control.readFacts();
-    var slot = new SourceSlot(url, control.readSettings().slot().name());
+    var slot = new SourceSlot(url, control.readSettings().slotName());
     boolean hasSlot = control.findPosition().isPresent();
     try (SqlSession source = url.openSession()) {
       if (hasSlot && slot.findConfirmedLsn(source).isEmpty()) {

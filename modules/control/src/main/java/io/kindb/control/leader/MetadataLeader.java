@@ -33,6 +33,7 @@ public final class MetadataLeader {
 
   private static final long MIN_WATCH_TIMEOUT_MILLIS = 1_000;
   private static final long ADOPTION_POLL_MILLIS = 50;
+  private static final int ENCRYPTION_KEY_BYTES = 32;
 
   private final Messenger messenger;
   private final RandomGenerator random;
@@ -144,6 +145,7 @@ public final class MetadataLeader {
               .propose(new MetadataCommand.UpdateLogHold(update))
               .map(_ -> new MetadataResponse.Done());
       case MetadataRequest.GetCatalog get -> leadership.confirm().map(_ -> findCatalog(get));
+      case MetadataRequest.GetEncryptionKey _ -> getEncryptionKey();
       case MetadataRequest.CountPendingMoves _ ->
           Promise.of(
               topologyManager
@@ -151,6 +153,18 @@ public final class MetadataLeader {
                   .<MetadataResponse>map(MetadataResponse.PendingMoves::new)
                   .orElseGet(MetadataResponse.Pending::new));
     };
+  }
+
+  private Promise<MetadataResponse> getEncryptionKey() {
+    byte[] key = leadership.getUnloggedState().encryptionKey();
+    if (key != null) {
+      return Promise.of(new MetadataResponse.EncryptionKey(key));
+    }
+    var newKey = new byte[ENCRYPTION_KEY_BYTES];
+    random.nextBytes(newKey);
+    return leadership
+        .propose(new MetadataCommand.CreateEncryptionKey(newKey))
+        .then(_ -> getEncryptionKey());
   }
 
   private MetadataResponse findCatalog(MetadataRequest.GetCatalog request) {

@@ -109,4 +109,9 @@ public sealed interface MetadataCommand {
   @Tag(32)
   @Since(5)
   record SaveBackupState(byte[] state) implements MetadataCommand {}
+
+  /** Sets {@link UnloggedState#encryptionKey}, unless the cluster has one. */
+  @Tag(33)
+  @Since(5)
+  record CreateEncryptionKey(byte[] key) implements MetadataCommand {}
 }

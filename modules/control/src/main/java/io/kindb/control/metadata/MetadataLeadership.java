@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One uninterrupted period in which this node leads the metadata group. Owned by loop 0. When it
@@ -24,7 +23,7 @@ public final class MetadataLeadership {
   private final Function<MetadataCommand, byte[]> commandEncoder;
   private final Supplier<MetadataState> stateSupplier;
   private final MetadataLog log;
-  private final Supplier<byte @Nullable []> backupStateSupplier;
+  private final Supplier<UnloggedState> unloggedStateSupplier;
   private final ConditionQueue waiters;
   private final SortedMap<Long, Promise<Unit>> proposals = new TreeMap<>();
   private boolean ended;
@@ -34,8 +33,8 @@ public final class MetadataLeadership {
       Function<MetadataCommand, byte[]> commandEncoder,
       Supplier<MetadataState> stateSupplier,
       MetadataLog log,
-      Supplier<byte @Nullable []> backupStateSupplier) {
-    this.backupStateSupplier = backupStateSupplier;
+      Supplier<UnloggedState> unloggedStateSupplier) {
+    this.unloggedStateSupplier = unloggedStateSupplier;
     this.log = log;
     this.replica = replica;
     this.commandEncoder = commandEncoder;
@@ -52,9 +51,8 @@ public final class MetadataLeadership {
     return stateSupplier.get();
   }
 
-  /** Returns the last applied {@link MetadataCommand.SaveBackupState}, if there is one. */
-  public byte @Nullable [] findBackupState() {
-    return backupStateSupplier.get();
+  public UnloggedState getUnloggedState() {
+    return unloggedStateSupplier.get();
   }
 
   public MetadataLog getLog() {

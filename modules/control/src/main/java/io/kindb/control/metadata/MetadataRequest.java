@@ -163,4 +163,9 @@ public sealed interface MetadataRequest {
   @Tag(41)
   @Since(5)
   record GetCatalog(long holderId, long version) implements MetadataRequest {}
+
+  /** Yields {@code EncryptionKey}. The first request creates the key. */
+  @Tag(45)
+  @Since(5)
+  record GetEncryptionKey() implements MetadataRequest {}
 }

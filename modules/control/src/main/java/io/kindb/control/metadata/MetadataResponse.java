@@ -66,4 +66,8 @@ public sealed interface MetadataResponse {
   @Tag(40)
   @Since(5)
   record LoggedCatalog(Catalog catalog) implements MetadataResponse {}
+
+  @Tag(45)
+  @Since(5)
+  record EncryptionKey(byte[] key) implements MetadataResponse {}
 }

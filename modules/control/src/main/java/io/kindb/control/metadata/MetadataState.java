@@ -109,7 +109,8 @@ public record MetadataState(
     return switch (command) {
       case MetadataCommand.Found _,
           MetadataCommand.UpdateLogHold _,
-          MetadataCommand.SaveBackupState _ ->
+          MetadataCommand.SaveBackupState _,
+          MetadataCommand.CreateEncryptionKey _ ->
           unchanged;
       case MetadataCommand.Stamped stamped -> applyCommand(stamped.command());
       case MetadataCommand.AdoptImage(ClusterImage other, long generation) ->

@@ -19,6 +19,7 @@ import io.kindb.runtime.Since;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ public final class MetadataStateMachine implements StateMachine {
   record Checkpoint(
       @Nullable MetadataState state,
       @Since(5) MetadataLog.@Nullable Image log,
-      @Since(5) byte @Nullable [] backupState) {}
+      @Since(5) @Nullable UnloggedState unloggedState) {}
 
   private final Replica replica;
   private final ClusterVersion clusterVersion;
@@ -44,7 +45,7 @@ public final class MetadataStateMachine implements StateMachine {
   private final ImageStore imageStore;
   private final Consumer<MetadataLeadership> leadershipListener;
   private @Nullable MetadataState state;
-  private byte @Nullable [] backupState;
+  private UnloggedState unloggedState;
   private @Nullable MetadataLeadership leadership;
 
   public MetadataStateMachine(
@@ -61,7 +62,7 @@ public final class MetadataStateMachine implements StateMachine {
     Checkpoint checkpoint = decodeCheckpoint(clusterVersion, serializedState);
     state = checkpoint.state;
     log = new MetadataLog(checkpoint.log);
-    backupState = checkpoint.backupState;
+    unloggedState = Objects.requireNonNullElse(checkpoint.unloggedState, UnloggedState.EMPTY);
     if (state != null) {
       imageStore.applyUpdate(new ImageUpdate.Snapshot(state.image()));
     }
@@ -120,10 +121,13 @@ public final class MetadataStateMachine implements StateMachine {
     long revision = getState().image().revision();
     MetadataState.Transition transition = getState().applyCommand(command);
     state = transition.state();
-    if (command instanceof MetadataCommand.Stamped(_, MetadataCommand.SaveBackupState save)) {
-      backupState = save.state();
-    } else if (command instanceof MetadataCommand.Stamped stamped) {
-      log.applyCommand(stamped, entry.length, state);
+    if (command instanceof MetadataCommand.Stamped stamped) {
+      UnloggedState changed = unloggedState.tryApplyCommand(stamped.command());
+      if (changed != null) {
+        unloggedState = changed;
+      } else {
+        log.applyCommand(stamped, entry.length, state);
+      }
     }
     ImageDelta delta = transition.delta();
     if (delta != null) {
@@ -140,14 +144,18 @@ public final class MetadataStateMachine implements StateMachine {
   @Override
   public byte[] serializeState() {
     return clusterVersion.encode(
-        CHECKPOINT_CODEC, new Checkpoint(state, log.createImage(), backupState));
+        CHECKPOINT_CODEC,
+        new Checkpoint(
+            state,
+            log.createImage(),
+            unloggedState.equals(UnloggedState.EMPTY) ? null : unloggedState));
   }
 
   @Override
   public void onLeadershipGained() {
     var newLeadership =
         new MetadataLeadership(
-            replica, this::encodeCommand, this::getState, log, () -> backupState);
+            replica, this::encodeCommand, this::getState, log, () -> unloggedState);
     leadership = newLeadership;
     replica.getEventLoop().execute(() -> startLeading(newLeadership));
   }

@@ -21,8 +21,18 @@ public record ClusterFunction(List<SqlType> parameterTypes, SqlType resultType, 
       case "pg_stat_statements_reset" ->
           new ClusterFunction(
               List.of(), SqlType.VOID, (_, context) -> resetQueries(sources, context));
+      case "kindb_encryption_key" ->
+          new ClusterFunction(
+              List.of(), SqlType.BYTEA, (_, context) -> fetchEncryptionKey(sources, context));
       default -> SizeFunctions.findByName(name, sources);
     };
+  }
+
+  private static Promise<Optional<Object>> fetchEncryptionKey(
+      SystemSources sources, EvaluationContext context) {
+    Privileges.of(context)
+        .checkPrivilege(Role.Privilege.SUPERUSER, "function kindb_encryption_key");
+    return sources.inspector().fetchEncryptionKey().map(Optional::of);
   }
 
   private static Promise<Optional<Object>> resetQueries(

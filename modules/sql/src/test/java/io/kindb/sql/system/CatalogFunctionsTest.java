@@ -144,6 +144,11 @@ class CatalogFunctionsTest {
 
   private static final class IdleInspector implements ClusterInspector {
     @Override
+    public Promise<byte[]> fetchEncryptionKey() {
+      return new Promise<>();
+    }
+
+    @Override
     public Promise<Optional<Integer>> countPendingMoves() {
       return Promise.of(Optional.empty());
     }
