@@ -25,7 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Scripts the faults of a backup's destination and clocks. {@code BackupRun} draws the others. */
-class BackupTest {
+class PointInTimeRestoreTest {
   private static final String URL = "s3://simulated";
   private static final long DAY_SECONDS = 86_400;
   private static final long CATCH_UP_MILLIS = 12_000;
