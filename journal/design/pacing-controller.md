@@ -1,0 +1,85 @@
+# Shared connections and a pacing controller: built, not adopted yet
+
+Commit 040af9fc has the code, and `scripts/measure-cluster`. It is not part of the product: five tests fail, and its cost on few nodes is open.
+
+## The problem and the roofline
+
+On 48 machines, [pacing](packets.md) reacted to jitter, and each of three loops had its own connections.
+The earlier figures fit a hop of 1.1 ms / (1 - p / 18,000), at p packets a second from a node. By that estimate, a read of five hops takes 5.5 ms idle, and about 14 ms
+at 50,000 requests/s, whether direct or relayed. So the median of all requests cannot fall much below 20 ms there without fewer rounds. On an ordinary network the best is not to pace.
+
+## What was built
+
+- All loops append to one frame for each peer. One I/O loop for every three loops sends, receives and relays. The format of frames is unchanged.
+- A connection is closed after one to two idle minutes, with a notice, so that its end is no failure.
+- The queueing delay at a low rate counts as jitter. Only the excess of the median link gives frames a cost c. A link with r messages a second waits for
+  n of them, where n (n + 1) / 2 reaches r c, so a rarely used link never waits. The relayed share grows with the excess.
+
+## Simulated
+
+`MixLatencyBenchmark`: 48 nodes with three loops, one seed, and the controller's first version. Cells are p50; p99 of a read in ms, without the client's round trip.
+
+| Network | Requests/s | Before | Before, unpaced | Shared, unpaced | Shared, with the controller |
+|---|--:|---|---|---|---|
+| Ordinary, 0.2 to 1 ms | 50,000 | 3.3; 6.9 | 1.0; 1.6 | 1.1; 1.6 | 1.1; 1.6 |
+| Tunnelled | 25,000 | 14.5; 26 | 7.0; 12 | 7.1; 12 | 7.6; 16 |
+| | 50,000 | 15.6; 26 | Overloaded | Overloaded | 10.8; 18 |
+| | 75,000 | 17.2; 28 | Overloaded | Not run | 12.5; 20 |
+
+**A wrong guess:** shared connections alone save only 4% of the frames, and no latency. The controller was not tried on the old connections.
+The model is too harsh: real unpaced machines still served 50,000. A frame cost of 27 µs and a contention delay of 650 µs should fit better, but were not run.
+
+## Three local nodes
+
+Three nodes with three loops each and the generator shared four CPUs of a busy machine. One run each, and the first row is an older commit, so this is only a warning.
+
+| Owner of a connection | CPU µs a request: saturated | At 5,000 requests/s |
+|---|--:|--:|
+| Each loop has its own | 446 | 455 |
+| An I/O loop | 535 | 516 |
+| One of the event loops, for all | 452 | 427 |
+
+## 48 machines
+
+The questions, written before the run: does real delay separate into jitter and congestion, and which parameters are best? What does the I/O loop cost, and where should it run?
+Is latency lower than in release 0.3.0? Does a return still stall everyone? Local nodes have cheap packets, and the simulator's threads never wait for a CPU.
+
+48 four-core servers held 8 million rows in 4,096 partitions, without moves or DDL. Of 16 two-core generators, the files of 14 were fetched; those saw no wrong answer, and the final rows were not compared.
+Parameters changed every 10 s. Ranges are over such windows, and percentiles are up to 19% too high.
+
+| Requests/s | All: p50; p99, ms | Read, p50 | List, p50 | Busy cores | Withheld cores | Mean bare round trip, ms |
+|--:|---|--:|--:|--:|--:|--:|
+| 25,000, after 20 s | 18 to 25; 119 to 238 | 11 to 15 | 30 to 50 | 2.0 | 0.4 | 4.1 to 5.9 |
+| 50,000, 14 of 16 windows | 25 to 30; 119 to 200 | 15 to 18 | 42 to 50 | 2.2 | 0.3 | 4.0 to 5.5 |
+| 50,000, the other two | 35 and 800; 1,600 and 2,263 | | | | | |
+
+Release 0.3.0 had 35; 141 and 30 to 35; 141 to 200, but on other machines and with 200 million rows. It was not run here, so **no gain is established**.
+
+- **Parameters hardly matter.** Costs of 2 to 10 times the excess, more or fewer relays, unpaced syncs and three thread placements changed the packets from 6,700 to 9,700 a second, and the median by at most one bucket.
+- **Machines differ.** The host withheld 2.7 of four cores from two servers, and 1.3 from a third. The two reported a slow loop, but still had 4% of the clients, which probably sets the p99.
+  Their queueing delay was 12 ms against 1.3 to 3 elsewhere. The controller took that for congestion.
+- **Lists starve.** About ten SELECTs a second took over 1 s, and up to 9 s, in quiet periods.
+
+The generators' files of the fault run were lost, so its answers are unchecked. These are the servers' own logs, at 50,000 requests/s:
+
+| Event | Statements above 1 s in each 10 s | Of those, writes | Slowest, s |
+|---|--:|--:|--:|
+| None | 30 to 200 | 0 to 8 | 9 |
+| A node is killed | 259 | 0 | 8 |
+| It restarts, and warms up | 79 | 0 | 5 |
+| **Its warm-up ends** | **8,122**, once | 7,961 | 11 |
+| **A zone is killed** | **5,300 to 9,300**, until it restarts | 4,000 to 5,900 | 26 |
+| It warms up | 82 to 97 | 0 | 10 |
+| **Its warm-up ends** | **6,064**, once | 5,472 | 10 |
+| **Two nodes stop counting as slow** | **9,747**, once | 9,072 | 16 |
+
+**A return still stalls the cluster.** The last row is the stall without a fault. All three short stalls came when a node could take leaderships back, and hit nearly only writes.
+So the transfer of leaderships under load is the first suspect, rather than cold code. That is inferred from the times, and not traced.
+
+## Before adoption
+
+1. Explain four failures, none of which was checked on the parent commit: `LostWaiterSnapshotTest.waiterUsesNoInputOfTheNewSnapshot` (case 4 gives `UPDATE 40` instead of 40001, which may be a wrong answer),
+   `PendingDeleteRowTest.repeatableReadUpsertOfAPendingDeleteRowWaitsForItsCascade`, `AdvisoryLockTest.queuedDdlDoesNotStartAfterItsLockWasTaken` and `CascadeIsolationTest.smallerCascadePassesGiantOne`.
+2. `PacketCountTest.mixSharesFrames` requires fewer than 4 frames a request, and gets 4.56.
+3. Choose between an I/O loop and an event loop as the owner, on 12 quiet CPUs.
+4. Remove `Tuning`, describe the new topic and feature in the formats, test a mixed cluster with release 0.3.0, and rewrite the docs of pacing.
