@@ -12,6 +12,9 @@ public enum ClusterFeature {
   /** A group stores its entries with timestamps while a backup or another reader holds its log. */
   CHANGE_LOG(5),
 
+  /** A node announces that it closes an idle connection, which is then no failure. */
+  CONNECTION_RETIREMENT(5),
+
   /** An import or a restore can lock its database. */
   DATABASE_LOCKS(5),
 

@@ -8,7 +8,7 @@ import java.util.function.Predicate;
  * One event loop's access to other loops and nodes. Not thread-safe.
  *
  * <p>Messages may be lost, duplicated and reordered, but are never corrupted. All messages of one
- * turn to one peer leave in one write, which a busy loop with many peers may delay. A message to
+ * turn to one peer leave in one write, which may wait while the network is congested. A message to
  * the local node is passed by reference and is never handled inside the sending call, so messages
  * must not be modified after they are sent. A message is handled by the destination's {@link
  * NodeRuntime#getEventLoop loop for its shard}.
@@ -48,7 +48,7 @@ public interface Messenger {
       Service<Q, R> service, NodeAddress address, Q request, long timeoutMillis);
 
   /**
-   * Returns the mean time that a round trip spends in queues if this loop delays frames to save
+   * Returns the time that this node's frame rate adds to a round trip, if it delays frames to save
    * packets, and 0 if it does not. Messages that are {@link Deferrable} wait only in the first
    * case.
    */

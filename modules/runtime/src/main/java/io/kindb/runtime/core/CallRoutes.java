@@ -173,11 +173,7 @@ final class CallRoutes {
     Promise<Boolean> response =
         relayNodeId == NO_NODE
             ? sender.callDirectly(
-                PING,
-                messenger.getConnectionPool().getConnection(route.nodeId),
-                shard,
-                true,
-                PING_TIMEOUT_MILLIS)
+                PING, messenger.getConnection(route.nodeId), shard, true, PING_TIMEOUT_MILLIS)
             : sender.callThroughRelay(
                 PING, route.nodeId, relayNodeId, shard, true, PING_TIMEOUT_MILLIS);
     return response.recover(_ -> Promise.of(false));

@@ -30,7 +30,6 @@ final class CallSender {
 
   private final LoopMessenger messenger;
   private final AbstractEventLoop loop;
-  private final ConnectionPool pool;
   private final PendingCalls pendingCalls;
   private final Overlay overlay;
   private final Relays relays;
@@ -42,7 +41,6 @@ final class CallSender {
     this.messenger = messenger;
     this.pendingCalls = pendingCalls;
     loop = messenger.getLoop();
-    pool = messenger.getConnectionPool();
     overlay = new Overlay(messenger);
     routes = new CallRoutes(messenger, this);
     relays = new Relays(messenger, overlay, routes);
@@ -67,7 +65,7 @@ final class CallSender {
       return callThroughRelay(service, nodeId, relayNodeId, shard, request, timeoutMillis);
     }
     // Also a call through the overlay fails as soon as the direct connection closes.
-    Connection connection = pool.getConnection(nodeId);
+    Connection connection = messenger.getConnection(nodeId);
     var response = new Promise<R>();
     long callId = pendingCalls.addCall(service, response, connection, timeoutMillis);
     OutgoingEnvelope<Q> envelope = createRequest(service, shard, callId, request);
@@ -101,7 +99,7 @@ final class CallSender {
   }
 
   private void sendDirectly(OutgoingEnvelope<?> request, Connection connection) {
-    if (!connection.append(request)) {
+    if (!messenger.writeEnvelope(connection, request)) {
       loop.executeNextIteration(
           () ->
               pendingCalls.failCall(
@@ -132,7 +130,7 @@ final class CallSender {
       OverlayCall call = overlayCalls.remove();
       if (pendingCalls.isPending(call.request.replyTag())) {
         routes.recordRequest(call.nodeId);
-        pool.getConnection(call.nodeId).append(call.request);
+        messenger.writeEnvelope(messenger.getConnection(call.nodeId), call.request);
       }
     }
     if (!overlayCalls.isEmpty()) {

@@ -1,47 +1,57 @@
 package io.kindb.runtime.core;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.EventLoop;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * One loop's end of a connection, in both directions. Messages collect in a frame until the {@link
- * FramePacer} releases it or it fills up. A frame has the sender's clock, the header of the {@link
- * RoundTripMeter}, and {@link Envelope envelopes}, each after its format version.
+ * One node's end of a connection, in both directions. The messages of all loops collect in a frame
+ * until the {@link FrameSchedule} releases it or it fills up. A frame has the sender's clock, the
+ * header of the {@link RoundTripMeter}, and {@link Envelope envelopes}, each after its format
+ * version.
  *
- * <p>A message is dropped when the peer does not keep up, so memory per connection is bounded.
+ * <p>One loop, the <i>owner</i>, sends and receives the frames, and calls the methods that are not
+ * thread-safe. A message is dropped when the peer does not keep up, and reading pauses when this
+ * node's loops do not, so memory per connection is bounded.
  */
 public final class Connection implements ReplyPath {
   public static final int MAX_MESSAGE_SIZE_BYTES = 256 << 20;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
-  private static final int MAX_RETAINED_BUFFER_BYTES = 512 << 10;
-
-  /** A frame of this size is sent before the turn ends, so that its buffer can be reused. */
-  private static final int FULL_FRAME_BYTES = 128 << 10;
-
   private static final int MAX_BYTES_BEFORE_LINK = 4 << 20;
+  private static final int MAX_UNHANDLED_BYTES = 1 << 20;
 
   private final LoopMessenger messenger;
+  private final AbstractEventLoop ownerLoop;
   private final int peerNodeId;
   private final boolean accepted;
   private final RoundTripMeter meter = new RoundTripMeter();
-  private final FramePacer.Schedule schedule;
+  private final FrameQueue frameQueue = new FrameQueue();
+  private final FrameSchedule schedule;
   private final ClockGate clockGate;
-  private ByteWriter frame = new ByteWriter();
-  private Transport.@Nullable Link link;
+  private final AtomicLong unhandledBytes = new AtomicLong();
+  private final Runnable checkRequestTask = this::requestCheck;
+  private final Runnable checkTask = this::checkSchedule;
+  private volatile Transport.@Nullable Link link;
+  private volatile boolean isUsed = true;
+  private volatile boolean isRetired;
+  private volatile boolean isShared;
+  private boolean isCheckRequested;
   private boolean closed;
 
   Connection(LoopMessenger messenger, int peerNodeId, boolean accepted) {
     this.messenger = messenger;
     this.peerNodeId = peerNodeId;
     this.accepted = accepted;
-    clockGate =
-        new ClockGate(messenger.getLoop(), messenger.getContext().getClock(), this::dispatchFrame);
-    schedule = messenger.getFramePacer().createSchedule(peerNodeId, meter, this::flush);
+    ownerLoop = messenger.getLoop();
+    clockGate = new ClockGate(ownerLoop, messenger.getContext().getClock(), this::dispatchFrame);
+    schedule =
+        new FrameSchedule(
+            messenger.getContext().getCongestionMonitor(), peerNodeId, meter, this::flush);
   }
 
   /** Handles a frame from the peer. The array must not be modified afterwards. */
@@ -52,19 +62,26 @@ public final class Connection implements ReplyPath {
   private void dispatchFrame(byte[] receivedFrame) {
     var reader = new ByteReader(receivedFrame);
     reader.readLong();
-    meter.readHeader(reader, messenger.getLoop().getMonotonicNanos());
-    schedule.recordInput();
+    meter.readHeader(reader, ownerLoop.getMonotonicNanos());
+    recordUse();
+    if (schedule.isPolled()) {
+      // A frame from the peer lowers the cost of the waiting one.
+      requestCheck();
+    }
     messenger.receiveEnvelopes(this, reader);
   }
 
   /** Handles the refusal or the end of the connection. Only the first call has an effect. */
   public void handleClose() {
-    if (!closed) {
+    synchronized (this) {
+      if (closed) {
+        return;
+      }
       closed = true;
-      clockGate.discardFrames();
-      frame = new ByteWriter(0);
-      messenger.handleClose(this);
+      frameQueue.discardFrames();
     }
+    clockGate.discardFrames();
+    messenger.handleClose(this);
   }
 
   @Override
@@ -73,15 +90,25 @@ public final class Connection implements ReplyPath {
   }
 
   @Override
-  public void sendReply(OutgoingEnvelope<?> reply) {
-    append(reply);
+  public void sendReply(LoopMessenger sender, OutgoingEnvelope<?> reply) {
+    sender.writeEnvelope(isRetired ? sender.getConnection(peerNodeId) : this, reply);
   }
 
-  /** Includes the time for which an urgent message would now wait for its frame. */
+  @Override
+  public void addUnhandledBytes(int byteCount) {
+    long totalBytes = unhandledBytes.addAndGet(byteCount);
+    if ((totalBytes > MAX_UNHANDLED_BYTES) != (totalBytes - byteCount > MAX_UNHANDLED_BYTES)) {
+      ownerLoop.execute(
+          () -> requireNonNull(link).setInputPaused(unhandledBytes.get() > MAX_UNHANDLED_BYTES));
+    }
+  }
+
+  /** Includes the time for which an urgent message would now wait for its frame. Thread-safe. */
   long estimateRoundTripNanos(long nowNanos) {
     return schedule.estimateWaitNanos(nowNanos) + meter.getRoundTripNanos();
   }
 
+  /** Thread-safe. */
   RoundTripMeter getMeter() {
     return meter;
   }
@@ -91,60 +118,131 @@ public final class Connection implements ReplyPath {
     return accepted;
   }
 
-  void attachLink(Transport.Link attachedLink) {
-    link = attachedLink;
-    messenger.getLoop().executeAtFlush(this::flush);
+  /** Thread-safe. */
+  void recordUse() {
+    if (!isUsed) {
+      isUsed = true;
+    }
   }
 
-  /** Adds a message to the next frame. Returns false if the message was dropped. */
-  boolean append(OutgoingEnvelope<?> envelope) {
-    if (frame.getSize() >= FULL_FRAME_BYTES) {
-      flush();
+  /** Returns whether either end has used the connection since the previous call. */
+  boolean pollUse() {
+    boolean wasUsed = isUsed;
+    isUsed = false;
+    return wasUsed;
+  }
+
+  /** Returns whether the connection is being closed for idleness, so that its end is no failure. */
+  boolean isRetired() {
+    return isRetired;
+  }
+
+  void markRetired() {
+    isRetired = true;
+  }
+
+  /** Returns whether other loops than the owner may have calls on this connection. */
+  boolean isShared() {
+    return isShared;
+  }
+
+  /** Thread-safe. */
+  void markShared() {
+    if (!isShared) {
+      isShared = true;
     }
-    int previousSize = frame.getSize();
-    if (closed
-        || !(link == null
-            ? previousSize < MAX_BYTES_BEFORE_LINK
-            : link.hasCapacity(previousSize))) {
-      return false;
-    }
-    if (previousSize == 0) {
-      frame.writeLong(0);
-      RoundTripMeter.reserveHeader(frame);
-    }
-    int validSize = previousSize;
-    try {
-      envelope.write(frame, messenger.getContext().getClusterVersion().getActive());
-      int sizeBytes = frame.getSize() - previousSize;
-      if (sizeBytes > MAX_MESSAGE_SIZE_BYTES) {
-        LOGGER.error(
-            "dropped a message with id={}: sizeBytes={} exceeds the limit of {}",
-            envelope.id(),
-            sizeBytes,
-            MAX_MESSAGE_SIZE_BYTES);
+  }
+
+  void closeLink() {
+    requireNonNull(link).close();
+  }
+
+  void attachLink(Transport.Link attachedLink) {
+    link = attachedLink;
+    ownerLoop.executeAtFlush(this::flush);
+  }
+
+  /**
+   * Passes {@code frame}, which has one message, to {@link FrameQueue#addMessages}. Returns false
+   * if the message was dropped. Called on {@code senderLoop}.
+   */
+  boolean addMessage(EventLoop senderLoop, ByteWriter frame, boolean isDeferrable) {
+    Transport.Link currentLink = link;
+    boolean hasBecomeFull;
+    synchronized (this) {
+      int queuedBytes = frameQueue.getSizeBytes();
+      if (closed
+          || !(currentLink == null
+              ? queuedBytes < MAX_BYTES_BEFORE_LINK
+              : currentLink.hasCapacity(queuedBytes))) {
         return false;
       }
-      validSize = frame.getSize();
-      schedule.recordMessage(envelope.isDeferrable(), validSize);
-      return true;
-    } finally {
-      frame.truncate(validSize);
+      frameQueue.addMessages(frame);
+      schedule.recordMessage(senderLoop, isDeferrable, frameQueue.getSizeBytes());
+      hasBecomeFull =
+          queuedBytes < FrameQueue.FULL_FRAME_BYTES
+              && frameQueue.getSizeBytes() >= FrameQueue.FULL_FRAME_BYTES;
     }
+    if (!isOwnedBy(senderLoop)) {
+      if (hasBecomeFull) {
+        ownerLoop.execute(checkRequestTask);
+      }
+    } else if (hasBecomeFull) {
+      flush();
+    } else {
+      requestCheck();
+    }
+    return true;
+  }
+
+  boolean isOwnedBy(EventLoop loop) {
+    return loop.equals(ownerLoop);
+  }
+
+  /** Called on {@code senderLoop}, which is not the owner, after a turn that has added messages. */
+  void notifyOwner(EventLoop senderLoop, HandOffQueue handOffQueue) {
+    if (!schedule.isPolled() || schedule.isDue(senderLoop.getMonotonicNanos())) {
+      handOffQueue.addTask(ownerLoop, checkRequestTask);
+    }
+  }
+
+  private void requestCheck() {
+    if (!isCheckRequested) {
+      isCheckRequested = true;
+      ownerLoop.executeAtFlush(checkTask);
+    }
+  }
+
+  private void checkSchedule() {
+    isCheckRequested = false;
+    messenger.getFramePacer().flushOrPoll(schedule);
   }
 
   private void flush() {
-    if (link == null || frame.getSize() == 0) {
-      return;
+    Transport.Link currentLink = link;
+    int frameCount;
+    synchronized (this) {
+      frameCount = frameQueue.getFrameCount();
+      schedule.recordFlush(ownerLoop.getMonotonicNanos());
     }
-    Bytes.setLong(frame.getBuffer(), 0, messenger.getContext().getClock().nextTimestamp());
-    long nowNanos = messenger.getLoop().getMonotonicNanos();
-    meter.writeHeader(frame.getBuffer(), Long.BYTES, nowNanos);
-    schedule.recordFrame(nowNanos);
-    link.sendFrame(frame.getBuffer(), frame.getSize());
-    if (frame.getBuffer().length > MAX_RETAINED_BUFFER_BYTES) {
-      frame = new ByteWriter();
-    } else {
-      frame.truncate(0);
+    for (; currentLink != null && frameCount > 0; frameCount--) {
+      sendNextFrame(currentLink);
+    }
+  }
+
+  /** The clock is read after the frame has got its last message, so it covers all of them. */
+  private void sendNextFrame(Transport.Link currentLink) {
+    ByteWriter frame;
+    synchronized (this) {
+      frame = frameQueue.pollFrame();
+    }
+    if (frame != null) {
+      Bytes.setLong(frame.getBuffer(), 0, messenger.getContext().getClock().nextTimestamp());
+      meter.writeHeader(frame.getBuffer(), Long.BYTES, ownerLoop.getMonotonicNanos());
+      currentLink.sendFrame(frame.getBuffer(), frame.getSize());
+      synchronized (this) {
+        frameQueue.recycleFrame(frame);
+      }
     }
   }
 }

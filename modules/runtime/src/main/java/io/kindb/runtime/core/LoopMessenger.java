@@ -29,9 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends and dispatches the messages of one loop.
  *
- * <p>A message for a shard of another loop is handed to that loop undecoded. A response is handed
- * back, and returns by the way that its request came, or through its {@linkplain FollowerConfirmed
- * confirming follower}.
+ * <p>A message for a shard of another loop is handed to that loop undecoded. A response returns by
+ * the way that its request came, or through its {@linkplain FollowerConfirmed confirming follower}.
  */
 public final class LoopMessenger implements Messenger {
   private record Subscription<M>(Topic<M> topic, MessageHandler<M> handler) {}
@@ -48,12 +47,14 @@ public final class LoopMessenger implements Messenger {
   }
 
   private static final String NOT_SERVED = "the destination does not serve it";
+  private static final int ENVELOPE_OVERHEAD_BYTES = 100;
 
   private final AbstractEventLoop loop;
   private final NodeContext context;
   private final PendingCalls pendingCalls;
   private final HandOffQueue handOffQueue;
   private final FramePacer framePacer;
+  private final EnvelopeWriter envelopeWriter;
   private final CallSender callSender;
   private final ConnectionPool connectionPool = new ConnectionPool(this);
   private final Int2ObjectOpenHashMap<Subscription<?>> subscriptionsById =
@@ -67,6 +68,7 @@ public final class LoopMessenger implements Messenger {
     this.pendingCalls = new PendingCalls(loop);
     this.framePacer = new FramePacer(loop, context);
     this.handOffQueue = new HandOffQueue(loop);
+    this.envelopeWriter = new EnvelopeWriter(loop, context, handOffQueue);
     this.callSender = new CallSender(this, pendingCalls);
   }
 
@@ -97,17 +99,9 @@ public final class LoopMessenger implements Messenger {
   public <M> void send(Topic<M> topic, int nodeId, int shard, M message) {
     int sourceShard = loop.getIndex();
     if (nodeId != context.getNetwork().getLocalNodeId()) {
-      connectionPool
-          .getConnection(nodeId)
-          .append(
-              new OutgoingEnvelope<>(
-                  Kind.MESSAGE,
-                  topic.id(),
-                  shard,
-                  sourceShard,
-                  topic.codec(),
-                  message,
-                  Deferrable.isDeferrable(message)));
+      writeEnvelope(
+          getConnection(nodeId),
+          OutgoingEnvelope.createMessage(topic, shard, sourceShard, message));
       return;
     }
     LoopMessenger target = context.getMessenger(shard);
@@ -143,8 +137,8 @@ public final class LoopMessenger implements Messenger {
   @Override
   public <Q, R> Promise<R> callAddress(
       Service<Q, R> service, NodeAddress address, Q request, long timeoutMillis) {
-    return callSender.callDirectly(
-        service, connectionPool.getAnonymousConnection(address), 0, request, timeoutMillis);
+    Connection connection = connectionPool.getAnonymousConnection(address);
+    return callSender.callDirectly(service, connection, 0, request, timeoutMillis);
   }
 
   @Override
@@ -154,12 +148,12 @@ public final class LoopMessenger implements Messenger {
 
   @Override
   public long getQueueDelayNanos() {
-    return framePacer.getQueueDelayNanos();
+    return context.getCongestionMonitor().getDelayNanos();
   }
 
   @Override
   public OptionalInt findBaseRoundTripMillis(int nodeId) {
-    return connectionPool.getConnection(nodeId).getMeter().findBaseRoundTripMillis();
+    return getConnection(nodeId).getMeter().findBaseRoundTripMillis();
   }
 
   /** Takes over an incoming link that {@link AddressBook#admitPeer} has admitted. */
@@ -171,8 +165,27 @@ public final class LoopMessenger implements Messenger {
     return loop;
   }
 
-  ConnectionPool getConnectionPool() {
-    return connectionPool;
+  /**
+   * Returns this loop's own connection, or under congestion the one that all loops of both nodes
+   * share. Sharing costs a hand-off between threads, which pays only where packets cost more.
+   */
+  Connection getConnection(int nodeId) {
+    if (!context.getCongestionMonitor().areConnectionsShared()) {
+      return connectionPool.getConnection(nodeId);
+    }
+    int ownerShard = nodeId + context.getNetwork().getLocalNodeId();
+    Connection connection = context.getMessenger(ownerShard).connectionPool.getConnection(nodeId);
+    connection.markShared();
+    return connection;
+  }
+
+  /** Returns false if the message was dropped. */
+  boolean writeEnvelope(Connection connection, OutgoingEnvelope<?> envelope) {
+    return envelopeWriter.writeEnvelope(connection, envelope);
+  }
+
+  Relays getRelays() {
+    return callSender.getRelays();
   }
 
   FramePacer getFramePacer() {
@@ -183,8 +196,26 @@ public final class LoopMessenger implements Messenger {
     return context;
   }
 
+  /**
+   * Tells every loop that has called on it, after the messages that {@code connection} has
+   * delivered.
+   */
   void handleClose(Connection connection) {
-    if (connectionPool.removeConnection(connection)) {
+    boolean wasPreferred = connectionPool.removeConnection(connection);
+    if (connection.isRetired()) {
+      return;
+    } else if (!connection.isShared()) {
+      handleDisconnect(connection, wasPreferred);
+      return;
+    }
+    for (int shard = 0; shard < context.getEventLoops().size(); shard++) {
+      LoopMessenger target = context.getMessenger(shard);
+      handOffQueue.addTask(target.loop, () -> target.handleDisconnect(connection, wasPreferred));
+    }
+  }
+
+  private void handleDisconnect(Connection connection, boolean wasPreferred) {
+    if (wasPreferred) {
       disconnectListeners.forEach(listener -> listener.accept(connection.getPeerNodeId()));
     }
     pendingCalls.failCallsOn(connection);
@@ -211,16 +242,39 @@ public final class LoopMessenger implements Messenger {
         context.getTransport().reportMalformedMessage(path.getPeerNodeId(), exception);
         return;
       }
-      int shard =
-          envelope.kind() == Kind.MESSAGE || envelope.kind() == Kind.REQUEST
-              ? envelope.shard()
-              : PendingCalls.getLoopIndex(envelope.replyTag());
-      LoopMessenger target = context.getMessenger(shard);
-      if (target.equals(this)) {
-        dispatchEnvelope(this, path, envelope);
-      } else {
-        handOffQueue.addTask(target.loop, () -> target.dispatchEnvelope(this, path, envelope));
-      }
+      routeEnvelope(path, envelope);
+    }
+  }
+
+  private void routeEnvelope(ReplyPath path, Envelope envelope) {
+    LoopMessenger target =
+        switch (envelope.kind()) {
+          case MESSAGE ->
+              envelope.id() == RelayedEnvelope.TOPIC.id()
+                  ? this
+                  : context.getMessenger(envelope.shard());
+          case REQUEST -> context.getMessenger(envelope.shard());
+          case RESPONSE, FAILURE ->
+              context.getMessenger(PendingCalls.getLoopIndex(envelope.replyTag()));
+        };
+    if (envelope.kind() == Kind.MESSAGE
+        && envelope.id() == ConnectionPool.RETIREMENT.id()
+        && path instanceof Connection connection) {
+      connectionPool.retireConnection(connection);
+    } else if (target.equals(this)) {
+      dispatchEnvelope(path, envelope);
+    } else if (envelope.kind() != Kind.MESSAGE) {
+      // The callers limit their calls in flight.
+      handOffQueue.addTask(target.loop, () -> target.dispatchEnvelope(path, envelope));
+    } else {
+      int sizeBytes = ENVELOPE_OVERHEAD_BYTES + envelope.payload().getRemaining();
+      path.addUnhandledBytes(sizeBytes);
+      handOffQueue.addTask(
+          target.loop,
+          () -> {
+            path.addUnhandledBytes(-sizeBytes);
+            target.dispatchEnvelope(path, envelope);
+          });
     }
   }
 
@@ -263,8 +317,7 @@ public final class LoopMessenger implements Messenger {
         : server.handleRequest(nodeId, request);
   }
 
-  /** Handles an envelope that the loop {@code origin} has received. */
-  private void dispatchEnvelope(LoopMessenger origin, ReplyPath path, Envelope envelope) {
+  private void dispatchEnvelope(ReplyPath path, Envelope envelope) {
     switch (envelope.kind()) {
       case MESSAGE -> {
         Subscription<?> subscription = subscriptionsById.get(envelope.id());
@@ -275,9 +328,9 @@ public final class LoopMessenger implements Messenger {
       case REQUEST -> {
         Server<?, ?> server = serversById.get(envelope.id());
         if (server == null) {
-          sendFailure(origin, path, envelope.replyTag(), CallFailure.inTransport(NOT_SERVED));
+          sendFailure(path, envelope.replyTag(), CallFailure.inTransport(NOT_SERVED));
         } else {
-          handleRemoteRequest(server, origin, path, envelope);
+          handleRemoteRequest(server, path, envelope);
         }
       }
       case RESPONSE, FAILURE -> {
@@ -302,12 +355,11 @@ public final class LoopMessenger implements Messenger {
     }
   }
 
-  private <Q, R> void handleRemoteRequest(
-      Server<Q, R> server, LoopMessenger origin, ReplyPath path, Envelope envelope) {
+  private <Q, R> void handleRemoteRequest(Server<Q, R> server, ReplyPath path, Envelope envelope) {
     long callId = envelope.replyTag();
     Q request = decodePayload(server.service().requestCodec(), path, envelope);
     if (request == null) {
-      sendFailure(origin, path, callId, CallFailure.inTransport("the request is malformed"));
+      sendFailure(path, callId, CallFailure.inTransport("the request is malformed"));
       return;
     }
     boolean isDeferrable = Deferrable.isDeferrable(request);
@@ -316,10 +368,9 @@ public final class LoopMessenger implements Messenger {
         (value, failure) -> {
           if (failure != null) {
             reportDefect(server.service(), failure);
-            sendFailure(origin, path, callId, CallFailure.fromHandler(failure));
+            sendFailure(path, callId, CallFailure.fromHandler(failure));
           } else {
             sendReply(
-                origin,
                 path,
                 new OutgoingEnvelope<>(
                     Kind.RESPONSE,
@@ -339,18 +390,16 @@ public final class LoopMessenger implements Messenger {
     }
   }
 
-  private void sendFailure(LoopMessenger origin, ReplyPath path, long callId, CallFailure failure) {
-    sendReply(origin, path, OutgoingEnvelope.createFailure(callId, failure));
+  private void sendFailure(ReplyPath path, long callId, CallFailure failure) {
+    sendReply(path, OutgoingEnvelope.createFailure(callId, failure));
   }
 
-  private void sendReply(LoopMessenger origin, ReplyPath path, OutgoingEnvelope<?> reply) {
+  private void sendReply(ReplyPath path, OutgoingEnvelope<?> reply) {
     FollowerConfirmed.Claim claim = FollowerConfirmed.findClaim(reply.payload());
     if (claim != null) {
       callSender.getRelays().sendThroughFollower(reply, path.getPeerNodeId(), claim);
-    } else if (origin.equals(this)) {
-      path.sendReply(reply);
     } else {
-      handOffQueue.addTask(origin.loop, () -> path.sendReply(reply));
+      path.sendReply(this, reply);
     }
   }
 

@@ -9,6 +9,8 @@ public interface NodeContext extends NodeRuntime {
 
   Transport getTransport();
 
+  CongestionMonitor getCongestionMonitor();
+
   /** Returns whether every loop delays frames as if it were busy with many peers. For tests. */
   default boolean isPacingForced() {
     return false;

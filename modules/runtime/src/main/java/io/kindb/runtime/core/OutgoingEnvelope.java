@@ -2,6 +2,8 @@ package io.kindb.runtime.core;
 
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Codec;
+import io.kindb.runtime.Deferrable;
+import io.kindb.runtime.Topic;
 
 /** What is about to be sent: the unencoded form of an {@link Envelope}. */
 record OutgoingEnvelope<T>(
@@ -12,6 +14,18 @@ record OutgoingEnvelope<T>(
     Codec<T> codec,
     T payload,
     boolean isDeferrable) {
+  static <M> OutgoingEnvelope<M> createMessage(
+      Topic<M> topic, int shard, int sourceShard, M message) {
+    return new OutgoingEnvelope<>(
+        Envelope.Kind.MESSAGE,
+        topic.id(),
+        shard,
+        sourceShard,
+        topic.codec(),
+        message,
+        Deferrable.isDeferrable(message));
+  }
+
   static OutgoingEnvelope<CallFailure> createFailure(long callId, CallFailure failure) {
     return new OutgoingEnvelope<>(
         Envelope.Kind.FAILURE, 0, 0, callId, CallFailure.CODEC, failure, false);

@@ -40,7 +40,7 @@ final class Overlay {
    * better.
    */
   int selectRelay(int nodeId) {
-    long maxRoundTripNanos = messenger.getFramePacer().getRelayBudgetNanos();
+    long maxRoundTripNanos = drawRelayBudgetNanos();
     if (maxRoundTripNanos == 0) {
       return NO_NODE;
     }
@@ -48,7 +48,7 @@ final class Overlay {
     int bestNodeId = NO_NODE;
     long bestDelayNanos = Long.MAX_VALUE;
     for (int relayNodeId : getCandidates(nodeId).nodeIds) {
-      Connection connection = messenger.getConnectionPool().getConnection(relayNodeId);
+      Connection connection = messenger.getConnection(relayNodeId);
       if (isActive(connection, nowNanos)
           && !messenger.getContext().getNetwork().isNodeAvoided(relayNodeId)
           && connection.getMeter().getBaseRoundTripNanos() <= maxRoundTripNanos) {
@@ -64,16 +64,14 @@ final class Overlay {
 
   /** Returns whether frames have lately passed to {@code nodeId} and back. */
   boolean isLinkActive(int nodeId) {
-    return isActive(
-        messenger.getConnectionPool().getConnection(nodeId),
-        messenger.getLoop().getMonotonicNanos());
+    return isActive(messenger.getConnection(nodeId), messenger.getLoop().getMonotonicNanos());
   }
 
   /** Each further hop is assumed to take as long as a round trip to {@code viaNodeId}. */
   long estimateDelayNanos(int viaNodeId, int destinationNodeId) {
-    Connection connection = messenger.getConnectionPool().getConnection(viaNodeId);
+    Connection connection = messenger.getConnection(viaNodeId);
     long delayNanos = connection.estimateRoundTripNanos(messenger.getLoop().getMonotonicNanos());
-    return messenger.getFramePacer().getRelayBudgetNanos() == 0
+    return connection.getMeter().getBaseRoundTripNanos() > drawRelayBudgetNanos()
             || messenger
                 .getContext()
                 .getNetwork()
@@ -81,6 +79,21 @@ final class Overlay {
                 .arePeers(viaNodeId, destinationNodeId)
         ? delayNanos
         : delayNanos + connection.getMeter().getRoundTripNanos();
+  }
+
+  /**
+   * Returns the longest round trip to a relay that is worth the frame that it saves. The value is
+   * random, so that the relayed share of the messages grows steadily with the cost.
+   */
+  private long drawRelayBudgetNanos() {
+    NodeContext context = messenger.getContext();
+    if (context.isPacingForced()) {
+      return Long.MAX_VALUE;
+    }
+    long delayNanos = context.getCongestionMonitor().getDelayNanos();
+    return delayNanos == 0
+        ? 0
+        : (long) (delayNanos * messenger.getLoop().getRandom().nextDouble(1, 3));
   }
 
   private static boolean isActive(Connection connection, long nowNanos) {

@@ -137,28 +137,18 @@ final class Relays {
     return messenger.getContext().getNetwork().getLocalNodeId();
   }
 
-  private final class RelayedPath implements ReplyPath {
-    private final int relayNodeId;
-    private final int originNodeId;
-    private final Route route;
-
-    RelayedPath(int relayNodeId, int originNodeId, Route route) {
-      this.relayNodeId = relayNodeId;
-      this.originNodeId = originNodeId;
-      this.route = route;
-    }
-
+  private record RelayedPath(int relayNodeId, int originNodeId, Route route) implements ReplyPath {
     @Override
     public int getPeerNodeId() {
       return originNodeId;
     }
 
     @Override
-    public void sendReply(OutgoingEnvelope<?> reply) {
+    public void sendReply(LoopMessenger sender, OutgoingEnvelope<?> reply) {
       if (route == Route.DETOUR) {
-        sendOnDetour(reply, originNodeId, relayNodeId);
-      } else if (!trySendOnOverlay(reply, originNodeId)) {
-        messenger.getConnectionPool().getConnection(originNodeId).append(reply);
+        sender.getRelays().sendOnDetour(reply, originNodeId, relayNodeId);
+      } else if (!sender.getRelays().trySendOnOverlay(reply, originNodeId)) {
+        sender.writeEnvelope(sender.getConnection(originNodeId), reply);
       }
     }
   }

@@ -9,8 +9,11 @@ import java.util.OptionalInt;
  * Measures the queueing delay of one connection: its round-trip time above the lowest recent one.
  * Each frame carries its send time, and echoes the peer's latest one plus the time since that
  * arrived. Times are microseconds modulo 2^32, so the two monotonic clocks need no common origin.
+ * The connection's owner updates it, and any loop may read its measurements.
  */
 final class RoundTripMeter {
+  static final int HEADER_BYTES = 2 * Integer.BYTES;
+
   private static final int NO_ECHO = 0;
 
   /** Over a longer time, the drift between the two clocks would distort the sample. */
@@ -24,12 +27,12 @@ final class RoundTripMeter {
 
   private static final int SMOOTHING_DIVISOR = 8;
 
-  private boolean hasReceived;
-  private boolean hasEcho;
+  private volatile boolean hasReceived;
+  private volatile boolean hasEcho;
   private int peerSendMicros;
-  private long receiveNanos;
-  private long baseRoundTripNanos = Long.MAX_VALUE / 2;
-  private long queueDelayNanos;
+  private volatile long receiveNanos;
+  private volatile long baseRoundTripNanos = Long.MAX_VALUE / 2;
+  private volatile long queueDelayNanos;
 
   static void reserveHeader(ByteWriter frame) {
     frame.writeInt(0);
@@ -76,6 +79,7 @@ final class RoundTripMeter {
         frame, offset + Integer.BYTES, canEcho ? peerSendMicros + toMicros(ageNanos) : NO_ECHO);
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the owner writes.
   void readHeader(ByteReader reader, long nowNanos) {
     if (hasReceived) {
       baseRoundTripNanos += (nowNanos - receiveNanos) / BASE_RISE_DIVISOR;

@@ -5,13 +5,22 @@ import io.kindb.runtime.NodeAddress;
 
 /** Carries frames between nodes. A frame arrives whole and unmodified, or not at all. */
 public interface Transport {
-  /** One end of a connection. It is used only on the loop that owns the connection. */
+  /** One end of a connection. It is used on the loop that owns the connection. */
   interface Link {
     /** Sends a copy of the first {@code length} bytes of {@code frame}. */
     void sendFrame(byte[] frame, int length);
 
-    /** Returns false if {@code byteCount} further bytes would exceed the send buffer's limit. */
+    /**
+     * Returns false if {@code byteCount} further bytes would exceed the send buffer's limit.
+     * Thread-safe.
+     */
     boolean hasCapacity(int byteCount);
+
+    /** Stops or resumes reading. Frames that have been read are still delivered. */
+    void setInputPaused(boolean isPaused);
+
+    /** Ends the connection, which both ends learn by {@link Connection#handleClose}. */
+    void close();
   }
 
   /**

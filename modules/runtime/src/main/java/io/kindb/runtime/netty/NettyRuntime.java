@@ -9,6 +9,7 @@ import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.core.AddressBook;
 import io.kindb.runtime.core.BoundedHybridClock;
+import io.kindb.runtime.core.CongestionMonitor;
 import io.kindb.runtime.core.NodeContext;
 import io.kindb.runtime.core.Transport;
 import io.netty.channel.Channel;
@@ -41,6 +42,7 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   private final LoopGroup group;
   private final LoopGroup ioGroup;
   private final TcpTransport transport;
+  private final CongestionMonitor congestionMonitor = new CongestionMonitor();
   private final List<EventLoop> loops;
 
   /** Chosen because it wakes the most recently used thread, whose caches are warm. */
@@ -119,6 +121,11 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   @Override
   public List<EventLoop> getEventLoops() {
     return loops;
+  }
+
+  @Override
+  public CongestionMonitor getCongestionMonitor() {
+    return congestionMonitor;
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.kindb.runtime.core.Connection;
 import io.kindb.runtime.core.Hello;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The end that opened a connection. It holds frames back until the peer has authenticated. */
 final class OutgoingLink extends TcpLink {
@@ -11,7 +12,7 @@ final class OutgoingLink extends TcpLink {
   private final boolean needsFullStop;
   private final Connection connection;
   private final ArrayDeque<byte[]> queuedFrames = new ArrayDeque<>();
-  private long queuedBytes;
+  private final AtomicLong queuedBytes = new AtomicLong();
   private boolean challengeAnswered;
   private boolean isEncrypted;
 
@@ -27,7 +28,7 @@ final class OutgoingLink extends TcpLink {
   public void sendFrame(byte[] frame, int length) {
     if (!isEstablished()) {
       queuedFrames.add(Arrays.copyOf(frame, length));
-      queuedBytes += length;
+      queuedBytes.addAndGet(length);
     } else if (isEncrypted || !transport.isTlsRequired()) {
       super.sendFrame(frame, length);
     } else {
@@ -40,7 +41,7 @@ final class OutgoingLink extends TcpLink {
   public boolean hasCapacity(int byteCount) {
     return isEstablished()
         ? super.hasCapacity(byteCount)
-        : queuedBytes + byteCount < transport.getSendBufferLimitBytes();
+        : queuedBytes.get() + byteCount < transport.getSendBufferLimitBytes();
   }
 
   @Override

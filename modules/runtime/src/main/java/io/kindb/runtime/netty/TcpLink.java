@@ -39,6 +39,7 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
   protected final Handshake handshake;
   private final FrameDecoder decoder = new FrameDecoder();
   private final MemoryReservation backlogMemory;
+  private volatile long backlogBytes;
   private boolean isBacklogUpdateScheduled;
   private @Nullable Channel channel;
   private volatile @Nullable Connection establishedConnection;
@@ -116,7 +117,8 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
   private void updateBacklogMemory() {
     ChannelOutboundBuffer buffer = getChannel().unsafe().outboundBuffer();
     backlogMemory.forceResize(buffer == null ? 0 : buffer.totalPendingWriteBytes());
-    if (backlogMemory.getSizeBytes() > 0 && !isBacklogUpdateScheduled) {
+    backlogBytes = backlogMemory.getSizeBytes();
+    if (backlogBytes > 0 && !isBacklogUpdateScheduled) {
       isBacklogUpdateScheduled = true;
       Runnable update =
           () -> {
@@ -149,9 +151,22 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
   public boolean hasCapacity(int byteCount) {
     MemoryBudget budget = transport.getMemoryBudget();
     return byteCount < getChannel().bytesBeforeUnwritable()
-        && (backlogMemory.getSizeBytes() < GUARANTEED_BACKLOG_BYTES
+        && (backlogBytes < GUARANTEED_BACKLOG_BYTES
             || budget.getUsage(MemoryClass.PEER_OUTPUT).reservedBytes() / 2
                 < budget.getShareBytes(MemoryClass.PEER_OUTPUT));
+  }
+
+  @Override
+  public void setInputPaused(boolean isPaused) {
+    getChannel().config().setAutoRead(!isPaused);
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void close() {
+    if (channel != null) {
+      channel.close();
+    }
   }
 
   protected final Channel getChannel() {

@@ -9,6 +9,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.Topic;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
 import io.kindb.runtime.codec.RecordCodec;
@@ -144,6 +145,29 @@ class NettyRuntimeTest {
     try {
       assertThatThrownBy(CompletableFuture.anyOf(responses)::join)
           .hasMessageContaining("send buffer is full");
+    } finally {
+      resumed.complete(Unit.VALUE);
+    }
+  }
+
+  @Test
+  void loopStopsReadingWhileItsMessagesWaitForAStuckLoop() throws Exception {
+    NettyRuntime peer = startPeer(2, 2, "secret");
+    var resumed = new CompletableFuture<Unit>();
+    peer.getEventLoop(1).execute(resumed::join);
+    try {
+      caller
+          .getEventLoop(0)
+          .execute(
+              () -> caller.getMessenger(0).send(new Topic<>(3, BYTES), 2, 1, new byte[2 << 20]));
+      CompletableFuture<Integer> unreadResponse;
+      do {
+        unreadResponse = call(0, LOOP_INDEX, 2, 0, new byte[0]);
+        Thread.sleep(200);
+      } while (unreadResponse.isDone());
+
+      resumed.complete(Unit.VALUE);
+      assertThat(unreadResponse.join()).isZero();
     } finally {
       resumed.complete(Unit.VALUE);
     }

@@ -7,6 +7,7 @@ import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.core.AddressBook;
 import io.kindb.runtime.core.BoundedHybridClock;
+import io.kindb.runtime.core.CongestionMonitor;
 import io.kindb.runtime.core.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class SimulatedProcess implements NodeContext {
   private final HybridClock clock;
   private final MemoryBudget memoryBudget;
   private final ClusterVersion clusterVersion;
+  private final CongestionMonitor congestionMonitor = new CongestionMonitor();
   private final List<EventLoop> loops = new ArrayList<>();
   private final List<Runnable> unfinishedBlockingWork = new ArrayList<>();
   private final List<Runnable> tasksOnResume = new ArrayList<>();
@@ -82,6 +84,11 @@ public final class SimulatedProcess implements NodeContext {
   @Override
   public Disk getDisk() {
     return disk;
+  }
+
+  @Override
+  public CongestionMonitor getCongestionMonitor() {
+    return congestionMonitor;
   }
 
   @Override

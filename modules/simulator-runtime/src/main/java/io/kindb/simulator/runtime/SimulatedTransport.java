@@ -44,6 +44,10 @@ public final class SimulatedTransport implements Transport {
     throw new AssertionError("cannot decode a message from sourceNodeId=" + sourceNodeId, cause);
   }
 
+  int countOpenLinks() {
+    return openLinks.size();
+  }
+
   void closeLinks(boolean notifyPeers) {
     for (SimulatedLink link : openLinks) {
       link.closed = true;
@@ -93,6 +97,19 @@ public final class SimulatedTransport implements Transport {
     @Override
     public boolean hasCapacity(int byteCount) {
       return true;
+    }
+
+    @Override
+    public void setInputPaused(boolean isPaused) {}
+
+    @Override
+    public void close() {
+      if (!closed) {
+        receiveReset();
+        if (remoteEnd != null) {
+          network.transmitReset(process.getNode(), remoteNode, remoteEnd::receiveReset);
+        }
+      }
     }
 
     private void deliverFrame(byte[] frame) {

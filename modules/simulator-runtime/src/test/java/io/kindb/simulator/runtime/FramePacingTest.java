@@ -9,57 +9,96 @@ import io.kindb.runtime.Service;
 import io.kindb.runtime.codec.RecordCodec;
 import org.junit.jupiter.api.Test;
 
-/** Node 1 makes 4,000 calls a second to its peers in turn. */
+/** Node 1 calls its peers in turn, 200 times a second and then 4,000 times. */
 class FramePacingTest {
   public record Request(boolean isDeferrable) implements Deferrable {}
 
   private static final Service<Request, Boolean> SERVICE =
       new Service<>(1, RecordCodec.create(Request.class), RecordCodec.create(Boolean.class));
   private static final int CALLS_PER_MILLI = 4;
-  private static final NetworkConditions CONGESTED = new NetworkConditions(500, 5_000, 0, 0, 0, 0);
+  private static final NetworkConditions JITTERY = new NetworkConditions(500, 2_000, 0, 0, 0, 0);
 
   private final Simulation simulation = new Simulation(1);
 
   @Test
-  void loopWithFewPeersDelaysNothing() {
-    startTraffic(8, CONGESTED);
+  void nodeWithFewPeersDelaysNothing() {
+    makeFramesCostly();
+    startTraffic(8, JITTERY);
+
     assertThat(getCaller().getQueueDelayNanos()).isZero();
   }
 
   @Test
-  void queueingDelayReducesFrames() {
-    startTraffic(10, CONGESTED);
+  void delayThatGrowsWithTheRateReducesFrames() {
+    makeFramesCostly();
+    startTraffic(10, JITTERY);
+
     assertThat(measureFramesPerCall(10)).isLessThan(1);
   }
 
   @Test
   void propagationDelayDelaysNoFrame() {
     startTraffic(10, new NetworkConditions(20_000, 20_050, 0, 0, 0, 0));
+
     assertThat(measureFramesPerCall(10)).isBetween(1.99, 2.01);
   }
 
   @Test
+  void jitterDelaysNoFrame() {
+    startTraffic(10, JITTERY);
+
+    assertThat(measureFramesPerCall(10)).isBetween(1.99, 2.01);
+    assertThat(getCaller().getQueueDelayNanos()).isZero();
+  }
+
+  @Test
+  void oneSlowPeerDelaysNoFrameToTheOthers() {
+    startTraffic(10, JITTERY);
+    simulation.getNodes().getLast().setMaxCpuWaitMicros(30_000);
+    measureFramesPerCall(10);
+
+    assertThat(getCaller().getQueueDelayNanos()).isZero();
+  }
+
+  @Test
+  void pacingEndsIfFewerFramesDoNotLowerTheDelay() {
+    startTraffic(10, JITTERY);
+    simulation.getNetwork().setConditions(new NetworkConditions(500, 5_000, 0, 0, 0, 0));
+    for (int count = 0; count < 20; count++) {
+      measureFramesPerCall(10);
+    }
+
+    assertThat(measureFramesPerCall(10)).isGreaterThan(1.8);
+  }
+
+  @Test
   void deferrableCallLeavesAtItsDeadlineOrWithAnotherMessage() {
-    startTraffic(10, CONGESTED);
+    makeFramesCostly();
+    startTraffic(10, JITTERY);
     simulation.runFor(20);
+
     assertThat(measureCallMillis(true)).isBetween(30L, Deferrable.MAX_DELAY_MILLIS + 12);
 
+    measureFramesPerCall(10);
     Promise<Boolean> deferredCall = call(2, true);
     assertThat(measureCallMillis(false)).isLessThan(30);
     assertThat(deferredCall.isDone()).isTrue();
   }
 
   @Test
-  void idleLoopStopsDeferring() {
-    startTraffic(10, CONGESTED);
+  void idleNodeStopsDeferring() {
+    makeFramesCostly();
+    startTraffic(10, JITTERY);
     simulation.runFor(1_000);
     measureCallMillis(false);
+
     assertThat(measureCallMillis(true)).isLessThan(12);
   }
 
   @Test
-  void loopWithFewMessagesPacesOnlyAtALongQueueingDelay() {
-    startTraffic(10, CONGESTED);
+  void nodeWithFewMessagesPacesOnlyAtALongQueueingDelay() {
+    makeFramesCostly();
+    startTraffic(10, JITTERY);
     sendCallsAtLowRate(10);
     assertThat(getCaller().getQueueDelayNanos()).isZero();
 
@@ -68,9 +107,14 @@ class FramePacingTest {
     assertThat(getCaller().getQueueDelayNanos()).isPositive();
   }
 
-  /** Sends 200 calls a second, for 2 s. */
+  private void makeFramesCostly() {
+    simulation.getNetwork().setFrameCostMicros(100);
+    simulation.getNetwork().setContentionDelayMicros(4_000);
+  }
+
+  /** Sends 200 calls a second, for 4 s. */
   private void sendCallsAtLowRate(int peerCount) {
-    for (int index = 0; index < 400; index++) {
+    for (int index = 0; index < 800; index++) {
       call(2 + index % peerCount, false).onValue(_ -> {});
       simulation.runFor(5);
     }
@@ -85,7 +129,10 @@ class FramePacingTest {
       process.getMessenger(0).serve(SERVICE, (_, _) -> Promise.of(true));
       getCallerProcess().getNetwork().setPeerAddress(nodeId, node.getAddress());
     }
-    measureFramesPerCall(peerCount);
+    sendCallsAtLowRate(peerCount);
+    for (int count = 0; count < 4; count++) {
+      measureFramesPerCall(peerCount);
+    }
   }
 
   private double measureFramesPerCall(int peerCount) {

@@ -33,7 +33,7 @@ final class MixLatencyBenchmark {
     }
   }
 
-  static void configureOrdinaryNetwork(SimulatedNetwork network) {
+  private static void configureOrdinaryNetwork(SimulatedNetwork network) {
     network.setConditions(new NetworkConditions(100, 500, 0, 0, 0, 0));
     network.setFrameCostMicros(5);
   }
@@ -41,7 +41,7 @@ final class MixLatencyBenchmark {
   /** See journal/design/pacing-controller.md for the calibration. */
   private static void configureTunnelledNetwork(SimulatedNetwork network) {
     network.setConditions(new NetworkConditions(500, 1_700, 0, 0, 0, 0));
-    network.setFrameCostMicros(33);
-    network.setContentionDelayMicros(450);
+    network.setFrameCostMicros(27);
+    network.setContentionDelayMicros(650);
   }
 }

@@ -104,10 +104,13 @@ class PacketCountTest {
     assertThat(report.computePercentile(TrackerRequest.READ_BY_KEY, 99)).isLessThan(30);
     assertThat(report.computePercentile(TrackerRequest.UPDATE, 99)).isLessThan(40);
 
-    // The backlog from before the pacers start fills the frames, by an amount that depends on
-    // timing.
+    // After the backlog from before pacing, the frames must stay within the nodes' capacity.
     traffic.run(REQUESTS_PER_MILLI, 400);
-    assertThat(traffic.run(REQUESTS_PER_MILLI, 200).framesPerRequest()).isLessThan(4);
+    MixTraffic.Report steadyReport = traffic.run(REQUESTS_PER_MILLI, 200);
+    assertThat(steadyReport.framesPerRequest()).isLessThan(5);
+    assertThat(steadyReport.computePercentile(TrackerRequest.READ_BY_KEY, 50)).isLessThan(10);
+    assertThat(steadyReport.computePercentile(TrackerRequest.READ_BY_KEY, 99)).isLessThan(20);
+    System.out.println(steadyReport);
   }
 
   /** An {@code AwaitRows} without rows is a ping. */

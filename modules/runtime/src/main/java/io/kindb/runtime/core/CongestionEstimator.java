@@ -1,0 +1,112 @@
+package io.kindb.runtime.core;
+
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Separates the delay that a node's frame rate causes from the network's jitter. See
+ * journal/design/pacing-controller.md.
+ *
+ * <p>The <i>jitter</i> is the queueing delay that remains at a low rate. The <i>free rate</i> is
+ * the highest one at which the delay has stayed near the jitter. A delay that persists well below
+ * the free rate has another cause, and becomes the new jitter. Far above the free rate, only the
+ * lowest delay of the last minutes counts as jitter.
+ */
+final class CongestionEstimator {
+  /** The frames that one connection has sent in a window, and its queueing delay. */
+  record LinkSample(int peerNodeId, int frameCount, long queueDelayNanos) {}
+
+  private static final int INITIAL_WINDOW_COUNT = 30;
+  private static final double MIN_FREE_FRAMES_PER_SECOND = 500;
+  private static final double LOW_RATE_FRACTION = 0.75;
+
+  /** The jitter follows the delay this long after a low rate, which rises as pacing ends. */
+  private static final int ADAPTATION_WINDOW_COUNT = 20;
+
+  private static final double HIGH_RATE_FACTOR = 2;
+  private static final double TOLERANCE_PER_JITTER = 0.25;
+  private static final double MIN_TOLERANCE_NANOS = 200_000;
+
+  /** A longer delay is congestion at any rate, since a saturated network limits the rate too. */
+  private static final double MAX_JITTER_NANOS = 10_000_000;
+
+  /** Limits the effect of a pause of this process, which delays all connections. */
+  private static final double MAX_STEP_NANOS = 1_000_000;
+
+  /** Such a change shows a growing or vanished backlog, and is followed faster. */
+  private static final double SURGE_NANOS = 4_000_000;
+
+  private static final double SURGE_GAIN = 0.5;
+  private static final double DELAY_GAIN = 0.25;
+  private static final double JITTER_GAIN = 1.0 / 16;
+  private static final double LOWEST_DELAY_GAIN = 1.0 / 3_000;
+
+  private long windowCount;
+  private long adaptationEndWindow;
+  private double delayNanos;
+  private double jitterNanos;
+  private double lowestDelayNanos;
+  private double freeFramesPerSecond;
+
+  /**
+   * Adds a window, and returns the delay that is due to the frame rate, or 0.
+   *
+   * @param longestGapNanos an upper bound of this process's pauses in the window
+   */
+  long estimateDelayNanos(List<LinkSample> samples, long durationNanos, long longestGapNanos) {
+    double framesPerSecond = 1e9 * countFrames(samples) / durationNanos;
+    double stepNanos = computeMedianDelayNanos(samples) - delayNanos;
+    if (stepNanos > SURGE_NANOS + longestGapNanos || stepNanos < -SURGE_NANOS) {
+      delayNanos += SURGE_GAIN * stepNanos;
+    } else {
+      delayNanos += DELAY_GAIN * Math.min(stepNanos, MAX_STEP_NANOS + delayNanos - jitterNanos);
+    }
+    updateJitter(framesPerSecond);
+    double excessNanos =
+        delayNanos
+            - jitterNanos
+            - Math.max(MIN_TOLERANCE_NANOS, TOLERANCE_PER_JITTER * jitterNanos);
+    if (excessNanos <= 0) {
+      freeFramesPerSecond += JITTER_GAIN * Math.max(0, framesPerSecond - freeFramesPerSecond);
+    } else {
+      // The capacity may have fallen instead, so the jitter must not follow the delay for long.
+      freeFramesPerSecond -= JITTER_GAIN / 4 * Math.max(0, freeFramesPerSecond - framesPerSecond);
+    }
+    return (long) Math.max(0, excessNanos);
+  }
+
+  private void updateJitter(double framesPerSecond) {
+    if (framesPerSecond < LOW_RATE_FRACTION * freeFramesPerSecond) {
+      adaptationEndWindow = windowCount + ADAPTATION_WINDOW_COUNT;
+    }
+    if (framesPerSecond < MIN_FREE_FRAMES_PER_SECOND) {
+      jitterNanos = delayNanos;
+    } else if (windowCount < adaptationEndWindow && framesPerSecond < freeFramesPerSecond) {
+      jitterNanos += JITTER_GAIN * (delayNanos - jitterNanos);
+    } else if (framesPerSecond > HIGH_RATE_FACTOR * freeFramesPerSecond) {
+      jitterNanos = lowestDelayNanos;
+    }
+    lowestDelayNanos += LOWEST_DELAY_GAIN * (jitterNanos - lowestDelayNanos);
+    if (++windowCount <= INITIAL_WINDOW_COUNT || delayNanos < lowestDelayNanos) {
+      lowestDelayNanos = delayNanos;
+    }
+    jitterNanos = Math.min(Math.clamp(jitterNanos, lowestDelayNanos, delayNanos), MAX_JITTER_NANOS);
+  }
+
+  /** Returns the queueing delay of the median frame, on which one slow peer has little effect. */
+  static long computeMedianDelayNanos(List<LinkSample> samples) {
+    long remainingCount = countFrames(samples) / 2;
+    for (LinkSample sample :
+        samples.stream().sorted(Comparator.comparingLong(LinkSample::queueDelayNanos)).toList()) {
+      remainingCount -= sample.frameCount();
+      if (remainingCount < 0) {
+        return sample.queueDelayNanos();
+      }
+    }
+    return 0;
+  }
+
+  private static long countFrames(List<LinkSample> samples) {
+    return samples.stream().mapToLong(LinkSample::frameCount).sum();
+  }
+}
