@@ -34,7 +34,7 @@ public record Gateway(
     Map<RetryException.Reason, Long> retryCounts) {
   public static Gateway create(
       EventLoop loop, NodeRuntime runtime, ClusterView cluster, FollowedTerms followedTerms) {
-    var router = new PartitionRouter(loop, runtime.getNetwork(), cluster, followedTerms);
+    var router = new PartitionRouter(loop, runtime, cluster, followedTerms);
     return new Gateway(
         loop,
         runtime.getEventLoops().size(),

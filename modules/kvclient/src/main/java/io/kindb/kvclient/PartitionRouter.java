@@ -9,10 +9,9 @@ import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
-import io.kindb.partition.protocol.ReadBatch;
-import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
+import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -66,6 +65,9 @@ public final class PartitionRouter {
   private final Map<WorkClass, BackgroundDispatcher> dispatchersByClass =
       new EnumMap<>(WorkClass.class);
   private final PingLimiter pingLimiter;
+  private final NodeClocks nodeClocks;
+  private final ParallelConfirmer parallelConfirmer;
+  private final ForwardedRows forwardedRows;
   private @Nullable PartitionRoute[] routes = new PartitionRoute[0];
 
   /** The routes that have had a request since the last sweep, or still have one. */
@@ -77,12 +79,15 @@ public final class PartitionRouter {
   private long requestCount;
 
   public PartitionRouter(
-      EventLoop loop, Network network, ClusterView cluster, FollowedTerms followedTerms) {
-    this.network = network;
+      EventLoop loop, NodeRuntime runtime, ClusterView cluster, FollowedTerms followedTerms) {
+    network = runtime.getNetwork();
+    parallelConfirmer = new ParallelConfirmer(loop, runtime, cluster);
     this.followedTerms = followedTerms;
     this.loop = loop;
     cancellableWaits = new CancellableWaits(loop);
     this.cluster = cluster;
+    nodeClocks = new NodeClocks(loop);
+    forwardedRows = new ForwardedRows(loop, this);
     pingLimiter = new PingLimiter(this::getPeerCount);
   }
 
@@ -244,24 +249,40 @@ public final class PartitionRouter {
     return startLongRead(nodeId, () -> sendOrRefuse(partitionId, request));
   }
 
-  /**
-   * Reads one or more {@code keys} as {@link ReadBatch.RowRead}s. Yields their rows in order, with
-   * null for each key that got no answer and needs {@link #sendRead}.
-   */
-  public Promise<@Nullable StoredRow[]> readUnchangedRows(
-      long catalogVersion, long timestamp, List<byte[]> keys, int maxRowBytes) {
-    var fetch = new RowFetch(catalogVersion, timestamp, keys.size(), maxRowBytes);
+  /** Sends the reads of {@code fetch}. A key that gets no answer needs {@link #sendRead}. */
+  public void readUnchangedRows(RowFetch fetch) {
+    List<byte[]> keys = fetch.keys;
     requestCount++;
     for (int position = 0; position < keys.size(); position++) {
       byte[] key = keys.get(position);
       int nodeId = findBatchNodeId(Keys.getPartitionId(key));
       if (nodeId == Network.NO_NODE) {
-        fetch.setRow(position, null);
+        fetch.finishRead();
       } else {
         getBatcher(nodeId).addRowRead(key, fetch, position);
       }
     }
-    return fetch.result;
+  }
+
+  public ForwardedRows getForwardedRows() {
+    return forwardedRows;
+  }
+
+  /** Returns whether a read of the partition would be the first of its batch. */
+  boolean startsNewBatch(int partitionId) {
+    int nodeId = findBatchNodeId(partitionId);
+    return nodeId != Network.NO_NODE && !getBatcher(nodeId).hasOpenBatch(partitionId);
+  }
+
+  /** Finds the partition's leader in the background, unless an open request does. */
+  void refreshRoute(int partitionId) {
+    if (getRoute(partitionId).getUnansweredCount() == 0) {
+      send(partitionId, PartitionRoute.PING);
+    }
+  }
+
+  public NodeClocks getNodeClocks() {
+    return nodeClocks;
   }
 
   /**
@@ -393,7 +414,7 @@ public final class PartitionRouter {
   /**
    * Returns the presumed leader's node, or {@link Network#NO_NODE} if it accepts no batches now.
    */
-  private int findBatchNodeId(int partitionId) {
+  public int findBatchNodeId(int partitionId) {
     PartitionRoute route = getRoute(partitionId);
     int nodeId = route.isLeaderMissing() ? Network.NO_NODE : route.getLeaderNodeId();
     return nodeId != Network.NO_NODE && getBatcher(nodeId).isAvailable() ? nodeId : Network.NO_NODE;
@@ -409,6 +430,8 @@ public final class PartitionRouter {
               nodeId != network.getLocalNodeId(),
               getActivity(nodeId),
               followedTerms,
+              nodeClocks,
+              parallelConfirmer,
               item -> sendOrRefuse(item.partitionId(), item.request()));
       batchersByNodeId.put(nodeId, batcher);
     }

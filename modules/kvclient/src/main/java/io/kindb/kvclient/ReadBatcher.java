@@ -1,5 +1,7 @@
 package io.kindb.kvclient;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowProjection;
 import io.kindb.partition.FollowedTerms;
@@ -8,13 +10,13 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.ReadBatch;
-import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +50,7 @@ final class ReadBatcher {
     final List<ReadBatch.RowRead> rowReads = new ArrayList<>();
     final List<RowTarget> rowTargets = new ArrayList<>();
     final int firstPartitionId;
+    ParallelConfirmer.@Nullable Query termQuery;
 
     Batch(int firstPartitionId) {
       this.firstPartitionId = firstPartitionId;
@@ -59,6 +62,8 @@ final class ReadBatcher {
   private final boolean isRemote;
   private final NodeActivity activity;
   private final FollowedTerms followedTerms;
+  private final NodeClocks nodeClocks;
+  private final ParallelConfirmer parallelConfirmer;
   private final Function<ReadBatch.Item, Promise<ReadResponse>> fallback;
   private final Runnable flushTask = this::flush;
 
@@ -78,12 +83,16 @@ final class ReadBatcher {
       boolean isRemote,
       NodeActivity activity,
       FollowedTerms followedTerms,
+      NodeClocks nodeClocks,
+      ParallelConfirmer parallelConfirmer,
       Function<ReadBatch.Item, Promise<ReadResponse>> fallback) {
     this.loop = loop;
     this.nodeId = nodeId;
     this.isRemote = isRemote;
     this.activity = activity;
     this.followedTerms = followedTerms;
+    this.nodeClocks = nodeClocks;
+    this.parallelConfirmer = parallelConfirmer;
     this.fallback = fallback;
   }
 
@@ -94,6 +103,10 @@ final class ReadBatcher {
 
   boolean isAvailable() {
     return !suspended && !activity.silent;
+  }
+
+  boolean hasOpenBatch(int partitionId) {
+    return batches[partitionId % batches.length] != null;
   }
 
   /** Yields the merged page of each loop that leads some of {@code partitionIds}, or nothing. */
@@ -113,7 +126,12 @@ final class ReadBatcher {
         var request = new MergedScan(scan, limit, projection, group.toIntArray(), terms);
         pages.add(
             loop.getMessenger()
-                .call(MergedScan.SERVICE, nodeId, group.getInt(0), request, computeTimeoutMillis())
+                .call(
+                    MergedScan.SERVICE,
+                    nodeId,
+                    group.getInt(0),
+                    request,
+                    computeTimeoutMillis(loop))
                 .handle(
                     answer -> Promise.of(acceptPage(request, answer)),
                     _ -> {
@@ -177,16 +195,48 @@ final class ReadBatcher {
       batches[loopIndex] = null;
       boolean allowsFollowerConfirmation =
           isRemote && loop.getMonotonicMillis() >= confirmationAllowedMillis;
-      var request = new ReadBatch(batch.items, batch.rowReads, allowsFollowerConfirmation);
+      // Reads that share a batch also share its confirmation.
+      if (allowsFollowerConfirmation && batch.items.size() == 1 && batch.rowReads.isEmpty()) {
+        batch.termQuery = parallelConfirmer.startQuery(batch.items.getFirst(), nodeId);
+      }
+      var request =
+          new ReadBatch(
+              batch.items,
+              batch.rowReads,
+              allowsFollowerConfirmation,
+              batch.termQuery == null ? null : batch.termQuery.follower());
       loop.getMessenger()
-          .call(ReadBatch.SERVICE, nodeId, batch.firstPartitionId, request, computeTimeoutMillis())
-          .onComplete((answers, _) -> handleAnswers(batch, answers));
+          .call(
+              ReadBatch.SERVICE,
+              nodeId,
+              batch.firstPartitionId,
+              request,
+              computeTimeoutMillis(loop))
+          .onComplete((answers, _) -> confirmAnswers(batch, answers));
     }
+  }
+
+  private void confirmAnswers(Batch batch, ReadBatch.@Nullable Answers answers) {
+    if (answers == null || answers.requiredTerm() == 0) {
+      handleAnswers(batch, answers);
+      return;
+    }
+    parallelConfirmer
+        .confirmTerm(requireNonNull(batch.termQuery), answers.requiredTerm())
+        .onValue(
+            isConfirmed ->
+                handleAnswers(
+                    batch,
+                    isConfirmed
+                        ? answers
+                        : new ReadBatch.Answers(
+                            answers.loopCount(), Collections.singletonList(null), List.of())));
   }
 
   private void handleAnswers(Batch batch, ReadBatch.@Nullable Answers answers) {
     if (answers != null) {
       recordAnswer(answers.loopCount());
+      nodeClocks.recordClock(nodeId, answers.clock());
     } else {
       suspend();
     }
@@ -202,12 +252,14 @@ final class ReadBatcher {
     }
     for (int index = 0; index < batch.rowReads.size(); index++) {
       ReadBatch.RowRead read = batch.rowReads.get(index);
-      StoredRow row =
-          answers != null && isTermUnchanged(Keys.getPartitionId(read.key()), read.followedTerm())
-              ? answers.rows().get(index)
-              : null;
+
       RowTarget target = batch.rowTargets.get(index);
-      target.fetch.setRow(target.position, row);
+      if (answers != null
+          && isTermUnchanged(Keys.getPartitionId(read.key()), read.followedTerm())) {
+        target.fetch.setRow(target.position, nodeId, answers, index);
+      } else {
+        target.fetch.finishRead();
+      }
     }
   }
 
@@ -235,7 +287,7 @@ final class ReadBatcher {
     loopCount = nodeLoopCount;
   }
 
-  private long computeTimeoutMillis() {
+  static long computeTimeoutMillis(EventLoop loop) {
     long queueDelayNanos = loop.getMessenger().getQueueDelayNanos();
     return MIN_CALL_TIMEOUT_MILLIS
         + TimeUnit.NANOSECONDS.toMillis(CALL_TIMEOUT_PER_QUEUE_DELAY * queueDelayNanos);

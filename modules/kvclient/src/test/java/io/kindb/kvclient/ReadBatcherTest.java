@@ -10,6 +10,7 @@ import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.Promise;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -61,7 +62,9 @@ class ReadBatcherTest {
           return answerAll(batch);
         };
     List<byte[]> keys = List.of(Keys.createRelationPrefix(1, 1), Keys.createRelationPrefix(2, 1));
-    Promise<StoredRow[]> rows = cluster.gateway.router().readUnchangedRows(1, 1, keys, 1 << 10);
+    var fetch = new RowFetch(1, 1, keys, 1 << 10, Int2LongMaps.EMPTY_MAP);
+    cluster.gateway.router().readUnchangedRows(fetch);
+    Promise<StoredRow[]> rows = fetch.awaitRows();
     assertThat(readPartitions(1, 2)).containsExactly(PartitionResponse.DONE, BATCHED);
     assertThat(cluster.simulation.await(rows)).containsExactly(null, ABSENT_ROW);
   }

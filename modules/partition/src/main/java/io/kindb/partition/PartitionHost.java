@@ -27,6 +27,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.TermQuery;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.read.HistoryBudget;
 import io.kindb.partition.read.PinRegistry;
@@ -51,6 +52,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +96,7 @@ public final class PartitionHost implements StateMachine.Factory {
   private final CommitContext commits;
   private final FollowedTerms followedTerms;
   private final HolderMonitor holderMonitor;
+  private final RowForwarder rowForwarder;
   private final long startTimestamp;
   private final FollowerBacklog followerBacklog;
   private final ChangeLogLimiter changeLogLimiter;
@@ -124,7 +127,7 @@ public final class PartitionHost implements StateMachine.Factory {
             new HistoryBudget(historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
             new ClockHistory(loop, runtime.getClock()),
             new LongAdder());
-    reads = new ReadContext(loopCount, new PinRegistry(loop, readAdmission), readAdmission);
+    reads = new ReadContext(runtime, new PinRegistry(loop, readAdmission), readAdmission);
     cascades =
         new CascadeContext(
             services.cascadeExecutor,
@@ -147,9 +150,15 @@ public final class PartitionHost implements StateMachine.Factory {
         new StaleEntryStore.Budget(
             computeStaleEntryLimit(runtime.getMemoryBudget().getCapacityBytes()));
     holderMonitor = new HolderMonitor(loop, this::listRowLockTables);
+    rowForwarder = new RowForwarder(loop, runtime.getNetwork(), followedTerms, this::handleBatch);
     loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);
     loop.getMessenger().serve(ReadBatch.SERVICE, this::handleBatch);
     loop.getMessenger().serve(MergedScan.SERVICE, this::handleMergedScan);
+    loop.getMessenger()
+        .serve(
+            TermQuery.SERVICE,
+            (_, query) ->
+                Promise.of(new TermQuery.Answer(followedTerms.getTerm(query.partitionId()))));
     loop.getMessenger().setClaimVerifier(followedTerms::followsAll);
     loop.getMessenger()
         .addDisconnectListener(nodeId -> visitLeaders(leader -> leader.handleNodeLoss(nodeId)));
@@ -161,6 +170,14 @@ public final class PartitionHost implements StateMachine.Factory {
     var partitionReplica = new PartitionReplica(this, replica, state);
     replicasById.put(replica.getGroupId(), partitionReplica);
     return partitionReplica;
+  }
+
+  /**
+   * {@code locator} returns the node to which reads of a partition are forwarded, or {@code
+   * NO_NODE}.
+   */
+  public void setLeaderLocator(IntUnaryOperator locator) {
+    rowForwarder.setLeaderLocator(locator);
   }
 
   /** Returns whether this loop holds part of a pinned snapshot. Thread-safe. */
@@ -314,7 +331,11 @@ public final class PartitionHost implements StateMachine.Factory {
         && request instanceof PartitionRequest.RecoverVote(TransactionId id)) {
       commits.outcomeHorizon().recordRequest(id);
     }
-    return leader.handleRequest(sourceNodeId, request);
+    Promise<PartitionResponse> response = leader.handleRequest(sourceNodeId, request);
+    if (request instanceof PartitionRequest.ScanEntries) {
+      response.onValue(page -> rowForwarder.forwardReads(sourceNodeId, request, page));
+    }
+    return response;
   }
 
   /** A client that only waits for a cascade, or lists it, has no latency to protect. */
@@ -327,7 +348,17 @@ public final class PartitionHost implements StateMachine.Factory {
   private Promise<ReadBatch.Answers> handleBatch(int sourceNodeId, ReadBatch batch) {
     context.loop().getScheduler().recordForegroundRequest();
     return Promise.start(
-        () -> BatchReader.answerBatch(sourceNodeId, batch, reads, this::startBatchedRead));
+            () -> BatchReader.answerBatch(sourceNodeId, batch, reads, this::startBatchedRead))
+        .map(
+            answers -> {
+              for (int index = 0; index < batch.items().size(); index++) {
+                rowForwarder.forwardReads(
+                    sourceNodeId,
+                    batch.items().get(index).request(),
+                    answers.responses().get(index));
+              }
+              return answers;
+            });
   }
 
   private Promise<MergedScan.Answer> handleMergedScan(int sourceNodeId, MergedScan request) {

@@ -23,6 +23,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.Vote;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionFormat;
 import io.kindb.partition.state.PartitionState;
@@ -304,8 +305,11 @@ final class PartitionLeader {
     Supplier<Promise<Vote>> handler =
         () -> tombstones.awaitCascade(request, participant.prepare(sourceNodeId, request));
     // Messages order a step after its delete, and before the acknowledgement of that delete.
+    // But a barrier that has scanned entries relies on the delay of each vote that adds one.
     if (request.tag().cascadeStep()) {
-      return handler.get().map(vote -> vote);
+      return request.writes().stream().anyMatch(Write.PutEntry.class::isInstance)
+          ? delayAcknowledgement(handler.get())
+          : handler.get().map(vote -> vote);
     }
     Promise<Unit> passed = reads.getBarriers().passBarriers(Unit.VALUE);
     return delayAcknowledgement(passed.isDone() ? handler.get() : dispatchAfter(passed, handler));

@@ -18,11 +18,20 @@ public enum ClusterFeature {
   /** An import or a restore can lock its database. */
   DATABASE_LOCKS(5),
 
+  /** A scan of entries that opens a barrier includes the prepared ones, and waits for none. */
+  BARRIER_ENTRY_SCANS(5),
+
   /** Heartbeats report free space, and the image has the disk state of each member. */
   DISK_REPORTS(5),
 
   /** Columns of inet and oid, and stored calls of functions such as to_char. */
   EXPRESSION_ADDITIONS(5),
+
+  /**
+   * The leader of an index forwards the reads of the entries' rows, whose leaders answer the
+   * gateway.
+   */
+  FORWARDED_READS(5),
 
   /** Heartbeats carry their sender's loop delay, round trips and progress of its start. */
   HEALTH_MEASUREMENTS(5),
@@ -35,6 +44,10 @@ public enum ClusterFeature {
 
   /** An index can keep all its entries in one partition. */
   ORDERED_INDEXES(5),
+
+  /** A gateway may confirm a leader by asking one of its followers during the read. */
+  PARALLEL_CONFIRMATION(5),
+
   /** Nodes report the operation rate and the size of each partition that they lead. */
   PARTITION_LOADS(5),
 
@@ -63,6 +76,9 @@ public enum ClusterFeature {
 
   /** Cascade steps name their cascade, and the removal of a subtree has a timestamp. */
   TIMESTAMPED_SUBTREE_REMOVAL(5),
+
+  /** The answers to a batch of reads carry the node's clock, and a bound of each row's vote. */
+  VOTE_BOUNDS(5),
 
   /** Every store has had a boot that created the marker of its WAL's end. */
   WAL_END_MARKER(4),

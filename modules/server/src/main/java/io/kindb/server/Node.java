@@ -101,6 +101,7 @@ public final class Node implements AutoCloseable {
               deleteBudget);
       gateways.add(gateway);
       partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));
+      partitionHosts.getLast().setLeaderLocator(gateway.router()::findBatchNodeId);
       engines.add(sql.createEngine(gateway));
     }
     control.setOperationRateGetter(

@@ -16,12 +16,12 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Chooses the timestamp of a global snapshot in two rounds to all partitions. The first opens a
@@ -67,14 +67,14 @@ final class BarrierTimestamp {
         : chooseWithBarrier(0);
   }
 
-  /** As {@link #chooseTimestamp}, for reads of {@code partitionIds} only. */
-  Promise<Long> choosePartialTimestamp(List<Integer> partitionIds) {
-
-    return chooseWithPartialBarrier(partitionIds, 0);
+  /** As {@link #chooseTimestamp}, for {@code partitionIds} and the rows of {@code entries} only. */
+  Promise<Long> choosePartialTimestamp(List<Integer> partitionIds, BarrierEntries entries) {
+    return chooseWithPartialBarrier(partitionIds, entries, 0);
   }
 
   /** A round without a barrier finds the slow partitions, and fails if one is unavailable. */
-  private Promise<Long> chooseWithPartialBarrier(List<Integer> partitionIds, int attemptIndex) {
+  private Promise<Long> chooseWithPartialBarrier(
+      List<Integer> partitionIds, BarrierEntries entries, int attemptIndex) {
     if (attemptIndex == MAX_ATTEMPT_COUNT) {
       return Promise.failed(new RetryException(RetryException.Reason.READ_RESTART));
     }
@@ -98,25 +98,43 @@ final class BarrierTimestamp {
         .then(
             roundMillis ->
                 awaitBarrierPeriod(roundMillis)
-                    .then(_ -> runPartialBarrier(slowIds, fastIds, attemptIndex, roundMillis)))
+                    .then(
+                        _ ->
+                            runPartialBarrier(
+                                slowIds, fastIds, entries, attemptIndex, roundMillis)))
         .then(
             timestamp ->
                 timestamp == EXPIRED
-                    ? chooseWithPartialBarrier(partitionIds, attemptIndex + 1)
+                    ? chooseWithPartialBarrier(partitionIds, entries, attemptIndex + 1)
                     : Promise.of(timestamp));
   }
 
   /** Opens the barrier at {@code slowIds} first, so no commit of {@code fastIds} waits for them. */
   private Promise<Long> runPartialBarrier(
-      List<Integer> slowIds, List<Integer> fastIds, int attemptIndex, long roundMillis) {
+      List<Integer> slowIds,
+      List<Integer> fastIds,
+      BarrierEntries entries,
+      int attemptIndex,
+      long roundMillis) {
     TransactionId id = gateway.committer().createTransactionId();
     var open =
         new ReadTime.OpenBarrier(
             id, computeTimeoutMillis(attemptIndex, roundMillis), recordsTombstones);
-    List<Integer> partitionIds = Stream.concat(fastIds.stream(), slowIds.stream()).toList();
-    return askPartitions(slowIds, open)
-        .then(slowClock -> askPartitions(fastIds, open).map(clock -> Math.max(clock, slowClock)))
-        .then(timestamp -> askPartitions(partitionIds, new ReadTime.CloseBarrier(id, timestamp)))
+    var partitionIds = new LinkedHashSet<>(fastIds);
+    partitionIds.addAll(slowIds);
+    entries.clear();
+    return openBarrier(slowIds, entries, open, 0)
+        .then(clock -> openBarrier(fastIds, entries, open, clock))
+        .then(
+            clock -> {
+              var addedIds = new ArrayList<>(entries.getRowPartitionIds());
+              addedIds.removeAll(partitionIds);
+              partitionIds.addAll(addedIds);
+              return askPartitions(addedIds, open).map(addedClock -> Math.max(clock, addedClock));
+            })
+        .then(
+            timestamp ->
+                askPartitions(List.copyOf(partitionIds), new ReadTime.CloseBarrier(id, timestamp)))
         .recover(
             failure -> {
               var close =
@@ -124,6 +142,19 @@ final class BarrierTimestamp {
               partitionIds.forEach(partitionId -> gateway.router().sendRead(partitionId, close));
               return Promise.failed(failure);
             });
+  }
+
+  /** Yields the highest of {@code earlierClock} and the clocks of {@code partitionIds}. */
+  private Promise<Long> openBarrier(
+      List<Integer> partitionIds,
+      BarrierEntries entries,
+      ReadTime.OpenBarrier open,
+      long earlierClock) {
+    Promise<Long> clock = askPartitions(partitionIds, open);
+    return entries
+        .scanPartitions(partitionIds, open)
+        .then(_ -> clock)
+        .map(value -> Math.max(value, earlierClock));
   }
 
   private static long computeTimeoutMillis(int attemptIndex, long roundMillis) {

@@ -65,6 +65,21 @@ public record KeyRange(
         : new KeyRange(Bytes.computeSuccessor(lastKey), endKey, false, rowTableId, projection);
   }
 
+  /** Returns the part of this range that {@link #getRemainder} excludes. */
+  KeyRange getScannedPart(PartitionResponse.Page page) {
+    KeyRange remainder = getRemainder(page);
+    if (remainder == null) {
+      return this;
+    }
+    return descending
+        ? new KeyRange(remainder.endKey, endKey, true, rowTableId)
+        : new KeyRange(startKey, remainder.startKey, false, rowTableId);
+  }
+
+  boolean containsKey(byte[] key) {
+    return Bytes.ORDER.compare(startKey, key) <= 0 && Bytes.ORDER.compare(key, endKey) < 0;
+  }
+
   /** Returns the order in which a scan meets the keys. */
   public Comparator<byte[]> getScanOrder() {
     return descending ? Keys.LOGICAL_ORDER.reversed() : Keys.LOGICAL_ORDER;

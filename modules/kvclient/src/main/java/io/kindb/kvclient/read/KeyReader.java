@@ -7,18 +7,23 @@ import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
 import io.kindb.kvclient.AttemptFence;
+import io.kindb.kvclient.ForwardedRows;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.KeyBatch;
 import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.RowFetch;
 import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.ForwardedRead;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.PageResult;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.StoredRow;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -40,6 +45,7 @@ public final class KeyReader {
   private static final int MAX_KEYS_PER_REQUEST = 512;
 
   private final Gateway gateway;
+  private final Schema schema;
   private final AttemptFence fence;
   private final int partitionCount;
   private final @Nullable Snapshot snapshot;
@@ -47,8 +53,13 @@ public final class KeyReader {
   private final SnapshotReader snapshotReader;
   private @Nullable List<Integer> scannedPartitionIds;
   private @Nullable ReadWindow window;
+
+  /** The rows of the first page of entries, until the next read of rows. */
+  private @Nullable RowFetch forwardedFetch;
+
   private boolean uncertainScansAllowed;
   private boolean recordsReads;
+  private int restartCount;
   private Promise<Unit> validation = Promise.done();
 
   /** {@code cancellationCheck} runs before each request, and throws to prevent it. */
@@ -65,6 +76,7 @@ public final class KeyReader {
       AttemptFence fence,
       Runnable cancellationCheck) {
     this.gateway = gateway;
+    this.schema = schema;
     this.fence = fence;
     this.partitionCount = schema.getPartitionCount();
     this.snapshot = snapshot;
@@ -106,6 +118,7 @@ public final class KeyReader {
   public void startRecording() {
     ReadSet readSet = requireNonNull(snapshot).findReadSet();
     recordsReads = true;
+    restartCount = snapshot.getRestartCount();
     if (readSet != null) {
       readSet.clearReads();
     }
@@ -129,7 +142,10 @@ public final class KeyReader {
 
   private Promise<Unit> repeatUnvalidatedReads() {
     ReadSet readSet = findReadSet();
-    if (readSet == null || sender.isRestarted()) {
+    // A late response to an earlier attempt may have restarted the snapshot.
+    if (readSet == null
+        || sender.isRestarted()
+        || requireNonNull(snapshot).getRestartCount() != restartCount) {
       return Promise.failed(new RetryException(RetryException.Reason.READ_RESTART));
     }
     List<ReadSet.Read> reads = readSet.takeUnvalidatedReads();
@@ -152,8 +168,7 @@ public final class KeyReader {
                 isValid
                     ? Promise.done()
                     : Promise.failed(
-                        sender.restart(
-                            recordsReads ? target::restartAfterFailedValidation : () -> {})));
+                        sender.restart(recordsReads ? target::restartAfterConflict : () -> {})));
   }
 
   private @Nullable ReadSet findReadSet() {
@@ -176,13 +191,15 @@ public final class KeyReader {
     }
   }
 
-  private Unit recordRows(List<byte[]> keys, @Nullable StoredRow[] rows) {
+  private Unit recordRows(List<byte[]> keys, @Nullable StoredRow[] rows, @Nullable RowFetch fetch) {
     ReadSet readSet = findReadSet();
     if (readSet != null && !sender.isRestarted()) {
       long timestamp = requireNonNull(snapshot).getTimestamp();
       for (int index = 0; index < rows.length; index++) {
         StoredRow row = rows[index];
-        if (row != null) {
+        if (fetch != null && fetch.isWrittenEarlier(index)) {
+          readSet.recordEarlierRow(keys.get(index));
+        } else if (row != null) {
           readSet.recordRow(keys.get(index), row.value(), timestamp);
         }
       }
@@ -228,6 +245,40 @@ public final class KeyReader {
     return readRows(keys, ReadWindow::readFirstRows);
   }
 
+  /**
+   * As {@link #getFirstRows}, for rows that are used only if they confirm the item of a scan at the
+   * same index of {@code itemKeys}.
+   */
+  public Promise<List<StoredRow>> getFirstItemRows(List<byte[]> itemKeys, List<byte[]> keys) {
+    int coveredCount = 0;
+    while (coveredCount < keys.size()
+        && findReadSet() != null
+        && !sender.isRestarted()
+        && requireNonNull(snapshot).isEntryCovered(itemKeys.get(coveredCount))) {
+      coveredCount++;
+    }
+    return coveredCount == 0 ? getFirstRows(keys) : readCoveredRows(keys.subList(0, coveredCount));
+  }
+
+  private Promise<List<StoredRow>> readCoveredRows(List<byte[]> keys) {
+    Snapshot settled = requireNonNull(snapshot).createSettledCopy();
+    return new KeyReader(gateway, schema, settled, fence, sender::throwIfCancelled)
+        .getFirstRows(keys)
+        .handle(
+            rows -> {
+              ReadSet readSet = findReadSet();
+              if (readSet != null && !sender.isRestarted()) {
+                keys.subList(0, rows.size()).forEach(readSet::recordCoveredRow);
+              }
+              return Promise.of(rows);
+            },
+            failure ->
+                Promise.failed(
+                    settled.isGlobalTimestampRequired() && recordsReads
+                        ? restartWithGlobalTimestamp()
+                        : failure));
+  }
+
   /** A few keys are tried without a reservation, until a row has proved too large for that. */
   private Promise<List<StoredRow>> readRows(
       List<byte[]> keys, BiFunction<ReadWindow, List<byte[]>, Promise<List<StoredRow>>> largeRead) {
@@ -258,29 +309,51 @@ public final class KeyReader {
   /** Reads {@code keys} into {@code rows}, and leaves null where they exceed {@code maxBytes}. */
   Promise<?> fillRows(List<byte[]> keys, @Nullable StoredRow[] rows, int maxBytes) {
     keys.forEach(key -> recordRequest(Keys.getPartitionId(key)));
-    return fetchRows(keys, rows, maxBytes).map(_ -> recordRows(keys, rows));
+    RowFetch fetch = startFetch(keys, maxBytes);
+    if (fetch == null) {
+      return fillRowsByPartition(keys, rows, maxBytes).map(_ -> recordRows(keys, rows, null));
+    }
+    return fetch
+        .awaitRows()
+        .then(
+            unchangedRows -> {
+              System.arraycopy(unchangedRows, 0, rows, 0, rows.length);
+              return fillMissingRows(keys, rows, maxBytes);
+            })
+        .map(_ -> recordRows(keys, rows, fetch));
   }
 
-  private Promise<?> fetchRows(List<byte[]> keys, @Nullable StoredRow[] rows, int maxBytes) {
+  /**
+   * Returns null if the snapshot has no timestamp at which to read {@code keys} in the short form.
+   */
+  private @Nullable RowFetch startFetch(List<byte[]> keys, int maxBytes) {
     if (snapshot == null || sender.isRestarted()) {
-      return fillRowsByPartition(keys, rows, maxBytes);
+      return null;
     }
     if (snapshot.isTimestampOpen() && spansPartitions(keys)) {
       snapshot.useLocalClock();
     }
     if (!snapshot.hasTimestamp()) {
-      return fillRowsByPartition(keys, rows, maxBytes);
+      return null;
     }
     sender.throwIfCancelled();
-    return gateway
-        .router()
-        .readUnchangedRows(
-            fence.getTag().version(), snapshot.getTimestamp(), keys, maxBytes / keys.size())
-        .then(
-            unchangedRows -> {
-              System.arraycopy(unchangedRows, 0, rows, 0, rows.length);
-              return fillMissingRows(keys, rows, maxBytes);
-            });
+    RowFetch fetch = forwardedFetch;
+    forwardedFetch = null;
+    if (fetch == null || !fetch.readsKeys(snapshot.getTimestamp(), keys)) {
+      fetch = createFetch(snapshot.getTimestamp(), keys, maxBytes);
+      gateway.router().readUnchangedRows(fetch);
+    }
+    return fetch;
+  }
+
+  private RowFetch createFetch(long timestamp, List<byte[]> keys, int maxBytes) {
+    ReadSet readSet = findReadSet();
+    return new RowFetch(
+        fence.getTag().version(),
+        timestamp,
+        keys,
+        maxBytes / keys.size(),
+        readSet == null ? Int2LongMaps.EMPTY_MAP : readSet.getStartClocks());
   }
 
   private static boolean spansPartitions(List<byte[]> keys) {
@@ -354,8 +427,51 @@ public final class KeyReader {
 
   /** Yields a {@code Page} or, if {@code range} has a projection, possibly {@code TooLarge}. */
   Promise<PageResult> readPage(KeyRange range, int limit, int maxBytes) {
-    return sendScan(
-        range, limit, maxBytes, time -> range.createRequest(fence.getTag(), time, limit, maxBytes));
+    ForwardedRows.Scan forwarded =
+        range.rowTableId() != 0
+                && findReadSet() != null
+                && requireNonNull(snapshot).isTimestampOpen()
+                && gateway.clusterVersion().isActive(ClusterFeature.FORWARDED_READS)
+            ? gateway.router().getForwardedRows().openScan(range.getPartitionId())
+            : null;
+    return forwarded != null
+        ? readPageWithRows(range, limit, maxBytes, forwarded)
+        : sendScan(
+            range,
+            limit,
+            maxBytes,
+            time -> range.createRequest(fence.getTag(), time, limit, maxBytes));
+  }
+
+  /**
+   * Reads the page that chooses the timestamp, and has the reads of its rows forwarded. They follow
+   * that page, which is the only contact so far, so they count as requested at its arrival.
+   */
+  private Promise<PageResult> readPageWithRows(
+      KeyRange range, int limit, int maxBytes, ForwardedRows.Scan forwarded) {
+    var request =
+        ((PartitionRequest.ScanEntries)
+                range.createScan(fence.getTag(), ReadTime.LATEST, limit, maxBytes))
+            .withRowRecipient(forwarded.getRecipient());
+    return Promise.start(
+            () -> this.<PartitionResponse.Page>sendScan(range, limit, maxBytes, _ -> request))
+        .handle(
+            page -> {
+              List<byte[]> keys = ForwardedRead.listRowKeys(page, range.rowTableId());
+              ReadSet readSet = findReadSet();
+              if (keys.isEmpty() || readSet == null) {
+                forwarded.close();
+              } else {
+                keys.forEach(key -> readSet.recordRequest(Keys.getPartitionId(key)));
+                forwardedFetch = createFetch(page.timestamp(), keys, maxBytes);
+                forwarded.fillFetch(forwardedFetch);
+              }
+              return Promise.of(page);
+            },
+            failure -> {
+              forwarded.close();
+              return Promise.failed(failure);
+            });
   }
 
   private <T extends PageResult> Promise<T> sendScan(

@@ -6,14 +6,17 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
 import io.kindb.kvclient.ClosedTimestamps;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.NodeClocks;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryAccount;
 import io.kindb.runtime.MemoryUse;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,12 +51,13 @@ final class ReadSet {
 
   private static final int KEY_OVERHEAD_BYTES = 48;
   private static final int PAGE_OVERHEAD_BYTES = 256;
+  private static final int MAX_EARLIER_SCAN_COUNT = 32;
 
   /** The observation of a partition whose observed clock is below the snapshot's timestamp. */
   private static final int STALE = -1;
 
   private final ClosedTimestamps closedTimestamps;
-  private final long startSequenceNumber;
+  private final NodeClocks nodeClocks;
   private final EventLoop loop;
 
   /** By partition id, the {@link #contactCount} at its first request. */
@@ -62,6 +66,10 @@ final class ReadSet {
   /** By partition id, the {@link #contactCount} after its contact, or 0 if it had a barrier. */
   private final Int2IntMap contactNumbers = new Int2IntOpenHashMap(1);
 
+  private long startSequenceNumber;
+  private Int2LongMap startClocks;
+  private List<Integer> earlierPartitionIds = List.of();
+  private List<PageRead> earlierEntryScans = List.of();
   private @Nullable MemoryAccount memory;
   private List<Read> reads = new ArrayList<>();
   private int contactCount;
@@ -74,7 +82,14 @@ final class ReadSet {
   ReadSet(Gateway gateway) {
     closedTimestamps = gateway.closedTimestamps();
     startSequenceNumber = closedTimestamps.getSequenceNumber();
+    nodeClocks = gateway.router().getNodeClocks();
+    startClocks = nodeClocks.getRecentCopy();
     loop = gateway.loop();
+  }
+
+  /** Returns clocks that the nodes reported before the first read at the snapshot's timestamp. */
+  Int2LongMap getStartClocks() {
+    return startClocks;
   }
 
   /** Must precede each request to {@code partitionId}, which may be {@code ANY_PARTITION}. */
@@ -93,6 +108,11 @@ final class ReadSet {
             partitionId, RowCodec.getVersion(value), timestamp, startSequenceNumber)) {
       recordContact(partitionId);
     }
+    recordEarlierRow(key);
+  }
+
+  /** Records a row whose last write began before the statement's reads. */
+  void recordEarlierRow(byte[] key) {
     addRead(new RowRead(key), KEY_OVERHEAD_BYTES + key.length);
   }
 
@@ -106,9 +126,21 @@ final class ReadSet {
     addRead(new PageRead(range, limit, maxBytes, entryKeys), byteCount);
   }
 
-  /** Records that the snapshot has a new timestamp, and keeps its observed clocks. */
+  /** Records that the snapshot has discarded its timestamp and its observed clocks. */
   void recordRestart() {
-    observations.replaceAll((_, _) -> STALE);
+    var entryScans = new ArrayList<PageRead>();
+    for (Read read : reads) {
+      if (read instanceof PageRead page
+          && page.entryKeys != null
+          && entryScans.size() < MAX_EARLIER_SCAN_COUNT) {
+        entryScans.add(new PageRead(page.range, page.limit, page.maxBytes, null));
+      }
+    }
+    earlierEntryScans = entryScans.isEmpty() ? earlierEntryScans : entryScans;
+    earlierPartitionIds = listPartitionIds();
+    startSequenceNumber = closedTimestamps.getSequenceNumber();
+    startClocks = nodeClocks.createCopy();
+    observations.clear();
     contactNumbers.clear();
     contactCount = 0;
   }
@@ -121,7 +153,21 @@ final class ReadSet {
 
   /** Returns the partitions that any attempt has asked, which may include {@code ANY_PARTITION}. */
   List<Integer> listPartitionIds() {
-    return observations.keySet().intStream().sorted().boxed().toList();
+    return Stream.concat(earlierPartitionIds.stream(), observations.keySet().intStream().boxed())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the first index scans of the last restarted attempt that had any. */
+  List<PageRead> getEarlierEntryScans() {
+    return earlierEntryScans;
+  }
+
+  /** Records the read of a row for a covered entry, which is no contact. */
+  void recordCoveredRow(byte[] key) {
+    observations.mergeInt(Keys.getPartitionId(key), 0, Math::min);
+    recordEarlierRow(key);
   }
 
   /**

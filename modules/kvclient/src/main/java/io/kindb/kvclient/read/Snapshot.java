@@ -17,19 +17,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A snapshot starts without a timestamp; the first read chooses one. It is <i>uncertain</i>
  * while a commit that was acknowledged before the statement began may have a later timestamp. A
- * read that meets such a commit moves the timestamp and restarts the statement. The clock first
- * observed at each partition is kept across restarts, so each partition causes at most one. A
- * snapshot is <i>global</i> if its timestamp was taken after observing the clock of every
- * partition.
+ * read that meets such a commit restarts the statement. A snapshot is <i>global</i> if its
+ * timestamp was taken after observing the clock of every partition.
  *
  * <p>An uncertain snapshot may hold a write without one that preceded it, so its {@link ReadSet} is
- * validated. After repeated failures, its timestamp is chosen under a barrier at those partitions.
+ * validated. After two restarts of either kind, its timestamp is chosen under a barrier at those
+ * partitions.
  */
 public final class Snapshot {
-  private static final int BARRIER_FAILURE_COUNT = 2;
+  private static final int BARRIER_RESTART_COUNT = 2;
 
   /** Each attempt may read a partition that the barrier of the previous ones does not cover. */
-  private static final int GLOBAL_TIMESTAMP_FAILURE_COUNT = 8;
+  private static final int GLOBAL_TIMESTAMP_RESTART_COUNT = 8;
 
   private final Gateway gateway;
   private final ReadSet readSet;
@@ -40,7 +39,8 @@ public final class Snapshot {
   private boolean closed;
   private boolean retainsCatalog;
   private boolean globalTimestampRequired;
-  private int validationFailureCount;
+  private int restartCount;
+  private List<KeyRange> coveredRanges = List.of();
   private @Nullable SnapshotPin pin;
   private @Nullable Promise<?> pendingTimestamp;
 
@@ -164,20 +164,34 @@ public final class Snapshot {
    * Returns whether the next read must first obtain a timestamp for {@link #useBarrierTimestamp}.
    */
   boolean isBarrierRequired() {
-    return timestamp == 0
-        && !globalTimestampRequired
-        && validationFailureCount >= BARRIER_FAILURE_COUNT;
+    return timestamp == 0 && !globalTimestampRequired && restartCount >= BARRIER_RESTART_COUNT;
   }
 
   /**
    * No version is uncertain at {@code partitionIds}, whose barrier chose {@code barrierTimestamp}.
    */
-  void useBarrierTimestamp(long barrierTimestamp, List<Integer> partitionIds) {
+  void useBarrierTimestamp(
+      long barrierTimestamp, List<Integer> partitionIds, List<KeyRange> entryRanges) {
     timestamp = barrierTimestamp;
+    coveredRanges = entryRanges;
     for (int partitionId : partitionIds) {
       observedClocks.put(partitionId, ReadTime.Snapshot.NO_UNCERTAINTY);
       readSet.recordBarrier(partitionId);
     }
+  }
+
+  /** Returns whether {@code entryKey} lies in a range that {@link BarrierEntries} has covered. */
+  boolean isEntryCovered(byte[] entryKey) {
+    return !coveredRanges.isEmpty()
+        && coveredRanges.stream().anyMatch(range -> range.containsKey(entryKey));
+  }
+
+  /** Returns a snapshot at the same timestamp, for which no later commit is uncertain. */
+  Snapshot createSettledCopy() {
+    var copy = new Snapshot(gateway);
+    copy.timestamp = timestamp;
+    copy.settleTimestamp();
+    return copy;
   }
 
   boolean isGlobalTimestampRequired() {
@@ -247,22 +261,22 @@ public final class Snapshot {
     observedClocks.putIfAbsent(partitionId, observedClock);
   }
 
-  void restartAbove(long restartTimestamp) {
-    checkLocalInvariant(
-        pin == null, "the global snapshot at timestamp=%d was restarted", timestamp);
-    gateway.clock().observeTimestamp(restartTimestamp);
-    useLocalClock();
-    readSet.recordRestart();
+  int getRestartCount() {
+    return restartCount;
   }
 
-  void restartAfterFailedValidation() {
+  /**
+   * Discards the timestamp and the observed clocks, after an uncertain read or a failed validation.
+   */
+  void restartAfterConflict() {
+    checkLocalInvariant(
+        pin == null, "the global snapshot at timestamp=%d was restarted", timestamp);
+    timestamp = 0;
+    observedClocks.clear();
+    coveredRanges = List.of();
     readSet.recordRestart();
-    if (++validationFailureCount >= GLOBAL_TIMESTAMP_FAILURE_COUNT) {
+    if (++restartCount >= GLOBAL_TIMESTAMP_RESTART_COUNT) {
       restartWithGlobalTimestamp();
-    } else if (validationFailureCount >= BARRIER_FAILURE_COUNT) {
-      timestamp = 0;
-    } else {
-      useLocalClock();
     }
   }
 

@@ -13,6 +13,7 @@ import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResult;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.read.PinRegistry;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -119,18 +120,28 @@ final class SnapshotReader {
 
   /** Chooses the timestamp under a barrier at the partitions that the statement has read. */
   private Promise<Unit> runBarrier(Snapshot target) {
-    List<Integer> readIds = requireNonNull(target.findReadSet()).listPartitionIds();
+    ReadSet readSet = requireNonNull(target.findReadSet());
+    List<Integer> readIds = readSet.listPartitionIds();
+    var entries =
+        new BarrierEntries(
+            sender,
+            gateway.clusterVersion().isActive(ClusterFeature.BARRIER_ENTRY_SCANS)
+                ? readSet.getEarlierEntryScans()
+                : List.of(),
+            1 << (target.getRestartCount() - 1));
     List<Integer> partitionIds =
         readIds.contains(KeyCodec.ANY_PARTITION)
             ? IntStream.rangeClosed(1, sender.getPartitionCount()).boxed().toList()
             : readIds;
     Promise<Unit> barrier =
         new BarrierTimestamp(gateway, sender, target, /* recordsTombstones= */ false)
-            .choosePartialTimestamp(partitionIds)
+            .choosePartialTimestamp(partitionIds, entries)
             .map(
                 timestamp -> {
                   target.useBarrierTimestamp(
-                      timestamp, Stream.concat(readIds.stream(), partitionIds.stream()).toList());
+                      timestamp,
+                      Stream.concat(readIds.stream(), partitionIds.stream()).toList(),
+                      entries.getCoveredRanges());
                   return Unit.VALUE;
                 });
     target.setPendingTimestamp(barrier);
@@ -192,10 +203,14 @@ final class SnapshotReader {
 
   private <T extends ReadResult> Promise<T> readAt(
       Snapshot target, int partitionId, PartitionRequest.Read<? extends T> request) {
+    int restartCount = target.getRestartCount();
     return sender
         .send(partitionId, request)
         .map(
             response -> {
+              if (target.getRestartCount() != restartCount) {
+                throw new RetryException(Reason.READ_RESTART);
+              }
               recordResponse(target, partitionId, sender.checkFence(response));
               return requireResult(request, response);
             });
@@ -208,9 +223,9 @@ final class SnapshotReader {
           target.recordResponse(partitionId, rows.timestamp(), rows.observedClock());
       case PartitionResponse.Page page ->
           target.recordResponse(partitionId, page.timestamp(), page.observedClock());
-      case PartitionResponse.Uncertain(long restartTimestamp, long observedClock) -> {
-        target.recordResponse(partitionId, restartTimestamp, observedClock);
-        throw sender.restart(() -> target.restartAbove(restartTimestamp));
+      case PartitionResponse.Uncertain uncertain -> {
+        gateway.clock().observeTimestamp(uncertain.restartTimestamp());
+        throw sender.restart(target::restartAfterConflict);
       }
       case PartitionResponse.SnapshotUnavailable _ ->
           throw sender.restart(target::restartWithGlobalTimestamp);

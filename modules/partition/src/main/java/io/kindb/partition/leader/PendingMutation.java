@@ -248,7 +248,9 @@ public final class PendingMutation {
     leadership.pendingWrites.addWrites(mutation, voteTimestamp, owner);
   }
 
-  /** Lets the next holder of a row lock have the row before the known outcome is applied. */
+  /**
+   * Lets reads and the next holder of a row lock have the row before the known outcome is applied.
+   */
   public void announceCommit(long commitTimestamp) {
     if (!(mutation.writes() instanceof EncodedList) && mutation.tombstones().isEmpty()) {
       owner.setCommit(new LockOwner.Commit(commitTimestamp, mutation.writes()));

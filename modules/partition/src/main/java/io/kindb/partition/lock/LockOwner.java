@@ -1,5 +1,6 @@
 package io.kindb.partition.lock;
 
+import io.kindb.catalog.RowCodec;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.RowLock;
@@ -23,6 +24,13 @@ public final class LockOwner {
           .findFirst()
           .orElse(null);
     }
+
+    /** Returns the value that {@code write} leaves at the key of a row, or null. */
+    public byte @Nullable [] createStoredValue(Write write) {
+      return write instanceof Write.PutRow put
+          ? RowCodec.createStoredValue(timestamp, put.payload())
+          : null;
+    }
   }
 
   final Promise<Unit> granted = new Promise<>();
@@ -43,6 +51,7 @@ public final class LockOwner {
   private boolean awaited;
   private @Nullable Commit commit;
   private @Nullable Runnable waitListener;
+  private @Nullable Promise<Unit> readable;
 
   public LockOwner(TransactionId age, List<RowLock> locks) {
     this.effectiveAge = age;
@@ -84,6 +93,21 @@ public final class LockOwner {
 
   public void setCommit(Commit commit) {
     this.commit = commit;
+    if (readable != null) {
+      readable.complete(Unit.VALUE);
+    }
+  }
+
+  /** Completes when the commit becomes known or, if it is known already, at the release. */
+  public Promise<Unit> awaitProgress() {
+    if (commit != null) {
+      return requestRelease();
+    }
+    if (readable == null) {
+      readable = new Promise<>();
+      requestRelease().forwardTo(readable);
+    }
+    return readable;
   }
 
   /** Notes that only this partition's log stands between the owner and its release. */

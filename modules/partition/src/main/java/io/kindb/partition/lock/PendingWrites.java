@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,16 +44,21 @@ public final class PendingWrites {
   private record SortedRun(List<Write> writes, long voteTimestamp, LockOwner owner) implements Run {
     @Override
     public boolean hasWriteIn(byte[] startKey, byte[] endKey) {
+      return !visitKeys(startKey, endKey, _ -> false);
+    }
+
+    /** Returns false as soon as {@code visitor} does. */
+    boolean visitKeys(byte[] startKey, byte[] endKey, Predicate<byte[]> visitor) {
       int found = Collections.binarySearch(writes, new Write.PutEntry(startKey), Write.KEY_ORDER);
       for (Write write : writes.subList(found < 0 ? -found - 1 : found, writes.size())) {
         if (Arrays.compareUnsigned(write.key(), endKey) >= 0) {
           break;
         }
-        if (!(write instanceof Write.RemoveEntry)) {
-          return true;
+        if (!(write instanceof Write.RemoveEntry) && !visitor.test(write.key())) {
+          return false;
         }
       }
-      return false;
+      return true;
     }
   }
 
@@ -156,6 +162,20 @@ public final class PendingWrites {
         owners.add(requireNonNull(write.owner));
       }
     }
+  }
+
+  /** Returns the keys in {@code [startKey, endKey)} that have a write of their own, in no order. */
+  public List<byte[]> listKeys(byte[] startKey, byte[] endKey) {
+    var keys = new ArrayList<byte[]>();
+    for (Run run : runs) {
+      if (run instanceof SortedRun sorted) {
+        sorted.visitKeys(startKey, endKey, keys::add);
+      }
+    }
+    writes
+        .subSet(new PendingWrite(startKey, 0, null), new PendingWrite(endKey, 0, null))
+        .forEach(write -> keys.add(write.key));
+    return keys;
   }
 
   private static boolean isSorted(List<Write> writes) {

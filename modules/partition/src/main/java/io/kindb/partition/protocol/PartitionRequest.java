@@ -14,6 +14,7 @@ import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request to a partition. Any request for a leader may also get {@code NotLeader}, which the
@@ -94,6 +95,10 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
 
   /** A read of a range of keys, which yields {@code Page}. */
   sealed interface Scan extends Read<PartitionResponse.Page> {
+    byte[] startKey();
+
+    byte[] endKey();
+
     boolean descending();
 
     /** Returns the same scan in another partition. */
@@ -183,6 +188,7 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
    * read time, and possibly others, so each must be confirmed at its row. Yields {@code Page}.
    *
    * @param rowTableId the indexed table, to also read the rows that are in this partition; or 0
+   * @param rowRecipient gets the other rows through {@link ForwardedRead}s; or null
    */
   @Tag(3)
   record ScanEntries(
@@ -193,8 +199,21 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
       boolean descending,
       int limit,
       int rowTableId,
-      int maxBytes)
+      int maxBytes,
+      @Since(5) ForwardedRead.@Nullable Recipient rowRecipient)
       implements Scan {
+    public ScanEntries(
+        FenceTag tag,
+        ReadTime time,
+        byte[] startKey,
+        byte[] endKey,
+        boolean descending,
+        int limit,
+        int rowTableId,
+        int maxBytes) {
+      this(tag, time, startKey, endKey, descending, limit, rowTableId, maxBytes, null);
+    }
+
     public ScanEntries(
         FenceTag tag,
         ReadTime time,
@@ -204,6 +223,11 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
         int limit,
         int rowTableId) {
       this(tag, time, startKey, endKey, descending, limit, rowTableId, ANY_SIZE);
+    }
+
+    public ScanEntries withRowRecipient(ForwardedRead.Recipient recipient) {
+      return new ScanEntries(
+          tag, time, startKey, endKey, descending, limit, rowTableId, maxBytes, recipient);
     }
 
     @Override

@@ -33,7 +33,8 @@ public sealed interface ReadTime {
 
   /**
    * As {@link Latest}, and delays commits until {@link CloseBarrier}, for at most {@code
-   * timeoutMillis}. It is the first round of a global snapshot.
+   * timeoutMillis}. It is the first round of a global snapshot. A scan of entries includes the
+   * prepared ones, instead of waiting for them.
    *
    * @param recordsTombstones whether the snapshot will be pinned with its tombstones
    */

@@ -10,6 +10,7 @@ import io.kindb.partition.lock.PendingWrites;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect.KeySpan;
 import io.kindb.runtime.Bytes;
 import io.kindb.storage.StorageReader;
@@ -20,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,7 @@ public final class SnapshotView {
     VALID,
     /** The changes that would have to be undone are no longer known. */
     UNAVAILABLE,
-    /** The read must be repeated after the release of {@link #getBlockers}. */
+    /** The read must be repeated after the outcomes of {@link #getBlockers}. */
     BLOCKED,
     /** A later commit may precede the read, which must move to {@link #getRestartTimestamp}. */
     UNCERTAIN
@@ -168,9 +170,7 @@ public final class SnapshotView {
   }
 
   private PartitionResponse.Page scanRows(PartitionRequest.ScanRows request, int maxBytes) {
-    Batch batch =
-        scanRange(
-            request.startKey(), request.endKey(), request.descending(), request.limit(), maxBytes);
+    Batch batch = scanRange(request, maxBytes);
     return new PartitionResponse.Page(
         timestamp, observedClock, batch.keys, batch.values, batch.hasMore);
   }
@@ -194,9 +194,7 @@ public final class SnapshotView {
 
   private PartitionResponse.Page scanEntries(PartitionRequest.ScanEntries request) {
     int maxBytes = request.maxBytes();
-    Batch batch =
-        scanRange(
-            request.startKey(), request.endKey(), request.descending(), request.limit(), maxBytes);
+    Batch batch = scanRange(request, maxBytes);
     var rows = new ArrayList<byte @Nullable []>();
     var page =
         new PartitionResponse.Page(timestamp, observedClock, batch.keys, rows, batch.hasMore);
@@ -250,10 +248,7 @@ public final class SnapshotView {
 
   /** Returns the value of {@code key} at the timestamp. Only a changed key needs the history. */
   public byte @Nullable [] getValue(byte[] key) {
-    if (pendingWrites.hasWrite(key)) {
-      collectBlockers(key, Bytes.computeSuccessor(key));
-    }
-    byte[] value = storage.get(key);
+    byte[] value = pendingWrites.hasWrite(key) ? getPendingValue(key) : storage.get(key);
     if (value != null && getVersion(value) <= timestamp) {
       return value;
     }
@@ -265,12 +260,55 @@ public final class SnapshotView {
     return value == null || isInsertedLater(value) ? null : value;
   }
 
+  /**
+   * Returns the newest value of a key with a pending write. A commit whose outcome is known is
+   * durable and has its before-images in the history, so the read need not wait for its log entry.
+   */
+  private byte @Nullable [] getPendingValue(byte[] key) {
+    int earlierCount = blockers.size();
+    collectBlockers(key, Bytes.computeSuccessor(key));
+    LockOwner.Commit commit =
+        blockers.size() == earlierCount + 1 ? blockers.getLast().findCommit() : null;
+    if (commit == null) {
+      return storage.get(key);
+    }
+    blockers.removeLast();
+    Write write = requireNonNull(commit.findWrite(key));
+    return write instanceof Write.PutEntry
+        ? VersionHistory.ENTRY_VALUE
+        : commit.createStoredValue(write);
+  }
+
+  /** Returns the entries that known commits add to the range, and notes its other writers. */
+  private List<byte[]> listCommittedEntries(byte[] startKey, byte[] endKey) {
+    int earlierCount = blockers.size();
+    collectBlockers(startKey, endKey);
+    if (blockers.size() == earlierCount) {
+      return List.of();
+    }
+    var keys = new ArrayList<byte[]>();
+    List<LockOwner> writers = blockers.subList(earlierCount, blockers.size());
+    for (LockOwner writer : writers) {
+      LockOwner.Commit commit = writer.findCommit();
+      for (Write write : commit == null ? List.<Write>of() : commit.writes()) {
+        if (write instanceof Write.PutEntry(byte[] key)
+            && Bytes.ORDER.compare(startKey, key) <= 0
+            && Bytes.ORDER.compare(key, endKey) < 0) {
+          keys.add(key);
+        }
+      }
+    }
+    writers.removeIf(writer -> writer.findCommit() != null);
+    return keys;
+  }
+
   /** Returns a batch that is empty only if the whole range is. */
-  private Batch scanRange(
-      byte[] startKey, byte[] endKey, boolean descending, int limit, int maxBytes) {
-    checkReadable(startKey, endKey);
-    byte[] start = startKey;
-    byte[] end = endKey;
+  private Batch scanRange(PartitionRequest.Scan scan, int maxBytes) {
+    byte[] start = scan.startKey();
+    byte[] end = scan.endKey();
+    boolean descending = scan.descending();
+    int limit = scan.limit();
+    checkReadable(start, end);
     NavigableMap<byte[], Change> changes = history.getChangesAfter(timestamp);
     while (!incomplete && Bytes.ORDER.compare(start, end) < 0) {
       var stored = new Batch(limit, maxBytes);
@@ -278,11 +316,24 @@ public final class SnapshotView {
       byte[] coveredStart = stored.hasMore && descending ? stored.keys.getLast() : start;
       byte[] coveredEnd =
           stored.hasMore && !descending ? Bytes.computeSuccessor(stored.keys.getLast()) : end;
-      collectBlockers(coveredStart, coveredEnd);
+
       Batch visible =
           changes.isEmpty()
               ? removeLaterInserts(stored)
               : undoChanges(stored, changes.subMap(coveredStart, coveredEnd).values(), descending);
+      if (scan instanceof PartitionRequest.ScanRows) {
+        collectBlockers(coveredStart, coveredEnd);
+      } else if (scan.time() instanceof ReadTime.OpenBarrier) {
+        visible =
+            addEntries(
+                visible,
+                pendingWrites.listKeys(coveredStart, coveredEnd),
+                descending,
+                Integer.MAX_VALUE);
+      } else {
+        visible =
+            addEntries(visible, listCommittedEntries(coveredStart, coveredEnd), descending, limit);
+      }
       if (!visible.keys.isEmpty() || !stored.hasMore) {
         return visible;
       }
@@ -290,6 +341,29 @@ public final class SnapshotView {
       end = descending ? coveredStart : end;
     }
     return new Batch(limit, maxBytes);
+  }
+
+  /** Returns the first {@code limit} keys of {@code entries} and {@code addedKeys} together. */
+  private static Batch addEntries(
+      Batch entries, List<byte[]> addedKeys, boolean descending, int limit) {
+    if (addedKeys.isEmpty()) {
+      return entries;
+    }
+    var keys = new TreeSet<byte[]>(descending ? Bytes.ORDER.reversed() : Bytes.ORDER);
+    keys.addAll(entries.keys);
+    keys.addAll(addedKeys);
+    var merged = new Batch(limit, entries.maxBytes);
+    // Beyond its last key, a batch that has reached a limit lacks stored entries.
+    for (byte[] key :
+        entries.hasMore && !entries.keys.isEmpty()
+            ? keys.headSet(entries.keys.getLast(), true)
+            : keys) {
+      if (!merged.visit(key, VersionHistory.ENTRY_VALUE)) {
+        break;
+      }
+    }
+    merged.hasMore |= entries.hasMore;
+    return merged;
   }
 
   private Batch undoChanges(Batch stored, Collection<Change> newestChanges, boolean descending) {

@@ -1,5 +1,6 @@
 package io.kindb.partition.read;
 
+import io.kindb.catalog.RowCodec;
 import io.kindb.partition.state.Effect.KeySpan;
 import io.kindb.partition.state.HistoryImage;
 import io.kindb.partition.state.HistoryImage.BeforeImage;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class VersionHistory implements ChangeSource {
   static final KeySpan ALL_KEYS = new KeySpan(new byte[0], new byte[] {-1, -1, -1});
 
-  private static final byte[] ENTRY_VALUE = {};
+  static final byte[] ENTRY_VALUE = {};
 
   private final HistoryBudget budget;
   private final TreeMap<byte[], Change> newestChanges = new TreeMap<>(Bytes.ORDER);
@@ -52,6 +53,24 @@ public final class VersionHistory implements ChangeSource {
     this.startTimestamp = startTimestamp;
     oldestReadableTimestamp = startTimestamp;
     insertPeriod = budget.getPeriod();
+  }
+
+  /**
+   * Returns at least the timestamp of the write that left {@code newestValue}, which is null for an
+   * absent row. This node's clock had not passed the result at that write's vote, since the votes
+   * of earlier leaders precede {@code startTimestamp}. An index entry has no version, and so no
+   * bound.
+   */
+  public long computeVoteBound(byte @Nullable [] newestValue) {
+    if (newestValue != null && newestValue.length == 0) {
+      return Long.MAX_VALUE;
+    }
+    return Math.max(
+        startTimestamp,
+        newestValue != null
+            ? RowCodec.getVersion(newestValue)
+            : Math.max(
+                Math.max(newestTimestamp, newestBulkRemovalTimestamp), oldestReadableTimestamp));
   }
 
   /** Continues the history of the previous leader. It must precede every recorded change. */

@@ -40,6 +40,12 @@ class PacketCountTest {
   private long callCount;
 
   PacketCountTest() {
+    // A gateway validates the rows of a node from which it has had no answer since their write.
+    for (int nodeIndex = 0; nodeIndex < SAMPLE_COUNT; nodeIndex++) {
+      cluster
+          .connect(nodeIndex)
+          .query("SELECT FROM generate_series(1, 1000) id JOIN tasks USING (id)");
+    }
     simulation.runFor(20_000);
     simulation.setCallObserver(
         (_, _, request, _) -> {
@@ -52,12 +58,12 @@ class PacketCountTest {
   @Order(1)
   @ParameterizedTest
   @CsvSource({
-    "READ_BY_KEY, 1.5, 1",
-    "LIST_CHILDREN, 4.5, 8",
+    "READ_BY_KEY, 1, 1",
+    "LIST_CHILDREN, 2, 1",
     "INSERT, 2, 3",
     "UPDATE, 2, 1",
-    "REASSIGN_TASK, 3.5, 3",
-    "MOVE_TASK, 5, 7",
+    "REASSIGN_TASK, 3, 3",
+    "MOVE_TASK, 4, 7",
     "DELETE_LEAF, 2, 1",
     "DELETE_TASK, 4, 4",
     "DELETE_PROJECT, 7, 32",

@@ -13,6 +13,7 @@ final class ReadCounter {
         (_, _, request, _) -> {
           if (request instanceof ReadBatch batch) {
             batch.items().forEach(item -> countRequest(item.request()));
+            readCount += batch.rowReads().size();
           } else if (request instanceof PartitionRequest.Envelope envelope) {
             countRequest(envelope.request());
           }

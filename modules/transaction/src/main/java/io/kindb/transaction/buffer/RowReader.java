@@ -239,13 +239,15 @@ public final class RowReader {
    */
   public static Promise<List<StoredRow>> fetchFirstRows(
       KeyReader keys, List<KeyValue> items, UnaryOperator<byte[]> rowKeyFunction) {
-    var missingKeys = new ArrayList<byte[]>();
+    var itemKeys = new ArrayList<byte[]>(items.size());
+    var missingKeys = new ArrayList<byte[]>(items.size());
     for (KeyValue item : items) {
       if (item.rowValue() == null) {
+        itemKeys.add(item.key());
         missingKeys.add(rowKeyFunction.apply(item.key()));
       }
     }
-    return keys.getFirstRows(missingKeys)
+    return keys.getFirstItemRows(itemKeys, missingKeys)
         .map(
             fetchedRows -> {
               Iterator<StoredRow> fetched = fetchedRows.iterator();

@@ -1,6 +1,5 @@
 package io.kindb.partition.leader.lock;
 
-import io.kindb.catalog.RowCodec;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.LockMode;
@@ -42,9 +41,7 @@ record NewestRows(Leadership leadership) {
       LockOwner.Commit commit = hasKnownResult(owner, lock) ? owner.findCommit() : null;
       Write write = commit == null ? null : commit.findWrite(lock.key());
       if (commit != null && write != null) {
-        return write instanceof Write.PutRow put
-            ? RowCodec.createStoredValue(commit.timestamp(), put.payload())
-            : null;
+        return commit.createStoredValue(write);
       }
     }
     return leadership.storage.get(lock.key());

@@ -5,8 +5,10 @@ import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.StoredRow;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.FollowerConfirmed;
 import io.kindb.runtime.Network;
+import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.NonBlockingReader;
@@ -19,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers one {@link ReadBatch}. A result is valid if a majority has followed its leader's term
  * after the read (I6). Besides the leader, that majority consists of the gateway's own replica, or
- * of a <i>confirming follower</i> through which the answers return, or of the followers that answer
- * a round.
+ * of a <i>confirming follower</i> through which the answers return or that the gateway asks, or of
+ * the followers that answer a round.
  */
 public final class BatchReader {
   private static final int MAX_RESPONSE_BYTES = 256 << 10;
@@ -40,14 +42,19 @@ public final class BatchReader {
   private long responseBytes;
   private @Nullable NonBlockingReader storage;
 
-  private BatchReader(int sourceNodeId, int loopCount, ReadBatch batch) {
+  private BatchReader(int sourceNodeId, NodeRuntime runtime, ReadBatch batch) {
     this.sourceNodeId = sourceNodeId;
     allowsFollowerConfirmation = batch.allowsFollowerConfirmation();
+    boolean reportsVotes = runtime.getClusterVersion().isActive(ClusterFeature.VOTE_BOUNDS);
     answers =
         new ReadBatch.Answers(
-            loopCount,
+            runtime.getEventLoops().size(),
             new ArrayList<>(batch.items().size()),
-            new ArrayList<>(batch.rowReads().size()));
+            new ArrayList<>(batch.rowReads().size()),
+            null,
+            reportsVotes ? runtime.getClock().nextTimestamp() : 0,
+            new long[reportsVotes ? batch.rowReads().size() : 0],
+            /* requiredTerm= */ 0);
   }
 
   /** {@code leaders} returns null for a partition that this event loop does not lead. */
@@ -69,7 +76,7 @@ public final class BatchReader {
       ReadContext context,
       IntFunction<@Nullable ReadHandler> leaders,
       @Nullable NonBlockingReader storage) {
-    var reader = new BatchReader(sourceNodeId, context.loopCount(), batch);
+    var reader = new BatchReader(sourceNodeId, context.runtime(), batch);
     reader.storage = storage;
     for (ReadBatch.Item item : batch.items()) {
       reader.answerItem(item, leaders.apply(item.partitionId()));
@@ -88,7 +95,10 @@ public final class BatchReader {
       // The continuation must not capture reader, whose discarded results no reservation counts.
       return load.then(_ -> answerBatch(sourceNodeId, batch, context, leaders, usedStorage));
     }
-    reader.confirmResults();
+    if (batch.queriedFollower() == null
+        || !reader.tryDelegateConfirmation(batch.queriedFollower())) {
+      reader.confirmResults();
+    }
     return reader.result;
   }
 
@@ -112,7 +122,11 @@ public final class BatchReader {
     int sizeBytes = row == null ? 0 : row.getSizeBytes();
     responseBytes += sizeBytes;
     answers.rows().add(sizeBytes <= read.maxBytes() ? row : null);
-    if (leader != null && answers.rows().getLast() != null) {
+    if (leader != null && row != null && sizeBytes <= read.maxBytes()) {
+      if (answers.voteBounds().length > 0) {
+        answers.voteBounds()[answers.rows().size() - 1] =
+            leader.getLeadership().history.computeVoteBound(row.value());
+      }
       confirmLastResult(answers.rows(), leader, read.followedTerm());
     }
   }
@@ -125,12 +139,44 @@ public final class BatchReader {
     }
   }
 
+  /**
+   * Leaves the confirmation of a single read to the gateway. A successor need not pass any later
+   * timestamp than that of {@code follower}, so the rows must hold at that one.
+   */
+  private boolean tryDelegateConfirmation(ReadBatch.QueriedFollower follower) {
+    if (unconfirmedResults.size() != 1
+        || !(answers.responses().getFirst() instanceof PartitionResponse.Rows rows)) {
+      return false;
+    }
+    Leadership leadership = unconfirmedResults.getFirst().leadership;
+    if (!leadership.formsMajorityWith(follower.nodeId(), leadership.term)) {
+      return false;
+    }
+    for (byte[] value : rows.values()) {
+      if (leadership.history.computeVoteBound(value) > follower.timestamp()) {
+        return false;
+      }
+    }
+    var response =
+        new PartitionResponse.Rows(
+            follower.timestamp(), rows.observedClock(), rows.values(), rows.tombstoneIndexes());
+    result.complete(
+        new ReadBatch.Answers(
+            answers.loopCount(),
+            List.of(response),
+            List.of(),
+            null,
+            answers.clock(),
+            answers.voteBounds(),
+            leadership.term));
+    return true;
+  }
+
   /** Called after the last read. */
   private void confirmResults() {
     FollowerConfirmed.Claim claim = createClaim();
     if (claim != null) {
-      result.complete(
-          new ReadBatch.Answers(answers.loopCount(), answers.responses(), answers.rows(), claim));
+      result.complete(answers.withClaim(claim));
       return;
     }
     unconfirmedResults.forEach(this::confirmByRound);

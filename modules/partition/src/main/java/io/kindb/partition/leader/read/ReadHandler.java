@@ -3,6 +3,7 @@ package io.kindb.partition.leader.read;
 import io.kindb.catalog.Keys;
 import io.kindb.partition.leader.CatalogFence;
 import io.kindb.partition.leader.Leadership;
+import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -234,7 +235,7 @@ public final class ReadHandler {
                   storage, request, leadership.nextTimestamp(), observedClock, true, reader)
               : Promise.of(new PartitionResponse.SnapshotUnavailable());
       case BLOCKED ->
-          Leadership.awaitReleases(view.getBlockers())
+          Promise.all(view.getBlockers().stream().distinct().map(LockOwner::awaitProgress).toList())
               .then(
                   _ -> attemptRead(storage, request, timestamp, observedClock, mayAdvance, reader));
       // The reader keeps the observed clock, and a deposed leader's may precede acknowledged
