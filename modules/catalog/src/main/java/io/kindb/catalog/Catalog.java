@@ -92,6 +92,8 @@ public record Catalog(
                       case EnumType type -> type.databaseId() == databaseId;
                       case NamespaceEntry entry -> entry.key().databaseId() == databaseId;
                       case Publication publication -> publication.databaseId() == databaseId;
+                      case View view -> view.namespace().databaseId() == databaseId;
+                      case Domain domain -> domain.databaseId() == databaseId;
                       case DatabaseLock lock -> lock.databaseId() == databaseId;
                       case Role _, DatabaseEntry _, CopyMark _ -> true;
                     })

@@ -2,7 +2,15 @@ package io.kindb.catalog;
 
 /** An element without stored keys. It needs no states, so one version adds, changes or drops it. */
 public sealed interface CatalogObject
-    permits Role, EnumType, DatabaseEntry, NamespaceEntry, CopyMark, DatabaseLock, Publication {
+    permits Role,
+        EnumType,
+        DatabaseEntry,
+        NamespaceEntry,
+        CopyMark,
+        DatabaseLock,
+        Publication,
+        View,
+        Domain {
   int id();
 
   String name();

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param hidden true for the generated key of a table that has no primary key
  * @param validatingNotNull true while writers enforce NOT NULL, but stored rows may violate it
  * @param defaultSemanticsVersion as {@link IndexExpressions#semanticsVersion}, for the default
+ * @param generation null unless the column is generated
+ * @param domain a copy of the catalog's domain whose base is {@code type}, or null
  */
 public record Column(
     int id,
@@ -28,7 +30,9 @@ public record Column(
     boolean hidden,
     ElementState state,
     boolean validatingNotNull,
-    @Since(4) int defaultSemanticsVersion) {
+    @Since(4) int defaultSemanticsVersion,
+    @Since(5) @Nullable Generation generation,
+    @Since(5) @Nullable Domain domain) {
 
   /** The column's {@code GENERATED ... AS IDENTITY} clause. */
   public enum Identity {
@@ -69,7 +73,9 @@ public record Column(
         hidden,
         state,
         false,
-        0);
+        0,
+        null,
+        null);
   }
 
   /** Returns a public column that has only a name and a type. */
@@ -100,7 +106,9 @@ public record Column(
         hidden,
         state,
         true,
-        defaultSemanticsVersion);
+        defaultSemanticsVersion,
+        generation,
+        domain);
   }
 
   public Column withType(ColumnType newType) {
@@ -116,7 +124,9 @@ public record Column(
         hidden,
         state,
         validatingNotNull,
-        defaultSemanticsVersion);
+        defaultSemanticsVersion,
+        generation,
+        domain);
   }
 
   public Column withDefaultSemantics(int semanticsVersion) {
@@ -132,7 +142,40 @@ public record Column(
         hidden,
         state,
         validatingNotNull,
-        semanticsVersion);
+        semanticsVersion,
+        generation,
+        domain);
+  }
+
+  public Column withGenerationAndDomain(
+      @Nullable Generation newGeneration, @Nullable Domain newDomain) {
+    return new Column(
+        id,
+        name,
+        type,
+        notNull,
+        defaultExpression,
+        missingValue,
+        identity,
+        sequenceId,
+        hidden,
+        state,
+        validatingNotNull,
+        defaultSemanticsVersion,
+        newGeneration,
+        newDomain);
+  }
+
+  /** Returns the SQL text of the column's default, or else of its domain's. */
+  public @Nullable String findEffectiveDefault() {
+    return defaultExpression != null || domain == null
+        ? defaultExpression
+        : domain.defaultExpression();
+  }
+
+  /** Returns whether COPY without a column list, and logical replication, transfer the column. */
+  public boolean isTransferred() {
+    return isVisible() && generation == null;
   }
 
   public boolean mayHoldNull() {

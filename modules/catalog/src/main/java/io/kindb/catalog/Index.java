@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param columnIds the key columns or, with {@code expressions}, all columns that the index reads
  * @param constraint true if the index was declared as a UNIQUE constraint
  * @param expressions null unless the index has a predicate or an expression in its key
+ * @param includedColumnIds the INCLUDE list. No entry stores them, since every read confirms its
+ *     entry at the row.
  */
 public record Index(
     int id,
@@ -23,7 +25,18 @@ public record Index(
     List<Integer> columnIds,
     boolean constraint,
     ElementState state,
-    @Since(3) @Nullable IndexExpressions expressions) {
+    @Since(3) @Nullable IndexExpressions expressions,
+    @Since(5) List<Integer> includedColumnIds) {
+  public Index(
+      int id,
+      String name,
+      Kind kind,
+      List<Integer> columnIds,
+      boolean constraint,
+      ElementState state,
+      @Nullable IndexExpressions expressions) {
+    this(id, name, kind, columnIds, constraint, state, expressions, List.of());
+  }
 
   /** Creates a plain index. */
   public Index(
@@ -70,10 +83,22 @@ public record Index(
   }
 
   public Index withName(String newName) {
-    return new Index(id, newName, kind, columnIds, constraint, state, expressions);
+    return new Index(
+        id, newName, kind, columnIds, constraint, state, expressions, includedColumnIds);
   }
 
   public Index withExpressions(IndexExpressions newExpressions) {
-    return new Index(id, name, kind, columnIds, constraint, state, newExpressions);
+    return new Index(
+        id, name, kind, columnIds, constraint, state, newExpressions, includedColumnIds);
+  }
+
+  public Index withIncludedColumns(List<Integer> newColumnIds) {
+    return new Index(id, name, kind, columnIds, constraint, state, expressions, newColumnIds);
+  }
+
+  /** Returns the index as that of the UNIQUE constraint {@code constraintName}. */
+  public Index toConstraint(String constraintName) {
+    return new Index(
+        id, constraintName, kind, columnIds, true, state, expressions, includedColumnIds);
   }
 }

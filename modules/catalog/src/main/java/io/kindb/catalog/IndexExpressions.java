@@ -22,6 +22,12 @@ public record IndexExpressions(
     @Since(4) int semanticsVersion) {
   public static final int NO_COLUMN = -1;
 
+  /**
+   * As a key's column, marks a value that is converted to its type as in an assignment. It is never
+   * stored.
+   */
+  public static final int GENERATED_VALUE = -2;
+
   /** The last cluster version that changed the result of an immutable expression. */
   public static final int SEMANTICS_VERSION = 4;
 

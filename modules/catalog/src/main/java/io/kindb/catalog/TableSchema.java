@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableSchema {
   private final Table table;
   private final RowCodec rowCodec;
+  private final GeneratedValues generatedValues;
   private final KeyCodec primaryKeyCodec;
   private final List<IndexSchema> indexes;
   private final BitSet indexedColumnIds = new BitSet();
@@ -43,6 +44,7 @@ public final class TableSchema {
   TableSchema(Table table, int partitionCount, IndexExpressions.Compiler compiler) {
     this.table = table;
     rowCodec = new RowCodec(table.columns());
+    generatedValues = new GeneratedValues(table, compiler);
     List<Column> keyColumns =
         table.primaryKeyColumnIds().stream().map(table.columns()::get).toList();
     primaryKeyCodec =
@@ -82,6 +84,10 @@ public final class TableSchema {
 
   public RowCodec getRowCodec() {
     return rowCodec;
+  }
+
+  public GeneratedValues getGeneratedValues() {
+    return generatedValues;
   }
 
   public KeyCodec getPrimaryKeyCodec() {

@@ -135,6 +135,25 @@ class DumpTest {
   }
 
   @Test
+  void restoresViewsDomainsAndGeneratedColumns() throws Exception {
+    runSql(
+        """
+        CREATE DOMAIN code AS varchar(3) DEFAULT 'x' NOT NULL CHECK (VALUE <> '') CHECK (VALUE <> 'no');
+        CREATE TABLE t (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) STORED, code code,
+          parent_id int REFERENCES t ON DELETE CASCADE, UNIQUE (twice) INCLUDE (code));
+        INSERT INTO t (id, parent_id) VALUES (1, NULL), (2, 1);
+        CREATE VIEW a AS SELECT 1 AS n;
+        CREATE VIEW "b c" (total) AS SELECT sum(twice)::int FROM t WHERE code <> 'y;'::code;
+        CREATE OR REPLACE VIEW a AS SELECT total AS n FROM "b c";
+        ALTER VIEW "b c" RENAME total TO sum""");
+    assertSameAfterRestore(
+        """
+        SELECT concat((TABLE a), (SELECT sum FROM "b c"), (SELECT string_agg(t::text, '' ORDER BY id) FROM t),
+          (SELECT string_agg(pg_get_constraintdef(oid), '' ORDER BY conname) FROM pg_constraint))""");
+    assertThat(queryValue("INSERT INTO t (id) VALUES (3) RETURNING twice || code")).isEqualTo("6x");
+  }
+
+  @Test
   void restoresDatabaseWithoutPublicSchema() throws Exception {
     runSql("DROP SCHEMA public");
     assertSameAfterRestore("SELECT count(*) FROM pg_namespace WHERE nspname = 'public'");

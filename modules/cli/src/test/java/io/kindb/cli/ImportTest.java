@@ -268,33 +268,40 @@ class ImportTest {
     execute(
         source,
         """
-        CREATE DOMAIN quantity AS int;
-        CREATE TABLE hosts (id int PRIMARY KEY, address cidr, n quantity, tags text[], twice int GENERATED ALWAYS AS (2 * id) STORED);
+        CREATE DOMAIN quantity AS int DEFAULT 1 CHECK (VALUE > 0);
+        CREATE TABLE hosts (id int PRIMARY KEY, address cidr, n quantity, tags text[], twice int GENERATED ALWAYS AS (2 * n) STORED,
+          bits text GENERATED ALWAYS AS (id::bit(4)::text) STORED);
         CREATE INDEX hosts_tags ON hosts USING gin (tags);
         CREATE TABLE keyless (host_id int REFERENCES hosts);
-        CREATE VIEW all_hosts AS TABLE hosts;
+        CREATE MATERIALIZED VIEW all_hosts AS TABLE hosts;
+        CREATE VIEW doubles AS SELECT 0 AS twice;
+        CREATE VIEW numbers AS SELECT n, twice FROM hosts;
+        CREATE OR REPLACE VIEW doubles AS SELECT twice FROM numbers;
         CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
         CREATE TRIGGER keep_row BEFORE INSERT ON hosts FOR EACH ROW EXECUTE FUNCTION keep_row();
         INSERT INTO hosts VALUES (1, '192.0.2.1', 3, '{a}')""");
     assertFailure(
         startImport(),
-        "8 problems",
+        "7 problems",
         "type cidr",
         "hosts_tags",
         "public.keyless cannot be followed",
         "view public.all_hosts",
         "trigger keep_row",
-        "generated column twice");
+        "generated column public.hosts.bits");
     assertTargetIsEmpty();
 
     assertSuccess(startImport("--skip-unsupported"));
-    execute(source, "INSERT INTO hosts VALUES (2, '192.0.2.2', 4, NULL); DELETE FROM keyless");
+    execute(
+        source,
+        "INSERT INTO hosts VALUES (2, '192.0.2.2', 2, NULL); UPDATE hosts SET n = 4 WHERE id = 2; DELETE FROM keyless");
     assertSuccess(runImportCommand(0, "verify"));
     assertSuccess(runImportCommand(0, "finish"));
 
     try (Connection target = connectToTarget(0)) {
       assertThat(queryLines(target, "SELECT address, n + 1 FROM hosts"))
           .containsExactly("192.0.2.1/32\t4", "192.0.2.2/32\t5");
+      assertThat(queryLines(target, "TABLE doubles")).containsExactly("6", "8");
     }
     assertFailure(startImport("--skip-unsupported"), "needs an empty database");
   }

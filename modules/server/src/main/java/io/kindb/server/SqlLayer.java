@@ -14,6 +14,7 @@ import io.kindb.runtime.NodeRuntime;
 import io.kindb.sql.activity.ActivityCollector;
 import io.kindb.sql.activity.ActivityMonitor;
 import io.kindb.sql.activity.ConnectionLimiter;
+import io.kindb.sql.bind.QueryInspector;
 import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.ddl.DefinitionUpgrader;
 import io.kindb.sql.ddl.SqlRowEvaluator;
@@ -132,6 +133,7 @@ final class SqlLayer {
             new DdlExecutor(
                 schemaChanger,
                 FUNCTIONS,
+                new QueryInspector(FUNCTIONS, new SystemRelations(sources)),
                 sequence -> SequenceGenerator.readCounter(gateway, sequence),
                 gateway.clusterVersion()),
             this::getSessionDefaults,

@@ -41,15 +41,20 @@ final class SchemaReader {
   private static final String COLUMNS_QUERY =
       """
       SELECT attrelid, attnum, quote_ident(attname) AS name, format_type(atttypid, atttypmod) AS type,
-        attnotnull, attidentity
+        attnotnull, attidentity, attgenerated
       FROM pg_catalog.pg_attribute WHERE attnum > 0""";
 
   private static final String CONSTRAINTS_QUERY =
       """
       SELECT oid, conrelid, conindid, contype, convalidated,
         'CONSTRAINT ' || quote_ident(conname) || ' ' || pg_get_constraintdef(oid)
-      FROM pg_catalog.pg_constraint""";
+      FROM pg_catalog.pg_constraint WHERE contypid = 0""";
 
+  private static final String DOMAINS_QUERY =
+      """
+      SELECT oid, concat('CREATE DOMAIN public.', quote_ident(typname), ' AS ', format_type(typbasetype, typtypmod),
+        ' DEFAULT ' || typdefault, CASE WHEN typnotnull THEN ' NOT NULL' END)
+      FROM pg_catalog.pg_type WHERE typtype = 'd'""";
   private static final String INDEX_CONSTANTS_QUERY =
       "SELECT quote_literal(indexrelid::regclass::text) || '::regclass' FROM pg_catalog.pg_index WHERE NOT indisprimary";
 
@@ -89,6 +94,7 @@ final class SchemaReader {
 
   private final List<Long> incompleteTableOids;
   private final SequenceDefinitions sequences;
+  private final List<String> viewCreations;
   private final Map<ColumnId, String> defaultsByColumn;
   private final List<TableConstraint> constraints;
   private final SequencedMap<Long, DumpTable> tablesByOid = new LinkedHashMap<>();
@@ -127,6 +133,7 @@ final class SchemaReader {
         .stream()
         .sorted(Comparator.comparing(DumpTable::name))
         .forEach(table -> tablesByOid.put(table.oid(), table));
+    viewCreations = ViewDefinitions.formatCreations(snapshot, columnsByOid);
   }
 
   List<DumpTable> listTables() {
@@ -176,6 +183,7 @@ final class SchemaReader {
     var statements = new ArrayList<>(formatSchemas());
 
     statements.addAll(formatEnums());
+    statements.addAll(formatDomains());
     statements.addAll(sequences.formatCreations());
     Map<Long, List<TableConstraint>> constraintsByOid =
         constraints.stream()
@@ -190,6 +198,7 @@ final class SchemaReader {
         formatDefault(table, column, SchemaReader::usesOnlySequences).ifPresent(statements::add);
       }
     }
+    statements.addAll(viewCreations);
     // KinDB cannot validate stored rows against a check that names a relation.
     statements.addAll(formatAdditions(check -> check.followsRelations() && check.validated()));
     return statements;
@@ -254,6 +263,22 @@ final class SchemaReader {
         .toList();
   }
 
+  private List<String> formatDomains() throws SQLException {
+    Map<Long, String> checksByOid =
+        snapshot
+            .queryRows(
+                "SELECT contypid, ' CONSTRAINT ' || quote_ident(conname) || ' ' || pg_get_constraintdef(oid) FROM pg_catalog.pg_constraint WHERE contypid <> 0",
+                row -> Map.entry(row.getLong(1), row.getString(2)))
+            .stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, String::concat));
+    return snapshot
+        .queryRows(
+            DOMAINS_QUERY, row -> row.getString(2) + checksByOid.getOrDefault(row.getLong(1), ""))
+        .stream()
+        .sorted()
+        .toList();
+  }
+
   /** Omits the indexes that constraints create. */
   private List<String> formatIndexes(boolean unique) throws SQLException {
     Map<Long, String> definitionsByOid =
@@ -307,7 +332,11 @@ final class SchemaReader {
     String identity = row.getString("attidentity");
     String expression = defaultsByColumn.get(id);
     String clauses = row.getBoolean("attnotnull") ? " NOT NULL" : "";
-    if (!identity.isEmpty()) {
+    boolean isGenerated = !row.getString("attgenerated").isEmpty();
+    if (isGenerated) {
+      defaultsByColumn.remove(id);
+      clauses += " GENERATED ALWAYS AS (%s) STORED".formatted(expression);
+    } else if (!identity.isEmpty()) {
       defaultsByColumn.remove(id);
       clauses +=
           " GENERATED %s AS IDENTITY (%s)"
@@ -317,7 +346,7 @@ final class SchemaReader {
     } else if (expression != null && !usesOnlySequences(expression) && !isSetLast(expression)) {
       clauses += " DEFAULT " + expression;
     }
-    return new DumpTable.DumpColumn(id.number(), row.getString("name"), type, clauses);
+    return new DumpTable.DumpColumn(id.number(), row.getString("name"), type, clauses, isGenerated);
   }
 
   /**
@@ -379,7 +408,7 @@ final class SchemaReader {
 
   private static String formatTable(DumpTable table, List<TableConstraint> constraints) {
     return Stream.concat(
-            table.columns().stream()
+            table.allColumns().stream()
                 .map(column -> column.name() + " " + column.type() + column.clauses()),
             constraints.stream().map(TableConstraint::definition))
         .collect(Collectors.joining(",\n  ", "CREATE TABLE " + table.name() + " (\n  ", "\n)"));

@@ -27,7 +27,8 @@ final class RelationMapping {
 
   RelationMapping(PgOutputMessage.Relation relation, TableSchema table) {
     this.table = table;
-    List<Column> columns = table.getTable().columns().stream().filter(Column::isVisible).toList();
+    List<Column> columns =
+        table.getTable().columns().stream().filter(Column::isTransferred).toList();
     List<String> names =
         relation.attributes().stream().map(PgOutputMessage.Attribute::name).toList();
     if (!names.equals(columns.stream().map(Column::name).toList())) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /**
  * Creates a {@link SourceSchema} in an open transaction block, and lists what KinDB cannot take.
@@ -56,6 +57,25 @@ final class SchemaCreator {
         }
       }
     }
+    createViews(schema.views());
+  }
+
+  /**
+   * A replaced view can read a later one, so those that fail are tried again while any succeeds.
+   */
+  private void createViews(List<String> definitions) throws SQLException {
+    var pending = new ArrayList<>(definitions);
+    for (int previousCount = Integer.MAX_VALUE; pending.size() < previousCount; ) {
+      previousCount = pending.size();
+      for (String sql : List.copyOf(pending)) {
+        if (tryStatement(sql).isEmpty()) {
+          pending.remove(sql);
+        }
+      }
+    }
+    for (String sql : pending) {
+      createObject(sql);
+    }
   }
 
   private void createTable(SourceTable table) throws SQLException {
@@ -69,7 +89,25 @@ final class SchemaCreator {
                 .formatted(column.type(), table.sqlName(), column.sqlName(), type));
       }
     }
-    if (createObject(table.formatCreation(column -> types.getOrDefault(column, column.type())))) {
+    Function<SourceTable.SourceColumn, String> typeSelector =
+        column -> types.getOrDefault(column, column.type());
+    List<SourceTable.SourceColumn> generatedColumns =
+        table.columns().stream().filter(column -> column.generation() != null).toList();
+    var omittedColumns = new ArrayList<SourceTable.SourceColumn>();
+    for (SourceTable.SourceColumn column : generatedColumns) {
+      SourceTable probe =
+          table.withoutColumns(
+              generatedColumns.stream().filter(other -> !other.equals(column)).toList());
+      tryStatement(probe.formatCreation(typeSelector) + "; ROLLBACK TO definition")
+          .ifPresent(
+              message -> {
+                problems.add(
+                    "generated column %s.%s is not supported: %s"
+                        .formatted(table.sqlName(), column.sqlName(), message));
+                omittedColumns.add(column);
+              });
+    }
+    if (createObject(table.withoutColumns(omittedColumns).formatCreation(typeSelector))) {
       tableOids.add(table.oid());
     }
   }

@@ -19,6 +19,7 @@ record SourceSchema(
     List<String> definitionsBeforeTables,
     List<SourceTable> tables,
     List<TableDefinition> definitionsAfterTables,
+    List<String> views,
     List<String> validations,
     List<String> foreignObjects) {
   record TableDefinition(long tableOid, String sql) {}
@@ -47,6 +48,12 @@ record SourceSchema(
         UNION ALL SELECT 2, format('CREATE TYPE %s AS ENUM (%s)', t.oid::regtype,
           (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = t.oid))
         FROM pg_type t JOIN schemas n ON n.oid = typnamespace WHERE typtype = 'e'
+        UNION ALL SELECT 2, concat('CREATE DOMAIN ', t.oid::regtype, ' AS ', format_type(typbasetype, typtypmod),
+            ' DEFAULT ' || pg_get_expr(typdefaultbin, 0), CASE WHEN typnotnull THEN ' NOT NULL' END,
+            (SELECT string_agg(format(' CONSTRAINT %I %s', conname, pg_get_constraintdef(oid)), '' ORDER BY conname)
+              FROM pg_constraint WHERE contypid = t.oid AND contype = 'c'))
+          FROM pg_type t JOIN schemas n ON n.oid = typnamespace WHERE typtype = 'd'
+            AND NOT EXISTS (SELECT FROM pg_depend WHERE objid = t.oid AND deptype = 'e')
         UNION ALL SELECT 3, format('CREATE SEQUENCE %s AS %s %s', seqrelid::regclass, seqtypid::regtype, options)
         FROM sequences WHERE deptype IS DISTINCT FROM 'i'
       ) AS definitions (phase, sql) ORDER BY phase, sql""";
@@ -57,10 +64,12 @@ record SourceSchema(
         CASE typtype WHEN 'd' THEN format_type(typbasetype, typtypmod) ELSE format_type(atttypid, atttypmod) END,
         concat(CASE WHEN attnotnull THEN ' NOT NULL' END,
           ' GENERATED ' || CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END
-            || ' AS IDENTITY (SEQUENCE NAME ' || seqrelid::regclass || ' ' || options || ')')
+            || ' AS IDENTITY (SEQUENCE NAME ' || seqrelid::regclass || ' ' || options || ')'),
+        (SELECT ' GENERATED ALWAYS AS (' || pg_get_expr(adbin, adrelid) || CASE attgenerated WHEN 's' THEN ') STORED' ELSE ')' END
+          FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum AND attgenerated <> '')
       FROM columns JOIN pg_type t ON t.oid = atttypid
       LEFT JOIN sequences ON deptype = 'i' AND refobjid = attrelid AND refobjsubid = attnum
-      WHERE attgenerated = '' ORDER BY attnum""";
+      ORDER BY attnum""";
 
   private static final String TABLES =
       """
@@ -69,6 +78,9 @@ record SourceSchema(
           WHEN relreplident <> 'f' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid AND indisvalid AND indimmediate
             AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END)
           THEN 'it has no replica identity; add a primary key, or use ALTER TABLE ... REPLICA IDENTITY FULL'
+          WHEN relreplident <> 'f' AND EXISTS (SELECT FROM pg_index JOIN columns ON attrelid = indrelid AND attnum = ANY (indkey)
+              WHERE indrelid = t.oid AND attgenerated <> '' AND CASE relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END)
+            THEN 'its replica identity has a generated column; use ALTER TABLE ... REPLICA IDENTITY FULL'
           WHEN NOT pg_has_role(relowner, 'USAGE') THEN 'only its owner can publish it' END,
         format('table %s has relfilenode %s and replica identity %s', t.oid::regclass, relfilenode, relreplident)
       FROM tables t LEFT JOIN constraints c ON conrelid = t.oid AND contype = 'p' ORDER BY 4""";
@@ -93,6 +105,11 @@ record SourceSchema(
         WHERE indisvalid AND indexrelid NOT IN (SELECT conindid FROM constraints WHERE contype <> 'f')
       ) AS definitions (phase, oid, table_oid, sql) ORDER BY phase, oid""";
 
+  private static final String VIEWS =
+      """
+      SELECT concat('CREATE VIEW ', oid::regclass, ' WITH (' || array_to_string(reloptions, ', ') || ')', ' AS', rtrim(pg_get_viewdef(oid), ';'))
+      FROM relations WHERE relkind = 'v' AND NOT EXISTS (SELECT FROM pg_depend WHERE objid = oid AND deptype = 'e') ORDER BY oid""";
+
   private static final String VALIDATIONS =
       """
       SELECT format('ALTER TABLE %s VALIDATE CONSTRAINT %I', conrelid::regclass, conname)
@@ -103,14 +120,13 @@ record SourceSchema(
       """
       SELECT concat(prefix, pg_describe_object(class_oid, oid, column_number)) FROM (
         SELECT CASE relkind WHEN 'p' THEN 'partitioned ' END, tableoid, oid, 0 FROM pg_class
-        WHERE relkind IN ('v', 'm', 'f', 'p', 'c') AND relnamespace IN (SELECT oid FROM schemas)
+        WHERE relkind IN ('m', 'f', 'p', 'c') AND relnamespace IN (SELECT oid FROM schemas)
         UNION ALL SELECT NULL, tableoid, oid, 0 FROM pg_proc WHERE pronamespace IN (SELECT oid FROM schemas)
         UNION ALL SELECT NULL, tableoid, oid, 0 FROM pg_trigger WHERE NOT tgisinternal AND tgrelid IN (SELECT oid FROM tables)
         UNION ALL SELECT NULL, tableoid, oid, 0 FROM pg_rewrite WHERE ev_class IN (SELECT oid FROM tables)
         UNION ALL SELECT 'row security of ', 'pg_class'::regclass, oid, 0 FROM tables WHERE relrowsecurity
         UNION ALL SELECT 'inheritance of ', 'pg_class'::regclass, oid, 0 FROM tables
         WHERE NOT relispartition AND oid IN (SELECT inhrelid FROM pg_inherits)
-        UNION ALL SELECT 'generated ', 'pg_class'::regclass, attrelid, attnum FROM columns WHERE attgenerated <> ''
         UNION ALL SELECT 'collation of ', 'pg_class'::regclass, attrelid, attnum FROM columns
         WHERE attcollation IN (SELECT oid FROM pg_collation WHERE collname NOT IN ('default', 'C', 'POSIX'))
       ) AS objects (prefix, class_oid, oid, column_number)
@@ -133,7 +149,8 @@ record SourceSchema(
                             row.getString(3),
                             row.getString(4),
                             row.getString(5),
-                            row.getString(6))))
+                            row.getString(6),
+                            row.getString(7))))
             .stream()
             .collect(
                 Collectors.groupingBy(
@@ -157,6 +174,7 @@ record SourceSchema(
             source.queryRows(
                 COMMON_RELATIONS + DEFINITIONS_AFTER_TABLES,
                 row -> new TableDefinition(row.getLong(1), row.getString(2))),
+            source.queryStrings(COMMON_RELATIONS + VIEWS),
             source.queryStrings(COMMON_RELATIONS + VALIDATIONS),
             source.queryStrings(COMMON_RELATIONS + FOREIGN_OBJECTS));
     source.execute("COMMIT");
@@ -176,6 +194,7 @@ record SourceSchema(
     }
     definitionsAfterTables.forEach(definition -> facts.add(definition.sql));
     facts.addAll(validations);
+    facts.addAll(views);
     return facts;
   }
 

@@ -1,6 +1,8 @@
 package io.kindb.cli.importer;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -10,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * A table of the source.
  *
  * @param sqlName the qualified and quoted name
- * @param columns all but the generated ones, which logical replication omits
  * @param problem why the table cannot be followed, or null
  * @param storageDescription changes with a rewrite, a TRUNCATE or a new replica identity
  */
@@ -26,17 +27,46 @@ record SourceTable(
   /**
    * @param baseType the type below a domain, or else {@code type}
    * @param clauses the SQL that follows the type in CREATE TABLE
+   * @param generation the clause of a generated column, whose values logical replication omits, or
+   *     null
    */
-  record SourceColumn(int number, String sqlName, String type, String baseType, String clauses) {}
+  record SourceColumn(
+      int number,
+      String sqlName,
+      String type,
+      String baseType,
+      String clauses,
+      @Nullable String generation) {}
+
+  SourceTable withoutColumns(Collection<SourceColumn> omittedColumns) {
+    return new SourceTable(
+        oid,
+        schemaName,
+        name,
+        sqlName,
+        columns.stream().filter(column -> !omittedColumns.contains(column)).toList(),
+        primaryKey,
+        problem,
+        storageDescription);
+  }
 
   String formatColumnList() {
-    return columns.stream().map(SourceColumn::sqlName).collect(Collectors.joining(", "));
+    return columns.stream()
+        .filter(column -> column.generation == null)
+        .map(SourceColumn::sqlName)
+        .collect(Collectors.joining(", "));
   }
 
   String formatCreation(Function<SourceColumn, String> typeSelector) {
     return Stream.concat(
             columns.stream()
-                .map(column -> column.sqlName + " " + typeSelector.apply(column) + column.clauses),
+                .map(
+                    column ->
+                        column.sqlName
+                            + " "
+                            + typeSelector.apply(column)
+                            + column.clauses
+                            + Objects.requireNonNullElse(column.generation, "")),
             Stream.ofNullable(primaryKey))
         .collect(Collectors.joining(", ", "CREATE TABLE " + sqlName + " (", ")"));
   }

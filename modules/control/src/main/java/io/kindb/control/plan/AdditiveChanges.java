@@ -62,7 +62,8 @@ final class AdditiveChanges {
     return base.state() == target.state()
         && base.name().equals(target.name())
         && base.sequenceId() == target.sequenceId()
-        && Objects.equals(base.defaultExpression(), target.defaultExpression());
+        && Objects.equals(base.generation(), target.generation())
+        && Objects.equals(base.findEffectiveDefault(), target.findEffectiveDefault());
   }
 
   private static boolean keepsSequence(Sequence base, @Nullable Sequence target) {

@@ -4,11 +4,13 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CatalogObject;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.Domain;
 import io.kindb.catalog.EnumType;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.View;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -77,6 +79,8 @@ public final class CatalogSizes {
     return estimateElementBytes(column.name())
         + estimateTypeBytes(column.type())
         + estimateTextBytes(column.defaultExpression())
+        + (column.generation() == null ? 0 : estimateElementBytes(column.generation().expression()))
+        + (column.domain() == null ? 0 : estimateObjectBytes(column.domain()))
         + (missingValue == null ? 0 : BYTES_PER_CONTENT_BYTE * missingValue.length);
   }
 
@@ -103,6 +107,16 @@ public final class CatalogSizes {
       case EnumType type ->
           ELEMENT_BYTES
               + sumSizes(type.labels(), label -> LABEL_BYTES + estimateTextBytes(label.text()));
+      case View view ->
+          ELEMENT_BYTES
+              + estimateTextBytes(view.definition())
+              + sumSizes(view.attributes(), attribute -> estimateElementBytes(attribute.name()))
+              + sumSizes(
+                  view.dependencies(), dependency -> estimateElementBytes(dependency.name()));
+      case Domain domain ->
+          ELEMENT_BYTES
+              + estimateTextBytes(domain.defaultExpression())
+              + sumSizes(domain.checks(), check -> estimateElementBytes(check.expression()));
       case Role role -> ELEMENT_BYTES + estimateTextBytes(role.scramSecret());
       default -> ELEMENT_BYTES;
     };

@@ -154,6 +154,8 @@ public final class CommitStage {
         || !base.name().equals(viewed.name())
         || !Objects.equals(base.defaultExpression(), viewed.defaultExpression())
         || !base.type().equals(viewed.type())
+        || !Objects.equals(base.generation(), viewed.generation())
+        || !Objects.equals(base.domain(), viewed.domain())
         || (base.notNull() && !viewed.notNull());
   }
 

@@ -90,7 +90,8 @@ final class Elements {
             column.sequenceId(),
             column.hidden(),
             state)
-        .withDefaultSemantics(column.defaultSemanticsVersion());
+        .withDefaultSemantics(column.defaultSemanticsVersion())
+        .withGenerationAndDomain(column.generation(), column.domain());
   }
 
   /** Returns what remains of {@code column} once it is dropped: its id and its type. */
@@ -116,7 +117,8 @@ final class Elements {
         index.columnIds(),
         index.constraint(),
         state,
-        index.expressions());
+        index.expressions(),
+        index.includedColumnIds());
   }
 
   static Index withState(Index index, ElementState state) {

@@ -2,6 +2,7 @@ package io.kindb.control.plan;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.View;
 import io.kindb.control.BlockRequiredException;
 import io.kindb.control.SchemaChange;
 import java.util.Collection;
@@ -79,8 +80,8 @@ public record PendingChange(long jobId, List<Integer> reservedIds, List<CatalogD
   }
 
   /**
-   * The effect of a statement. Catalog objects count by id only, since a password has a random
-   * salt.
+   * The effect of a statement. Catalog objects other than views count by id only, since a password
+   * has a random salt.
    *
    * @param results the new definitions, or the error message
    */
@@ -99,7 +100,12 @@ public record PendingChange(long jobId, List<Integer> reservedIds, List<CatalogD
       affectedIds.addAll(change.lockedTableIds());
       affectedIds.addAll(change.namedTableIds());
       return new Binding(
-          affectedIds, List.of(delta.tables(), delta.foreignKeys(), delta.sequences()));
+          affectedIds,
+          List.of(
+              delta.tables(),
+              delta.foreignKeys(),
+              delta.sequences(),
+              delta.objects().stream().filter(View.class::isInstance).toList()));
     }
   }
 }

@@ -77,6 +77,7 @@ final class ReverseIndexAllocator {
     for (Index index : List.copyOf(indexes.values())) {
       if (index.kind() != Index.Kind.SECONDARY
           || !index.isPlain()
+          || !index.includedColumnIds().isEmpty()
           || baseIndexes.stream().anyMatch(baseIndex -> baseIndex.id() == index.id())) {
         continue;
       }

@@ -76,7 +76,8 @@ final class SharedTables {
             column.sequenceId(),
             column.hidden(),
             ElementState.WRITE_ONLY)
-        .withDefaultSemantics(column.defaultSemanticsVersion());
+        .withDefaultSemantics(column.defaultSemanticsVersion())
+        .withGenerationAndDomain(column.generation(), column.domain());
   }
 
   private static CheckConstraint createStagedCheck(

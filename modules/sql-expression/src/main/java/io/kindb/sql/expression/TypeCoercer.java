@@ -1,6 +1,7 @@
 package io.kindb.sql.expression;
 
 import io.kindb.catalog.Column;
+import io.kindb.catalog.Domain;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.expression.Casts.Cast;
@@ -78,6 +79,26 @@ public final class TypeCoercer {
 
   /** Converts a value that is assigned to {@code column}. */
   public BoundExpression coerceToColumn(BoundExpression expression, Column column) {
+    return testDomain(coerceToBaseType(expression, column), column);
+  }
+
+  /**
+   * Adds the test of the column's domain to {@code value}. A column that is being added or dropped
+   * has none.
+   */
+  public BoundExpression testDomain(BoundExpression value, Column column) {
+    return column.domain() == null || !column.isVisible()
+        ? value
+        : testDomain(value, column.domain());
+  }
+
+  /** {@code value} must have the domain's base type. */
+  public BoundExpression testDomain(BoundExpression value, Domain domain) {
+    return DomainConstraints.bindTest(registry, domain, value);
+  }
+
+  /** As {@link #coerceToColumn}, without the test of the column's domain. */
+  public BoundExpression coerceToBaseType(BoundExpression expression, Column column) {
     ModifiedType target = ModifiedType.of(column.type());
     BoundExpression converted = tryCoerce(expression, target.type(), CastContext.ASSIGNMENT);
     if (converted == null) {

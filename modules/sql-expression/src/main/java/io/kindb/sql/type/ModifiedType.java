@@ -56,6 +56,20 @@ public record ModifiedType(SqlType type, int modifier) {
     return new TypeName(type.getScalarType().getInternalName(), List.of(), type.isArray());
   }
 
+  /** As {@link #createTypeName}, with the modifier. */
+  public TypeName toTypeName() {
+    SqlType scalarType = type.getScalarType();
+    List<Integer> modifiers =
+        modifier < 0
+            ? List.of()
+            : switch (scalarType.getKind()) {
+              case VARCHAR, CHAR -> List.of(getMaxLength());
+              case NUMERIC -> List.of(getPrecision(), getScale());
+              default -> List.of(modifier);
+            };
+    return new TypeName(scalarType.getInternalName(), modifiers, type.isArray());
+  }
+
   /** Returns the stored form of this type, or throws 0A000. */
   public ColumnType toColumnType() {
     DataType dataType = type.findDataType();

@@ -26,6 +26,8 @@ public sealed interface AlterAction {
 
   record DropIdentity(String columnName, boolean ifExists) implements AlterAction {}
 
+  record DropExpression(String columnName, boolean ifExists) implements AlterAction {}
+
   record AddConstraint(TableConstraint constraint) implements AlterAction {}
 
   record DropConstraint(String name, boolean ifExists, boolean cascade) implements AlterAction {}

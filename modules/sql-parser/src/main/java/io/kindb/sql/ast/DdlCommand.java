@@ -15,6 +15,23 @@ public sealed interface DdlCommand {
       List<Option> storageParameters)
       implements DdlCommand {}
 
+  /** {@code CREATE TABLE name [(columnNames)] AS query [WITH [NO] DATA]}. */
+  record CreateTableAs(
+      QualifiedName name,
+      boolean ifNotExists,
+      List<String> columnNames,
+      List<Option> storageParameters,
+      Query query,
+      boolean withData)
+      implements DdlCommand {}
+
+  /** {@code CREATE [OR REPLACE] VIEW name [(columnNames)] AS query}. */
+  record CreateView(QualifiedName name, boolean replaces, List<String> columnNames, Query query)
+      implements DdlCommand {}
+
+  record RenameViewColumn(QualifiedName name, boolean ifExists, AlterAction.RenameColumn action)
+      implements DdlCommand {}
+
   record AlterTable(QualifiedName name, boolean ifExists, List<AlterAction> actions)
       implements DdlCommand {}
 
@@ -25,6 +42,7 @@ public sealed interface DdlCommand {
       boolean unique,
       boolean ifNotExists,
       IndexKey key,
+      List<String> includedNames,
       List<Option> storageParameters)
       implements DdlCommand {}
 
@@ -200,10 +218,27 @@ public sealed interface DdlCommand {
         implements TypeCommand {}
   }
 
+  /** CREATE, ALTER or DROP of a domain. Its parts are expressed as those of a column. */
+  sealed interface DomainCommand extends DdlCommand {
+    record Create(QualifiedName name, TypeName type, List<AlterAction> actions)
+        implements DomainCommand {}
+
+    record Alter(QualifiedName name, AlterAction action) implements DomainCommand {}
+
+    record RenameDomain(QualifiedName name, String newName) implements DomainCommand {}
+
+    /** {@code owner} is null for CURRENT_USER. */
+    record SetDomainOwner(QualifiedName name, @Nullable String owner) implements DomainCommand {}
+
+    record Remove(List<QualifiedName> names, boolean ifExists, boolean cascade)
+        implements DomainCommand {}
+  }
+
   /** The objects that share the namespace of relations. */
   enum RelationKind {
     TABLE,
     INDEX,
-    SEQUENCE
+    SEQUENCE,
+    VIEW
   }
 }

@@ -12,7 +12,16 @@ public sealed interface TableConstraint {
 
   record PrimaryKey(@Nullable String name, List<String> columnNames) implements TableConstraint {}
 
-  record Unique(@Nullable String name, List<String> columnNames) implements TableConstraint {}
+  record Unique(@Nullable String name, List<String> columnNames, List<String> includedNames)
+      implements TableConstraint {
+    public Unique(@Nullable String name, List<String> columnNames) {
+      this(name, columnNames, List.of());
+    }
+  }
+
+  /** {@code PRIMARY KEY | UNIQUE USING INDEX indexName}. */
+  record UsingIndex(@Nullable String name, boolean isPrimaryKey, String indexName)
+      implements TableConstraint {}
 
   record Check(@Nullable String name, Expression condition, boolean notValid)
       implements TableConstraint {}

@@ -8,7 +8,9 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CURRENT
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CURRENT_USER;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DATA;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEFAULT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DOMAIN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DROP;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.EXPRESSION;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.IDENTITY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INDEX;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NOT;
@@ -42,6 +44,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TO;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TYPE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.USING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.VALIDATE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.VIEW;
 
 import io.kindb.sql.ast.AlterAction;
 import io.kindb.sql.ast.AlterAction.AddColumn;
@@ -81,16 +84,26 @@ final class AlterConverter {
     return switch (node.getNextToken().getType()) {
       case TABLE -> node.readRule(RULE_alter_table_statement, AlterConverter::convertAlterTable);
       case INDEX -> node.readRule(RULE_alter_index_statement, AlterConverter::convertAlterIndex);
+      case VIEW ->
+          node.readNextRule(
+              node.peekRule() == RULE_alter_owner_statement
+                  ? AlterConverter::convertRelationOwner
+                  : ViewConverter::convertAlter);
       case SEQUENCE ->
           node.readNextRule(
               node.peekRule() == RULE_alter_owner_statement
-                  ? AlterConverter::convertSequenceOwner
+                  ? AlterConverter::convertRelationOwner
                   : AlterConverter::convertAlterSequence);
       case TYPE ->
           node.readNextRule(
               node.peekRule() == RULE_alter_owner_statement
                   ? EnumConverter::convertOwner
                   : EnumConverter::convertAlter);
+      case DOMAIN ->
+          node.readNextRule(
+              node.peekRule() == RULE_alter_owner_statement
+                  ? DomainConverter::convertOwner
+                  : DomainConverter::convertAlter);
       case SCHEMA -> node.readRule(RULE_alter_owner_statement, AlterConverter::convertSchemaOwner);
       default -> throw node.createUnsupportedError();
     };
@@ -136,14 +149,14 @@ final class AlterConverter {
     return SequenceConverter.readAlterOptions(node, name, ifExists);
   }
 
-  private static DdlCommand convertSequenceOwner(SyntaxNode node) {
+  private static DdlCommand convertRelationOwner(SyntaxNode node) {
     return node.readRule(
         RULE_owner_member_object,
-        sequence -> {
-          sequence.requireTokens(SEQUENCE);
-          boolean ifExists = sequence.acceptRule(RULE_if_exists);
-          return readOwner(
-              node, RelationKind.SEQUENCE, NameConverter.readQualifiedName(sequence), ifExists);
+        relation -> {
+          RelationKind kind =
+              relation.readToken().getType() == VIEW ? RelationKind.VIEW : RelationKind.SEQUENCE;
+          boolean ifExists = relation.acceptRule(RULE_if_exists);
+          return readOwner(node, kind, NameConverter.readQualifiedName(relation), ifExists);
         });
   }
 
@@ -237,18 +250,18 @@ final class AlterConverter {
     return new AddColumn(column, List.copyOf(constraints), ifNotExists);
   }
 
-  private static AlterAction convertDropConstraint(SyntaxNode node) {
+  static AlterAction convertDropConstraint(SyntaxNode node) {
     node.requireTokens(DROP, CONSTRAINT);
     boolean ifExists = node.acceptRule(RULE_if_exists);
     return new DropConstraint(node.readText(), ifExists, NameConverter.readCascade(node));
   }
 
-  private static AlterAction convertValidateConstraint(SyntaxNode node) {
+  static AlterAction convertValidateConstraint(SyntaxNode node) {
     node.requireTokens(VALIDATE, CONSTRAINT);
     return new ValidateConstraint(NameConverter.readSimpleNames(node).getFirst());
   }
 
-  private static AlterAction convertColumnAction(SyntaxNode node, String columnName) {
+  static AlterAction convertColumnAction(SyntaxNode node, String columnName) {
     if (node.acceptTokens(SET, NOT, NULL)) {
       return new SetNotNull(columnName, true);
     }
@@ -257,6 +270,9 @@ final class AlterConverter {
     }
     if (node.acceptTokens(DROP, IDENTITY)) {
       return new DropIdentity(columnName, node.acceptRule(RULE_if_exists));
+    }
+    if (node.acceptTokens(DROP, EXPRESSION)) {
+      return new AlterAction.DropExpression(columnName, node.acceptRule(RULE_if_exists));
     }
     if (node.acceptRule(RULE_drop_def)) {
       return new SetDefault(columnName, null);

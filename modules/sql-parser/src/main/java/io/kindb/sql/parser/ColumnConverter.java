@@ -1,5 +1,7 @@
 package io.kindb.sql.parser;
 
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ALWAYS;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.AS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEFAULT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.GENERATED;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NOT;
@@ -8,6 +10,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_co
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_constr_body;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_constraint_common;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_table_column_definition;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.STORED;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -23,6 +26,7 @@ final class ColumnConverter {
   private final String columnName;
   private @Nullable Boolean notNull;
   private @Nullable Expression defaultExpression;
+  private @Nullable Expression generation;
   private ColumnDefinition.@Nullable Identity identity;
 
   private ColumnConverter(String columnName) {
@@ -36,8 +40,8 @@ final class ColumnConverter {
         node -> new ColumnConverter(node.readText()).readDefinition(node, constraints));
   }
 
-  private ColumnDefinition readDefinition(SyntaxNode node, List<TableConstraint> constraints) {
-    TypeName type = TypeConverter.readType(node);
+  /** Reads an optional COLLATE clause, which has no effect. */
+  static void readCollation(SyntaxNode node, TypeName type) {
     if (node.peekRule() == RULE_collate_identifier) {
       String collation = ExpressionConverter.readCollation(node);
       if (!List.of("text", "varchar", "bpchar", "name").contains(type.name())) {
@@ -48,13 +52,24 @@ final class ColumnConverter {
         throw node.createUnsupportedError("collation \"" + collation + "\"");
       }
     }
+  }
+
+  private ColumnDefinition readDefinition(SyntaxNode node, List<TableConstraint> constraints) {
+    TypeName type = TypeConverter.readType(node);
+    readCollation(node, type);
     while (node.peekRule() == RULE_constraint_common) {
       node.visitRule(RULE_constraint_common, clause -> readConstraint(clause, constraints));
     }
     if (identity != null && defaultExpression != null) {
       throw createConflictError(node, "both default and identity specified");
     }
-    return new ColumnDefinition(columnName, type, notNull, defaultExpression, identity);
+    if (generation != null && (identity != null || defaultExpression != null)) {
+      throw createConflictError(
+          node,
+          "both %s and generation expression specified"
+              .formatted(identity != null ? "identity" : "default"));
+    }
+    return new ColumnDefinition(columnName, type, notNull, defaultExpression, identity, generation);
   }
 
   private void readConstraint(SyntaxNode node, List<TableConstraint> constraints) {
@@ -62,7 +77,7 @@ final class ColumnConverter {
     switch (node.getNextToken().getType()) {
       case NOT, NULL -> node.visitRule(RULE_constr_body, this::readNullability);
       case DEFAULT -> node.visitRule(RULE_constr_body, this::readDefault);
-      case GENERATED -> node.visitRule(RULE_constr_body, this::readIdentity);
+      case GENERATED -> node.visitRule(RULE_constr_body, this::readGenerated);
       default -> constraints.add(ConstraintConverter.readBodyAndAttributes(node, name, columnName));
     }
   }
@@ -80,6 +95,20 @@ final class ColumnConverter {
       throw createConflictError(node, "multiple default values specified");
     }
     defaultExpression = ExpressionConverter.readClause(node, DEFAULT);
+  }
+
+  private void readGenerated(SyntaxNode node) {
+    if (!node.acceptTokens(GENERATED, ALWAYS, AS)) {
+      readIdentity(node);
+      return;
+    }
+    if (generation != null) {
+      throw createConflictError(node, "multiple generation clauses specified");
+    }
+    generation = ExpressionConverter.readExpression(node);
+    if (!node.acceptTokens(STORED)) {
+      throw node.createUnsupportedError("a generated column that is not STORED");
+    }
   }
 
   private void readIdentity(SyntaxNode node) {

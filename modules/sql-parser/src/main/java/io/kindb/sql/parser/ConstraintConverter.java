@@ -9,6 +9,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DELETE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DISTINCT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FOREIGN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FULL;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INDEX;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INITIALLY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.KEY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MATCH;
@@ -34,6 +35,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SET;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SIMPLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNIQUE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UPDATE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.USING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.VALID;
 
 import io.kindb.catalog.ForeignKey;
@@ -137,18 +139,30 @@ final class ConstraintConverter {
       throw node.createUnsupportedError("NOT VALID on a PRIMARY KEY or UNIQUE constraint");
     }
     if (node.acceptTokens(PRIMARY, KEY)) {
-      return new PrimaryKey(name, readKeyColumns(node));
+      return readKey(node, true);
     }
     node.requireTokens(UNIQUE);
     readNullsDistinct(node);
-    return new Unique(name, readKeyColumns(node));
+    return readKey(node, false);
   }
 
-  private List<String> readKeyColumns(SyntaxNode node) {
+  private TableConstraint readKey(SyntaxNode node, boolean isPrimaryKey) {
     List<String> declaredNames =
         node.readOptionalList(RULE_names_without_overlaps, NameConverter::readSimpleNames);
-    node.visitRule(RULE_index_parameters, _ -> {});
-    return chooseColumns(node, declaredNames);
+    return node.readRule(
+        RULE_index_parameters,
+        parameters -> {
+          if (declaredNames.isEmpty()
+              && columnName == null
+              && parameters.acceptTokens(USING, INDEX)) {
+            return new TableConstraint.UsingIndex(
+                name, isPrimaryKey, NameConverter.readSimpleNames(parameters).getFirst());
+          }
+          List<String> columnNames = chooseColumns(node, declaredNames);
+          return isPrimaryKey
+              ? new PrimaryKey(name, columnNames)
+              : new Unique(name, columnNames, DdlConverter.readIncludedNames(parameters));
+        });
   }
 
   /** A table constraint must list its columns, and a column constraint must not. */

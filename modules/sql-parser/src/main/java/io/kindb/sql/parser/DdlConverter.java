@@ -4,11 +4,13 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ACCESS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONCURRENTLY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONTINUE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CREATE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DOMAIN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DROP;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.EQUAL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.EXCLUSIVE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.IDENTITY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.IN;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INCLUDE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INDEX;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LOCK;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MODE;
@@ -16,16 +18,19 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ON;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RESTART;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ROW;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_constraint_common;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_domain_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_index_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_sequence_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_table_as_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_table_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_type_statement;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_view_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_define_columns;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_define_table;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_drop_statements;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_if_exists;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_if_not_exists;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_including_index;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_column;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_columns;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_rest;
@@ -50,6 +55,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TYPE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNIQUE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UPDATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.USING;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.VIEW;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WHERE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WITH;
 
@@ -88,7 +94,9 @@ final class DdlConverter {
           node.readNextRule(SequenceConverter::convertCreateSequence);
 
       case RULE_create_type_statement -> node.readNextRule(EnumConverter::convertCreate);
-      case RULE_create_table_as_statement -> throw node.createUnsupportedError("CREATE TABLE AS");
+      case RULE_create_table_as_statement -> node.readNextRule(ViewConverter::convertCreateTableAs);
+      case RULE_create_domain_statement -> node.readNextRule(DomainConverter::convertCreate);
+      case RULE_create_view_statement -> node.readNextRule(ViewConverter::convertCreate);
       default -> throw node.createUnsupportedError();
     };
   }
@@ -96,10 +104,16 @@ final class DdlConverter {
   static DdlCommand convertDrop(SyntaxNode node) {
     node.requireTokens(DROP);
     int objectToken = node.getNextToken().getType();
+    if (objectToken == DOMAIN) {
+      return node.readRule(RULE_drop_statements, DomainConverter::convertDrop);
+    }
     if (objectToken == TYPE) {
       return node.readRule(RULE_drop_statements, EnumConverter::convertDrop);
     }
-    if (objectToken != TABLE && objectToken != INDEX && objectToken != SEQUENCE) {
+    if (objectToken != TABLE
+        && objectToken != INDEX
+        && objectToken != SEQUENCE
+        && objectToken != VIEW) {
       throw node.createUnsupportedError();
     }
     return node.readRule(
@@ -156,6 +170,15 @@ final class DdlConverter {
         list -> list.readRules(RULE_index_column, DdlConverter::convertIndexPart));
   }
 
+  static List<String> readIncludedNames(SyntaxNode parent) {
+    return parent.readOptionalList(
+        RULE_including_index,
+        node -> {
+          node.requireTokens(INCLUDE);
+          return NameConverter.readIdentifiers(node);
+        });
+  }
+
   static @Nullable Expression readIndexPredicate(SyntaxNode parent) {
     return parent.readOptionalRule(
         RULE_index_where,
@@ -193,7 +216,7 @@ final class DdlConverter {
                 }));
   }
 
-  private static List<Option> readWithParameters(SyntaxNode parent) {
+  static List<Option> readWithParameters(SyntaxNode parent) {
     return parent.readOptionalList(
         RULE_with_storage_parameter,
         node -> {
@@ -202,7 +225,7 @@ final class DdlConverter {
         });
   }
 
-  private static Drop convertDropTargets(SyntaxNode node, RelationKind kind) {
+  static Drop convertDropTargets(SyntaxNode node, RelationKind kind) {
     boolean ifExists = node.acceptRule(RULE_if_exists);
     return new Drop(
         kind,
@@ -263,6 +286,7 @@ final class DdlConverter {
             throw rest.createUnsupportedError("index access method \"" + accessMethod + "\"");
           }
           List<Expression> parts = readIndexParts(rest);
+          List<String> includedNames = readIncludedNames(rest);
           ConstraintConverter.readNullsDistinct(rest);
           List<Option> parameters = readWithParameters(rest);
           return new CreateIndex(
@@ -271,6 +295,7 @@ final class DdlConverter {
               unique,
               ifNotExists,
               new IndexKey(parts, readIndexPredicate(rest)),
+              includedNames,
               parameters);
         });
   }

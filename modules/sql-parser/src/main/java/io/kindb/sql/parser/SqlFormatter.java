@@ -32,12 +32,14 @@ import io.kindb.sql.ast.Expression.SubqueryComparison;
 import io.kindb.sql.ast.Expression.Subscript;
 import io.kindb.sql.ast.Expression.UnaryOperation;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.SortKey;
 import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.ast.WindowFrame;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +72,11 @@ public final class SqlFormatter {
 
   private final UnaryOperator<Expression> substitution;
 
-  private SqlFormatter(UnaryOperator<Expression> substitution) {
+  private final Function<Query, String> subqueryFormatter;
+
+  /** {@code subqueryFormatter} returns a subquery's text with its parentheses. */
+  SqlFormatter(UnaryOperator<Expression> substitution, Function<Query, String> subqueryFormatter) {
+    this.subqueryFormatter = subqueryFormatter;
     this.substitution = substitution;
   }
 
@@ -83,14 +89,14 @@ public final class SqlFormatter {
    */
   public static String formatExpression(
       Expression expression, UnaryOperator<Expression> substitution) {
-    return new SqlFormatter(substitution).formatNode(expression);
+    return new SqlFormatter(substitution, _ -> SUBQUERY_PLACEHOLDER).formatNode(expression);
   }
 
   public static String quoteString(String value) {
     return "'" + value.replace("'", "''") + "'";
   }
 
-  private String formatNode(Expression expression) {
+  String formatNode(Expression expression) {
     return switch (substitution.apply(expression)) {
       case Literal literal -> formatLiteral(literal);
       case Parameter(int number) -> "$" + number;
@@ -135,10 +141,10 @@ public final class SqlFormatter {
               formatNode(comparison.left()),
               comparison.operator(),
               comparison.all() ? "ALL" : "ANY",
-              SUBQUERY_PLACEHOLDER);
-      case Exists _ -> "EXISTS" + SUBQUERY_PLACEHOLDER;
-      case ScalarSubquery _ -> SUBQUERY_PLACEHOLDER;
-      case ArraySubquery _ -> "ARRAY" + SUBQUERY_PLACEHOLDER;
+              subqueryFormatter.apply(comparison.query()));
+      case Exists(Query query) -> "EXISTS" + subqueryFormatter.apply(query);
+      case ScalarSubquery(Query query) -> subqueryFormatter.apply(query);
+      case ArraySubquery(Query query) -> "ARRAY" + subqueryFormatter.apply(query);
       case ArrayConstructor array -> "ARRAY[" + formatList(array.elements(), ", ") + "]";
       case RowConstructor row -> "ROW" + joinParts(formatList(row.fields(), ", "));
       case Subscript subscript ->
@@ -158,7 +164,7 @@ public final class SqlFormatter {
     };
   }
 
-  private String formatList(List<Expression> expressions, String separator) {
+  String formatList(List<Expression> expressions, String separator) {
     return expressions.stream().map(this::formatNode).collect(Collectors.joining(separator));
   }
 
@@ -214,7 +220,7 @@ public final class SqlFormatter {
     return text.toString();
   }
 
-  private String formatWindow(FunctionCall.Window window) {
+  String formatWindow(FunctionCall.Window window) {
     WindowFrame<Expression> frame = window.frame();
     return (window.baseName() == null ? "" : formatName(QualifiedName.of(window.baseName())))
         + (window.partitionBy().isEmpty()
@@ -232,7 +238,7 @@ public final class SqlFormatter {
         + bound.kind().name().replace('_', ' ');
   }
 
-  private String formatOrderBy(List<SortKey> keys) {
+  String formatOrderBy(List<SortKey> keys) {
     return keys.isEmpty()
         ? ""
         : keys.stream()
@@ -281,7 +287,7 @@ public final class SqlFormatter {
     return table == null ? "" : formatName(table) + ".";
   }
 
-  private static String formatName(QualifiedName name) {
+  static String formatName(QualifiedName name) {
     return (name.schema() == null ? "" : quoteIdentifier(name.schema()) + ".")
         + quoteIdentifier(name.name());
   }

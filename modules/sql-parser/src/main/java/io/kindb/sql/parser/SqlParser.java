@@ -1,6 +1,7 @@
 package io.kindb.sql.parser;
 
 import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,5 +86,10 @@ public final class SqlParser {
   /** Loads the grammar, which takes about a second. Call it before an event loop parses SQL. */
   public static void warmUp() {
     parseStatements(WARM_UP_STATEMENTS);
+  }
+
+  /** Parses the stored text of one query. */
+  public static Query parseStoredQuery(String sql) {
+    return (Query) parseStatements(sql).getFirst();
   }
 }

@@ -33,12 +33,11 @@ class ParseErrorTest {
       COPY t FROM STDIN WHERE a => FROM STDIN WHERE
       COMMIT AND CHAIN => COMMIT AND CHAIN
       LOCK TABLE t IN ROW SHARE MODE => LOCK TABLE in a mode that admits other writers
-      CREATE VIEW v AS SELECT 1 => CREATE VIEW
-      CREATE TABLE t AS SELECT 1 => CREATE TABLE AS
+      CREATE MATERIALIZED VIEW v AS SELECT 1 => a materialized view
       CREATE TEMP TABLE t (a int) => TEMP TABLE
       CREATE TABLE t (a int) PARTITION BY HASH (a) => PARTITION BY HASH
       CREATE TABLE t (a int) INHERITS (p) => INHERITS
-      CREATE TABLE t (a int GENERATED ALWAYS AS (1) STORED) => GENERATED ALWAYS AS
+      CREATE TABLE t (a int GENERATED ALWAYS AS (1) VIRTUAL) => a generated column that is not STORED
       CREATE TABLE t (a int UNIQUE NULLS NOT DISTINCT) => NULLS NOT DISTINCT
       CREATE TABLE t (a int, PRIMARY KEY (a) INCLUDE (b)) => INCLUDE
       CREATE TABLE t (a int UNIQUE DEFERRABLE) => DEFERRABLE on a constraint other than a foreign key

@@ -7,6 +7,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.View;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Query;
@@ -32,11 +33,13 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.UnlockedReads;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +82,8 @@ public final class BindContext {
   private boolean usesTables;
   private int stackedOperatorCount;
   private int rebindingCount;
+  private ViewExpansion views = new ViewExpansion(new HashMap<>(0));
+  private @Nullable ResolvedNames resolvedNames;
 
   public BindContext(
       FunctionRegistry functions,
@@ -115,6 +120,43 @@ public final class BindContext {
   @Nullable TableSchema findTable(QualifiedName name) {
     return nameScope.findObject(
         name.schema(), namespace -> getSchema().findTable(namespace, name.name()));
+  }
+
+  /** Returns null unless the first relation of that name on the search path is a view. */
+  @Nullable View findView(QualifiedName name) {
+    Object relation =
+        nameScope.findObject(
+            name.schema(),
+            namespace -> {
+              TableSchema table = getSchema().findTable(namespace, name.name());
+              return table != null
+                  ? table
+                  : getCatalog()
+                      .streamObjects(View.class)
+                      .filter(
+                          view ->
+                              view.name().equals(name.name()) && view.namespace().equals(namespace))
+                      .findFirst()
+                      .orElse(null);
+            });
+    return relation instanceof View view ? view : null;
+  }
+
+  BoundQuery planView(View view) {
+    usesTables = true;
+    return views.planReference(this, view);
+  }
+
+  /** Makes the binding record what the names of the statement's own text resolve to. */
+  ResolvedNames recordNames() {
+    resolvedNames = new ResolvedNames();
+    return resolvedNames;
+  }
+
+  void updateResolvedNames(Consumer<ResolvedNames> update) {
+    if (resolvedNames != null && !views.isExpanding()) {
+      update.accept(resolvedNames);
+    }
   }
 
   TypeCoercer getCoercer() {
@@ -177,6 +219,10 @@ public final class BindContext {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: \"" + name + "\" is a system relation");
+    }
+    if (findView(name) != null) {
+      throw SqlException.createUnsupported(
+          "writing, copying or analyzing the view \"" + name + "\"");
     }
     TableSchema table = findTable(name);
     if (table == null && CatalogRelation.findRelation(getCatalog(), nameScope, name) != null) {
@@ -252,6 +298,7 @@ public final class BindContext {
   public BindContext createInliningContext(List<WithItem> items) {
     var context =
         new BindContext(functions, systemRelations, parameterTypes, nameScope, schemaSupplier);
+    context.views = views.copyForReplanning();
     items.forEach(item -> context.inlinedItems.add(item.getItem()));
     return context;
   }

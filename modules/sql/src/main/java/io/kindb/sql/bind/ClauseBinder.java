@@ -1,13 +1,15 @@
 package io.kindb.sql.bind;
 
 import io.kindb.catalog.Column;
+import io.kindb.catalog.Domain;
 import io.kindb.catalog.EnumType;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.ColumnNames;
 import io.kindb.sql.ast.Expression;
-import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.SelectItem;
+import io.kindb.sql.ast.TypeName;
+import io.kindb.sql.ddl.UserTypes;
 import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
@@ -116,7 +118,10 @@ final class ClauseBinder {
     var columns = new ArrayList<OutputColumn>();
     for (SelectItem item : items) {
       switch (item.expression()) {
-        case Expression.Star star -> columns.addAll(scope.expandStar(star));
+        case Expression.Star star -> {
+          columns.addAll(scope.expandStar(star));
+          getContext().updateResolvedNames(names -> names.recordStar(star, scope));
+        }
         case Expression.ColumnReference reference ->
             columns.add(scope.resolveColumn(reference).withName(ColumnNames.deriveName(item)));
         default ->
@@ -127,6 +132,7 @@ final class ClauseBinder {
                     0,
                     0,
                     item.expression() instanceof Expression.Cast cast
+                        && findDomain(cast.type()) == null
                         && ModifiedType.resolve(cast.type(), getContext()::getEnumTypes).modifier()
                             < 0));
       }
@@ -137,9 +143,10 @@ final class ClauseBinder {
   private @Nullable BoundExpression interceptNode(Expression node) {
     return switch (node) {
       case Expression.ColumnReference reference -> scope.resolveColumn(reference).value();
-      case Expression.Star(QualifiedName table) when table != null ->
-          scope.resolveRow(table).value();
+      case Expression.Star star when star.table() != null ->
+          scope.resolveRow(star, star.table()).value();
       case Expression.FunctionCall call -> callBinder.bindCall(call, binder);
+      case Expression.Cast cast -> bindDomainCast(cast);
       case Expression.Exists(Query query) ->
           keys.bindNode(node, () -> new SubqueryBinder(this, query).bindExists());
       case Expression.ScalarSubquery(Query query) ->
@@ -155,6 +162,21 @@ final class ClauseBinder {
           throw SqlException.createUnsupported(ROW_SUBQUERY_COMPARISON);
       default -> null;
     };
+  }
+
+  /** Returns null for a cast to any other type. */
+  private @Nullable BoundExpression bindDomainCast(Expression.Cast cast) {
+    Domain domain = findDomain(cast.type());
+    if (domain == null) {
+      return null;
+    }
+    var baseCast =
+        new Expression.Cast(cast.operand(), ModifiedType.of(domain.baseType()).toTypeName());
+    return binder.getCoercer().testDomain(binder.bind(baseCast), domain);
+  }
+
+  private @Nullable Domain findDomain(TypeName name) {
+    return UserTypes.findDomain(getContext()::getCatalog, name);
   }
 
   private BoundExpression bindSubqueryComparison(Expression.SubqueryComparison comparison) {

@@ -30,6 +30,10 @@ final class Correlation {
     outerScope = outerClause.getScope();
   }
 
+  Scope getOuterScope() {
+    return outerScope;
+  }
+
   /** Binds an aggregate in the enclosing query, which computes it and passes on its result. */
   BoundExpression bindOuterAggregate(Expression.FunctionCall call) {
     return slotsByArgument.computeIfAbsent(outerClause.bindExpression(call), this::addArgument);

@@ -4,6 +4,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.View;
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ddl.CatalogRelation;
@@ -118,6 +119,10 @@ final class FromBinder {
     Supplier<Effects> effects = context.recordEffects();
     int effectCount = context.getEffectCount();
     Items items = dispatchItem(item, lateralScope);
+    if (!(item instanceof FromItem.Join)) {
+      context.updateResolvedNames(
+          names -> names.recordItem(item, items.scope.relations().getFirst()));
+    }
     return items.tree instanceof JoinTree.Derived derived
         ? new Items(
             new JoinTree.Derived(
@@ -159,8 +164,14 @@ final class FromBinder {
       return addDerived(
           planVirtualTable(virtualTable),
           List.of(),
+          null,
           alias,
           PostgresList.RELATIONS.getValues(virtualTable.getName().toString()));
+    }
+    View view = context.findView(relation.name());
+    if (view != null) {
+      return addDerived(
+          context.planView(view), List.of(), view.namespace().schemaName(), alias, List.of());
     }
     if (context.findTable(relation.name()) == null) {
       SystemRelations.refuseUnsupportedRelation(relation.name());
@@ -227,12 +238,13 @@ final class FromBinder {
   }
 
   private Items addDerived(BoundQuery plan, List<BoundExpression> arguments, FromItem.Alias alias) {
-    return addDerived(plan, arguments, alias, List.of());
+    return addDerived(plan, arguments, null, alias, List.of());
   }
 
   private Items addDerived(
       BoundQuery plan,
       List<BoundExpression> arguments,
+      @Nullable String schemaName,
       FromItem.Alias alias,
       List<String> unsupportedNames) {
     if (isLocked(alias)) {
@@ -247,7 +259,7 @@ final class FromBinder {
     return createItems(
         new JoinTree.Derived(
             nullable ? new ProjectNode(plan.root(), values) : plan.root(), arguments, range),
-        null,
+        schemaName,
         alias,
         IntStream.range(0, columns.size())
             .mapToObj(index -> columns.get(index).moveTo(range.start() + index))

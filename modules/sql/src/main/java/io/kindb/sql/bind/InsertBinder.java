@@ -180,7 +180,7 @@ final class InsertBinder {
   }
 
   private BoundExpression assignValue(Column column, BoundExpression value) {
-    if (!insert.overridingSystemValue()) {
+    if (!insert.overridingSystemValue() || column.generation() != null) {
       TargetTable.checkAssignable(column, "cannot insert a non-DEFAULT value into column \"%s\"");
     }
     return environment.context().getCoercer().coerceToColumn(value, column);

@@ -24,7 +24,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   /**
    * A FROM item under its name or alias.
    *
-   * @param schemaName null if the item is not a stored table
+   * @param schemaName null if the item is neither a stored table nor a view
    * @param unsupportedNames columns that it has in PostgreSQL, even if {@code columns} lacks them
    * @param isScalar whether it is a function whose one column is also its whole row
    * @param presence a value that is NULL exactly where an outer join has found no row of the item;
@@ -140,7 +140,17 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
             relation.presence));
   }
 
+  @Nullable Scope findEnclosingScope() {
+    return environment.correlation() == null ? null : environment.correlation().getOuterScope();
+  }
+
   OutputColumn resolveColumn(Expression.ColumnReference reference) {
+    OutputColumn column = resolveColumnOrRow(reference);
+    environment.context().updateResolvedNames(names -> names.recordReference(reference, this));
+    return column;
+  }
+
+  private OutputColumn resolveColumnOrRow(Expression.ColumnReference reference) {
     OutputColumn column = findColumn(reference);
     if (column != null) {
       return column;
@@ -190,11 +200,12 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   }
 
   /** Resolves {@code table.*} as one value. */
-  OutputColumn resolveRow(QualifiedName table) {
+  OutputColumn resolveRow(Expression.Star star, QualifiedName table) {
     OutputColumn row = findRow(table);
     if (row == null) {
       throw createMissingRelationError(table);
     }
+    environment.context().updateResolvedNames(names -> names.recordRow(star, table, this));
     return row;
   }
 
@@ -241,7 +252,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
     return matches.isEmpty() ? null : matches.getFirst();
   }
 
-  private @Nullable Relation findRelation(QualifiedName name) {
+  @Nullable Relation findRelation(QualifiedName name) {
     List<Relation> matches = relations.stream().filter(relation -> relation.hasName(name)).toList();
     if (matches.size() > 1) {
       throw new SqlException(

@@ -229,6 +229,9 @@ final class SelectBinder {
                 && reference.table() == null
                 && Scope.findUniqueColumn(from.scope().columns(), reference.name()) == null);
     int index = namesOutput ? outputs.resolveColumn(expression, "GROUP BY").index() : -1;
+    if (namesOutput) {
+      context.updateResolvedNames(names -> names.outputIndexesByKey.put(expression, index));
+    }
     BoundExpression key =
         index >= 0
             ? outputs.getValues().get(index)

@@ -130,7 +130,7 @@ public final class StatementBinder {
 
   private BoundStatement planCopyFrom(Statement.Copy copy) {
     var target = new TargetTable(context, requireNonNull(copy.table()));
-    List<Column> columns = target.resolveColumns(copy.columnNames());
+    List<Column> columns = target.resolveCopiedColumns(copy.columnNames());
     CopyFormat format = createCopyFormat(copy, columns.stream().map(Column::name).toList());
     var fieldValues = new ArrayList<BoundExpression>();
     var convertedFields = new ArrayList<BoundExpression>();
@@ -139,12 +139,16 @@ public final class StatementBinder {
       fieldValues.add(
           context
               .getCoercer()
-              .coerceToColumn(
+              .coerceToBaseType(
                   new BoundColumn(
                       index, format.binary() ? SqlType.of(column.type()) : SqlType.UNKNOWN, -1),
                   column));
       convertedFields.add(
-          new BoundColumn(index, fieldValues.getLast().type(), column.type().modifier()));
+          context
+              .getCoercer()
+              .testDomain(
+                  new BoundColumn(index, fieldValues.getLast().type(), column.type().modifier()),
+                  column));
     }
 
     var copyOperator =
@@ -174,7 +178,7 @@ public final class StatementBinder {
   private Query createTableQuery(QualifiedName tableName, List<String> columnNames) {
     List<SelectItem> items =
         new TargetTable(context, tableName)
-            .resolveColumns(columnNames).stream()
+            .resolveCopiedColumns(columnNames).stream()
                 .map(
                     column ->
                         new SelectItem(new Expression.ColumnReference(null, column.name()), null))

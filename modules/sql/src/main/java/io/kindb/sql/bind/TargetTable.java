@@ -69,6 +69,19 @@ final class TargetTable {
     return names.stream().map(this::resolveColumn).toList();
   }
 
+  /** As {@link #resolveColumns}, for COPY, which transfers no generated column. */
+  List<Column> resolveCopiedColumns(List<String> names) {
+    List<Column> columns = resolveColumns(names);
+    for (Column column : columns) {
+      if (!names.isEmpty() && !column.isTransferred()) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "column \"%s\" is a generated column".formatted(column.name()));
+      }
+    }
+    return columns.stream().filter(Column::isTransferred).toList();
+  }
+
   /**
    * Returns an expression for each column id: {@code values} for {@code columns}, else the default.
    */
@@ -85,7 +98,7 @@ final class TargetTable {
     return defaultsByColumnId.computeIfAbsent(
         column.id(),
         _ -> {
-          String text = column.state().isWritable() ? column.defaultExpression() : null;
+          String text = column.state().isWritable() ? column.findEffectiveDefault() : null;
           Expression expression =
               text == null ? Expression.Literal.NULL : SequenceReferences.parseDefault(text);
           BoundExpression value =
@@ -122,6 +135,13 @@ final class TargetTable {
             row.get(index)
                 .map(value -> assignValue(column, value))
                 .orElseGet(() -> bindDefault(column)));
+      }
+    }
+    // The write computes each generated column that is NULL.
+    for (Column column : table.columns()) {
+      if (column.generation() != null
+          && column.generation().listInputIds().stream().anyMatch(assignedIds::get)) {
+        values.set(column.id(), bindDefault(column));
       }
     }
     return values;
@@ -167,6 +187,12 @@ final class TargetTable {
    * Throws 428C9, with {@code messageFormat} applied to its name, for a GENERATED ALWAYS column.
    */
   static void checkAssignable(Column column, String messageFormat) {
+    if (column.generation() != null) {
+      throw new SqlException(SqlState.GENERATED_ALWAYS, messageFormat.formatted(column.name()))
+          .withField(
+              SqlException.Field.DETAIL,
+              "Column \"%s\" is a generated column.".formatted(column.name()));
+    }
     if (column.identity() == Column.Identity.ALWAYS) {
       throw new SqlException(SqlState.GENERATED_ALWAYS, messageFormat.formatted(column.name()))
           .withField(

@@ -66,6 +66,7 @@ final class UsingClause {
           "column \"%s\" specified in USING clause does not exist in %s table"
               .formatted(name, sideName));
     }
+    side.environment().context().updateResolvedNames(names -> names.recordJoinedColumn(column));
     return column.value();
   }
 

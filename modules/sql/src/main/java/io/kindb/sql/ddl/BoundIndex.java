@@ -28,6 +28,9 @@ public record BoundIndex(List<BoundExpression> keys, BoundExpression predicate)
 
   /** Implements {@link IndexExpressions.Compiler}. */
   public static IndexExpressions.KeyFunction compileKey(IndexExpressions expressions) {
+    if (expressions.keys().getFirst().columnId() == IndexExpressions.GENERATED_VALUE) {
+      return new BoundIndex(List.of(GeneratedColumns.bindValue(expressions)), BoundConstant.TRUE);
+    }
     return ChangedExpressions.affectsIndex(expressions) ? STALE : bind(FUNCTIONS, expressions, 0);
   }
 

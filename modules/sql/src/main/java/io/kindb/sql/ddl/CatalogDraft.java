@@ -202,7 +202,11 @@ final class CatalogDraft {
    * Throws 42710 if a type has {@code name}. As in PostgreSQL, each table has a type of its name.
    */
   void claimTypeName(QualifiedName name) {
-    if (findEnumType(name) != null || findRelation(name) instanceof CatalogRelation.OfTable) {
+    CatalogRelation relation = findRelation(name);
+    if ((NamespaceKey.PUBLIC_NAME.equals(name.schema())
+            && UserTypes.findType(getCatalog(), name.name()) != null)
+        || relation instanceof CatalogRelation.OfTable
+        || relation instanceof CatalogRelation.OfView) {
       throw new SqlException(
           SqlState.DUPLICATE_OBJECT, "type \"%s\" already exists".formatted(name.name()));
     }
@@ -219,7 +223,7 @@ final class CatalogDraft {
       case null -> skipMissingObject(name, ifExists, CatalogRelation.createUndefinedError(name));
       case CatalogRelation.OfTable(Table table) -> namedTableIds.add(table.id());
       case CatalogRelation.OfIndex index -> namedTableIds.add(index.table().id());
-      case CatalogRelation.OfSequence _ -> {}
+      case CatalogRelation.OfSequence _, CatalogRelation.OfView _ -> {}
     }
     return relation;
   }

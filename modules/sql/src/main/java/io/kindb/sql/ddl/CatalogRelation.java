@@ -9,13 +9,14 @@ import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.View;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.parser.Identifiers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A table, index or sequence that statements can name. The three share one namespace. */
+/** A table, index, sequence or view that statements can name. All share one namespace. */
 public sealed interface CatalogRelation {
 
   String getName();
@@ -27,7 +28,39 @@ public sealed interface CatalogRelation {
       case OfTable(Table table) -> table.namespace();
       case OfIndex index -> index.table().namespace();
       case OfSequence(Sequence sequence) -> sequence.namespace();
+      case OfView(View view) -> view.namespace();
     };
+  }
+
+  /** For a table or a view: returns the name of the column of {@link Dependency#columnIds}. */
+  default String getColumnName(int columnId) {
+    return this instanceof OfView(View view)
+        ? view.attributes().get(columnId).name()
+        : ((OfTable) this).table.columns().get(columnId).name();
+  }
+
+  /** A view. */
+  record OfView(View view) implements CatalogRelation {
+    @Override
+    public String getName() {
+      return view.name();
+    }
+
+    @Override
+    public RelationKind getKind() {
+      return RelationKind.VIEW;
+    }
+  }
+
+  static CatalogRelation getTableOrView(Catalog catalog, int relationId) {
+    return Stream.<CatalogRelation>concat(
+            catalog.tables().stream().filter(table -> table.id() == relationId).map(OfTable::new),
+            catalog
+                .streamObjects(View.class)
+                .filter(view -> view.id() == relationId)
+                .map(OfView::new))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** A table. */
@@ -77,7 +110,9 @@ public sealed interface CatalogRelation {
     return Stream.concat(
         streamTables(catalog)
             .flatMap(table -> Stream.concat(Stream.of(new OfTable(table)), streamIndexes(table))),
-        catalog.sequences().stream().map(OfSequence::new));
+        Stream.concat(
+            catalog.sequences().stream().map(OfSequence::new),
+            catalog.streamObjects(View.class).map(OfView::new)));
   }
 
   static Stream<Table> streamTables(Catalog catalog) {

@@ -2,7 +2,9 @@ package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.Domain;
 import io.kindb.catalog.ElementState;
+import io.kindb.catalog.Generation;
 import org.jspecify.annotations.Nullable;
 
 /** A mutable copy of a {@link Column}. */
@@ -15,6 +17,8 @@ final class ColumnBuilder {
   byte @Nullable [] missingValue;
   Column.Identity identity;
   int sequenceId;
+  @Nullable Generation generation;
+  @Nullable Domain domain;
   private final Column original;
   private ElementState state;
 
@@ -29,6 +33,8 @@ final class ColumnBuilder {
     identity = column.identity();
     sequenceId = column.sequenceId();
     state = column.state();
+    generation = column.generation();
+    domain = column.domain();
   }
 
   void markDropped() {
@@ -38,6 +44,8 @@ final class ColumnBuilder {
     missingValue = null;
     identity = Column.Identity.NONE;
     sequenceId = 0;
+    generation = null;
+    domain = null;
   }
 
   Column buildColumn() {
@@ -52,6 +60,7 @@ final class ColumnBuilder {
             sequenceId,
             original.hidden(),
             state)
-        .withDefaultSemantics(defaultSemanticsVersion);
+        .withDefaultSemantics(defaultSemanticsVersion)
+        .withGenerationAndDomain(generation, domain);
   }
 }

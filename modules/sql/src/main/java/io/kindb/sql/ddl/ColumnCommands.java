@@ -79,16 +79,21 @@ final class ColumnCommands {
             : ColumnType.of(serialType);
     var column =
         new Column(
-            getNextColumnId(),
-            definition.name(),
-            type,
-            Boolean.TRUE.equals(definition.notNull()),
-            null,
-            null,
-            Column.Identity.NONE,
-            0,
-            false,
-            ElementState.PUBLIC);
+                getNextColumnId(),
+                definition.name(),
+                type,
+                Boolean.TRUE.equals(definition.notNull()),
+                null,
+                null,
+                Column.Identity.NONE,
+                0,
+                false,
+                ElementState.PUBLIC)
+            .withGenerationAndDomain(
+                null,
+                serialType == null
+                    ? UserTypes.findDomain(draft::getCatalog, definition.type())
+                    : null);
     draft.editTable(tableId, table -> table.columns.add(column));
     if (serialType != null) {
       checkSerialDefinition(definition);
@@ -109,8 +114,12 @@ final class ColumnCommands {
       return false;
     }
     defineColumn(definition);
+    new GeneratedColumns(draft, expressions, tableId).defineGenerations(List.of(definition));
     Column column = getTable().columns().getLast();
-    if (expressions.hasVolatileDefault(column)) {
+    if (column.generation() != null) {
+      conversion.assignGeneration(column, column.generation());
+    } else if (expressions.hasVolatileDefault(column)
+        || (column.domain() != null && column.domain().hasConstraints())) {
       conversion.assignDefault(column);
     } else {
       byte[] missingValue = expressions.encodeMissingValue(column);
@@ -157,6 +166,9 @@ final class ColumnCommands {
 
   void setDefault(SetDefault action) {
     Column column = resolveColumn(getTable(), action.columnName());
+    if (column.generation() != null) {
+      throw createColumnError(SqlState.SYNTAX_ERROR, column, "is a generated column");
+    }
     refuseIdentityColumn(column);
     storeDefault(column, action.expression());
   }
@@ -169,7 +181,7 @@ final class ColumnCommands {
           column,
           "must be declared NOT NULL before identity can be added");
     }
-    if (column.defaultExpression() != null) {
+    if (column.defaultExpression() != null || column.generation() != null) {
       throw createColumnError(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           column,
@@ -181,7 +193,7 @@ final class ColumnCommands {
   }
 
   private void attachIdentity(Column column, ColumnDefinition.Identity identity) {
-    ColumnTypes.checkIdentityType(column.type());
+    ColumnTypes.checkIdentityType(column.type(), column.domain());
     if (identity.options().type() != null) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options");
     }
@@ -197,7 +209,7 @@ final class ColumnCommands {
 
   private void storeDefault(Column column, @Nullable Expression expression) {
     String text =
-        expression == null || expression.equals(Literal.NULL)
+        expression == null || (expression.equals(Literal.NULL) && column.domain() == null)
             ? null
             : expressions.formatDefault(column, expression);
     draft.editColumn(
@@ -218,6 +230,7 @@ final class ColumnCommands {
   private static void checkSerialDefinition(ColumnDefinition definition) {
     if (definition.defaultExpression() != null
         || definition.identity() != null
+        || definition.generation() != null
         || Boolean.FALSE.equals(definition.notNull())) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR,

@@ -3,6 +3,7 @@ package io.kindb.sql.ddl;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.DataType;
+import io.kindb.catalog.Domain;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -18,8 +19,11 @@ final class ColumnTypes {
   private ColumnTypes() {}
 
   static ColumnType resolveType(CatalogDraft draft, TypeName name) {
-    return ExpressionAdditions.checkType(
-        draft, ModifiedType.resolve(name, draft::getEnumTypes).toColumnType());
+    Domain domain = UserTypes.findDomain(draft::getCatalog, name);
+    return domain != null
+        ? domain.baseType()
+        : ExpressionAdditions.checkType(
+            draft, ModifiedType.resolve(name, draft::getEnumTypes).toColumnType());
   }
 
   /** Throws 42704 unless a key or an index can have a column of {@code type}. */
@@ -55,8 +59,8 @@ final class ColumnTypes {
     return TypeCoercer.isAssignable(source, SqlType.of(target));
   }
 
-  static void checkIdentityType(ColumnType type) {
-    if (!SqlType.of(type).isInteger()) {
+  static void checkIdentityType(ColumnType type, @Nullable Domain domain) {
+    if (domain != null || !SqlType.of(type).isInteger()) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "identity column type must be smallint, integer, or bigint");

@@ -9,13 +9,17 @@ import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.TableConstraint;
 import io.kindb.sql.ast.TableConstraint.Check;
 import io.kindb.sql.ast.TableConstraint.PrimaryKey;
 import io.kindb.sql.ast.TableConstraint.References;
 import io.kindb.sql.ast.TableConstraint.Unique;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds and validates the constraints of one table. */
@@ -64,6 +68,7 @@ final class ConstraintCommands {
       case PrimaryKey key -> addPrimaryKey(key);
       case Unique key -> addUnique(key);
       case Check check -> addCheck(check);
+      case TableConstraint.UsingIndex key -> adoptIndex(key);
       case References references -> {
         String name = chooseName(references, references.columnNames(), "fkey");
         draft.putForeignKey(
@@ -116,13 +121,74 @@ final class ConstraintCommands {
     List<Integer> columnIds = resolveKeyColumns(key.columnNames(), "unique");
     var index =
         new Index(
-            draft.allocateId(),
-            chooseName(key, key.columnNames(), "key"),
-            Index.Kind.UNIQUE,
-            columnIds,
-            true,
-            ElementState.PUBLIC);
+                draft.allocateId(),
+                chooseName(
+                    key,
+                    Stream.concat(key.columnNames().stream(), key.includedNames().stream())
+                        .toList(),
+                    "key"),
+                Index.Kind.UNIQUE,
+                columnIds,
+                true,
+                ElementState.PUBLIC)
+            .withIncludedColumns(
+                IndexCommands.resolveIncludedColumns(draft, getTable(), key.includedNames()));
     draft.editTable(tableId, table -> table.indexes.add(index));
+  }
+
+  private void adoptIndex(TableConstraint.UsingIndex key) {
+    Index index = resolveAdoptedIndex(key.indexName());
+    String name = Objects.requireNonNullElse(key.name(), index.name());
+    draft.editTable(tableId, table -> table.indexes.remove(index));
+    if (key.isPrimaryKey()) {
+      if (!index.includedColumnIds().isEmpty()
+          || draft.getForeignKeys().stream()
+              .anyMatch(reference -> reference.parentIndexId() == index.id())) {
+        throw SqlException.createUnsupported(
+            "a primary key from an index with INCLUDE or one that a foreign key references");
+      }
+      addPrimaryKey(
+          new PrimaryKey(
+              name,
+              index.columnIds().stream().map(id -> getTable().columns().get(id).name()).toList()));
+    } else {
+      claimName(draft, tableId, name, true);
+      draft.editTable(
+          tableId,
+          table -> {
+            table.indexes.add(index.toConstraint(name));
+            table.indexes.sort(Comparator.comparingInt(Index::id));
+          });
+    }
+    RegclassConstants.renameRelation(draft, new CatalogRelation.OfIndex(getTable(), index), name);
+  }
+
+  private Index resolveAdoptedIndex(String name) {
+    if (tableId >= draft.getBase().nextId()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot use an existing index in CREATE TABLE");
+    }
+    CatalogRelation relation =
+        draft.findRelation(CatalogRelation.qualifyName(getTable().namespace(), name));
+    if (relation == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "index \"%s\" does not exist".formatted(name));
+    }
+    if (!(relation instanceof CatalogRelation.OfIndex(Table table, Index index))) {
+      throw CatalogDraft.createWrongKindError(relation, DdlCommand.RelationKind.INDEX);
+    }
+    if (index.constraint() || table.id() != tableId) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "index \"%s\" is already associated with a constraint, or belongs to another table"
+              .formatted(name));
+    }
+    if (index.kind() != Index.Kind.UNIQUE || !index.isPlain()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "\"%s\" is not a unique index on plain columns and all rows".formatted(name));
+    }
+    return index;
   }
 
   private void addCheck(Check check) {

@@ -1,9 +1,8 @@
 package io.kindb.sql.ddl;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.Generation;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.RowConversion;
 import io.kindb.catalog.Sequence;
@@ -62,8 +61,26 @@ final class ConversionBuilder {
 
   /** Evaluates the default of the new {@code column} for each row. */
   void assignDefault(Column column) {
+    String text = column.findEffectiveDefault();
     assignColumn(
-        column, SequenceReferences.parseDefault(requireNonNull(column.defaultExpression())));
+        column, text == null ? Expression.Literal.NULL : SequenceReferences.parseDefault(text));
+  }
+
+  /** Computes the new generated {@code column} for each row. */
+  void assignGeneration(Column column, Generation generation) {
+    for (int inputId : generation.listInputIds()) {
+      if (inputId >= source.columns().size()
+          || assignments.stream().anyMatch(assignment -> assignment.columnId() == inputId)
+          || !source
+              .columns()
+              .get(inputId)
+              .type()
+              .equals(draft.getTable(source.id()).columns().get(inputId).type())) {
+        throw SqlException.createUnsupported(
+            "adding a generated column in the statement that adds or converts one of its inputs");
+      }
+    }
+    assignColumn(column, SqlParser.parseExpression(generation.expression()));
   }
 
   /**

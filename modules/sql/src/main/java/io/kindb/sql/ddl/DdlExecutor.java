@@ -45,20 +45,26 @@ import java.util.function.Function;
 
 /** Executes DDL statements. Each instance belongs to one event loop. */
 public final class DdlExecutor {
+  /** The result of a CREATE TABLE AS whose caller must go on to insert the rows. */
+  public static final String FILL_TABLE_TAG = "SELECT";
+
   private final SchemaChanger schemaChanger;
   private final FunctionRegistry functions;
+  private final QueryAnalyzer analyzer;
   private final ClusterVersion clusterVersion;
   private final Function<Sequence, Promise<SequenceCounter>> counterReader;
 
   public DdlExecutor(
       SchemaChanger schemaChanger,
       FunctionRegistry functions,
+      QueryAnalyzer analyzer,
       Function<Sequence, Promise<SequenceCounter>> counterReader,
       ClusterVersion clusterVersion) {
     this.clusterVersion = clusterVersion;
     this.counterReader = counterReader;
     this.schemaChanger = schemaChanger;
     this.functions = functions;
+    this.analyzer = analyzer;
   }
 
   /** Returns the means of executing DDL inside {@code transaction}. */
@@ -122,6 +128,7 @@ public final class DdlExecutor {
     Catalog base = changes.findBaseCatalog();
     if (base != null) {
       SetNullRules.checkChange(base, change.target());
+      ActionTargetRules.checkChange(base, change.target());
       EnumCommands.checkSharedConstraints(base, change.target());
     }
     return change;
@@ -145,13 +152,23 @@ public final class DdlExecutor {
     return changer
         .apply(binder)
         .andFinally(() -> notices.forEach(noticeConsumer))
-        .map(_ -> getCommandTag(statement.command()));
+        .map(
+            _ ->
+                // Its only notice is that of IF NOT EXISTS.
+                statement.command() instanceof DdlCommand.CreateTableAs create
+                        && create.withData()
+                        && notices.isEmpty()
+                    ? FILL_TABLE_TAG
+                    : getCommandTag(statement.command()));
   }
 
   public static String getCommandTag(DdlCommand command) {
     return switch (command) {
       case CreateTable _ -> "CREATE TABLE";
       case AlterTable _ -> "ALTER TABLE";
+      case DdlCommand.CreateTableAs _ -> "CREATE TABLE AS";
+      case DdlCommand.CreateView _ -> "CREATE VIEW";
+      case DdlCommand.RenameViewColumn _ -> "ALTER VIEW";
       case CreateIndex _ -> "CREATE INDEX";
       case CreateSequence _ -> "CREATE SEQUENCE";
       case DdlCommand.AlterSequence _ -> "ALTER SEQUENCE";
@@ -168,6 +185,9 @@ public final class DdlExecutor {
       case SetSchemaOwner _ -> "ALTER SCHEMA";
       case DdlCommand.Skipped skipped -> skipped.commandTag();
       case DdlCommand.Guarded _ -> "DO";
+      case DdlCommand.DomainCommand.Create _ -> "CREATE DOMAIN";
+      case DdlCommand.DomainCommand.Remove _ -> "DROP DOMAIN";
+      case DdlCommand.DomainCommand _ -> "ALTER DOMAIN";
       case TypeCommand.Create _ -> "CREATE TYPE";
       case TypeCommand.DropTypes _ -> "DROP TYPE";
       case TypeCommand _ -> "ALTER TYPE";
@@ -184,6 +204,7 @@ public final class DdlExecutor {
     draft.setFeatureCheck(clusterVersion::isActive);
     var expressions = new StoredExpressions(draft, functions, context);
     var roles = new RoleCommands(draft, context);
+    var views = new ViewCommands(draft, analyzer);
     var namespaces = new NamespaceCommands(draft, expressions, roles);
     if (!(command instanceof RoleCommand)) {
       checkPrivilege(command, new Privileges(draft.getBase(), context.getRoleId()));
@@ -206,6 +227,10 @@ public final class DdlExecutor {
       }
       case CreateTable create -> new TableCommands(draft, expressions).createTable(create);
       case AlterTable alter -> new TableCommands(draft, expressions).alterTable(alter);
+      case DdlCommand.CreateTableAs create ->
+          new TableFromQuery(draft, expressions, analyzer).createTable(create);
+      case DdlCommand.CreateView create -> views.createView(create, context.getTimeZone());
+      case DdlCommand.RenameViewColumn rename -> views.renameColumn(rename);
       case CreateIndex create -> {
         new IndexCommands(draft, expressions).createIndex(create);
         if (IndexCommands.chooseKind(create) == Index.Kind.ORDERED) {
@@ -236,18 +261,28 @@ public final class DdlExecutor {
       case DdlCommand.DropFunctions drop ->
           drop.names().forEach(name -> checkFunctionDrop(name, drop.ifExists(), draft));
       case TypeCommand type -> new EnumCommands(draft, expressions).applyCommand(type, roles);
+      case DdlCommand.DomainCommand domain ->
+          new DomainCommands(draft, expressions, roles).applyCommand(domain);
       case Truncate truncate -> new TruncateCommand(draft).truncateTables(truncate);
-      case DdlCommand.LockTable lock ->
-          lock.tables().forEach(name -> draft.lockTableExclusively(draft.resolveTable(name).id()));
+      case DdlCommand.LockTable lock -> lock.tables().forEach(name -> lockTable(name, draft));
     }
     if (command instanceof AlterTable || command instanceof Drop) {
       SequenceReferences.lockDetachedTables(draft);
     }
+    views.adaptViews();
     SetNullRules.checkChange(draft.getBase(), draft.getClusterCatalog());
+    ActionTargetRules.checkChange(draft.getBase(), draft.getClusterCatalog());
     if (PublicationCommands.usesReplication(draft.getClusterCatalog())) {
       draft.checkFeature(ClusterFeature.LOGICAL_REPLICATION, "logical replication");
     }
     return draft.buildChange();
+  }
+
+  private static void lockTable(QualifiedName name, CatalogDraft draft) {
+    if (draft.findRelation(name) instanceof CatalogRelation.OfView) {
+      throw SqlException.createUnsupported("LOCK TABLE of a view");
+    }
+    draft.lockTableExclusively(draft.resolveTable(name).id());
   }
 
   private SchemaChange bindGuarded(

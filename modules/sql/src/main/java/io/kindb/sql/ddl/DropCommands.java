@@ -10,6 +10,7 @@ import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.View;
 import io.kindb.sql.ast.AlterAction.DropColumn;
 import io.kindb.sql.ast.AlterAction.DropConstraint;
 import io.kindb.sql.ast.AlterAction.DropIdentity;
@@ -57,6 +58,8 @@ final class DropCommands {
       if (relation instanceof CatalogRelation.OfTable(Table table)) {
         draft.removeTable(table.id());
         draft.removeForeignKeys(key -> key.childTableId() == table.id());
+      } else if (relation instanceof CatalogRelation.OfView(View view)) {
+        draft.removeObject(view.id());
       }
     }
     for (CatalogRelation relation : relations) {
@@ -67,6 +70,7 @@ final class DropCommands {
         }
         case CatalogRelation.OfIndex index -> dropStandaloneIndex(index);
         case CatalogRelation.OfSequence(Sequence sequence) -> dropStandaloneSequence(sequence);
+        case CatalogRelation.OfView _ -> {}
       }
     }
     reportDependents(
@@ -81,24 +85,43 @@ final class DropCommands {
           action.ifExists(), TableColumn.createUndefinedError(table, action.columnName()));
       return;
     }
+    removeColumn(tableId, column);
+    reportDependents(describeColumn(new TableColumn(table, column)));
+  }
+
+  private void removeColumn(int tableId, Column column) {
+    Table table = draft.getTable(tableId);
     String description = describeColumn(new TableColumn(table, column));
+    for (Column generated : GeneratedColumns.listReaders(table, column.id())) {
+      dependents.add(new Dependent(describeColumn(new TableColumn(table, generated)), description));
+      removeColumn(tableId, generated);
+    }
     draft.removeForeignKeys(
         key -> key.childTableId() == tableId && key.childColumnIds().contains(column.id()));
     dropReferencingKeys(
-        key -> key.parentTableId() == tableId && key.parentColumnIds().contains(column.id()),
+        key ->
+            key.parentTableId() == tableId
+                && (key.parentColumnIds().contains(column.id())
+                    || (!key.referencesPrimaryKey()
+                        && table
+                            .getIndex(key.parentIndexId())
+                            .includedColumnIds()
+                            .contains(column.id()))),
         description);
     draft.editColumn(tableId, column.id(), ColumnBuilder::markDropped);
     draft.editTable(
         tableId,
         builder -> {
-          builder.indexes.removeIf(index -> index.columnIds().contains(column.id()));
+          builder.indexes.removeIf(
+              index ->
+                  index.columnIds().contains(column.id())
+                      || index.includedColumnIds().contains(column.id()));
           builder.checks.removeIf(check -> check.columnIds().contains(column.id()));
           if (builder.primaryKeyColumnIds.contains(column.id())) {
             builder.removePrimaryKey();
           }
         });
     dropOwnedSequence(column);
-    reportDependents(description);
   }
 
   void dropIdentity(int tableId, DropIdentity action) {
@@ -275,7 +298,22 @@ final class DropCommands {
     return false;
   }
 
+  /** Drops the views that use a dropped object, and then those that use such a view. */
+  private void dropViewDependents() {
+    for (int knownCount = -1; knownCount < dependents.size(); ) {
+      knownCount = dependents.size();
+      for (Map.Entry<View, String> broken :
+          DroppedDependencies.findAffectedViews(draft.getCatalog()).entrySet()) {
+        dependents.add(
+            new Dependent(
+                describeRelation(new CatalogRelation.OfView(broken.getKey())), broken.getValue()));
+        draft.removeObject(broken.getKey().id());
+      }
+    }
+  }
+
   private void reportDependents(String droppedObject) {
+    dropViewDependents();
     dropRegclassDependents();
     if (dependents.isEmpty()) {
       return;

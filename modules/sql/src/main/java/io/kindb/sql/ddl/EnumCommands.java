@@ -4,18 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.Domain;
 import io.kindb.catalog.EnumType;
-import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
-import io.kindb.sql.ast.AlterAction;
-import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlCommand.TypeCommand;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.type.ModifiedType;
-import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeErrors;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -65,7 +62,7 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
       case TypeCommand.RenameLabel rename -> renameLabel(rename);
       case TypeCommand.RenameType(QualifiedName name, String newName) -> {
         EnumType type = resolveType(name);
-        claimName(newName);
+        UserTypes.claimName(draft, newName);
         replaceType(type, new EnumType(type.id(), type.databaseId(), newName, type.labels()));
       }
       case TypeCommand.SetTypeOwner setOwner -> {
@@ -80,7 +77,7 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
     if (!draft.resolveNewNamespace(command.name()).isPublic()) {
       throw SqlException.createUnsupported("an enum in a schema other than public");
     }
-    claimName(command.name().name());
+    UserTypes.claimName(draft, command.name().name());
     checkLabelCount(command.labels().size());
     if (Set.copyOf(command.labels()).size() < command.labels().size()) {
       throw new SqlException(
@@ -163,19 +160,7 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
       }
     }
     for (EnumType type : types) {
-      List<TableColumn> columns = listDependentColumns(type);
-      new DropCommands(draft, command.cascade())
-          .reportDependentColumns("type " + SqlType.ofEnum(type).getSqlName(), columns);
-      for (TableColumn dependent : columns) {
-        new TableCommands(draft, expressions)
-            .alterTable(
-                new DdlCommand.AlterTable(
-                    CatalogRelation.qualifyName(
-                        dependent.table().namespace(), dependent.table().name()),
-                    false,
-                    List.of(new AlterAction.DropColumn(dependent.column().name(), false, true))));
-      }
-      draft.removeObject(type.id());
+      UserTypes.dropType(draft, expressions, type, listDependentColumns(type), command.cascade());
     }
   }
 
@@ -183,14 +168,6 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
     return TableColumn.streamColumns(draft.getCatalog())
         .filter(candidate -> candidate.column().type().usesEnum(type.id()))
         .toList();
-  }
-
-  private void claimName(String name) {
-    draft.claimTypeName(new QualifiedName(NamespaceKey.PUBLIC_NAME, name));
-    if (ModifiedType.isTypeName(name)) {
-      throw SqlException.createUnsupported(
-          "an enum that has the name of the built-in type " + name);
-    }
   }
 
   private EnumType resolveType(QualifiedName name) {
@@ -202,6 +179,10 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
   }
 
   private @Nullable EnumType findType(QualifiedName name) {
+    if (UserTypes.findType(draft.getCatalog(), name.name()) instanceof Domain) {
+      throw SqlException.createUnsupported("ALTER TYPE or DROP TYPE of a domain")
+          .withField(SqlException.Field.HINT, "Use ALTER DOMAIN or DROP DOMAIN.");
+    }
     if (ModifiedType.isTypeName(name.name())
         || draft.findRelation(name) instanceof CatalogRelation.OfTable) {
       throw new SqlException(SqlState.WRONG_OBJECT_TYPE, name.name() + " is not an enum");

@@ -3,6 +3,7 @@ package io.kindb.sql.ddl;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.EnumType;
+import io.kindb.catalog.Generation;
 import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.Expression;
@@ -21,6 +22,7 @@ import java.util.List;
 record EnumReplacement(StoredExpressions expressions, EnumType oldType, EnumType newType) {
   Table convertTable(Table table) {
     var builder = new TableBuilder(table);
+    builder.columns.replaceAll(column -> convertGeneration(table, column));
     builder.columns.replaceAll(this::convertColumn);
     for (CheckConstraint check : table.checks()) {
       builder.replaceCheck(
@@ -40,6 +42,18 @@ record EnumReplacement(StoredExpressions expressions, EnumType oldType, EnumType
   private IndexExpressions convertIndex(Table table, IndexExpressions index) {
     StringLiterals.Probe probe = expressions.createRowProbe(table);
     return index.mapTexts(text -> convertText(text, probe));
+  }
+
+  private Column convertGeneration(Table table, Column column) {
+    Generation generation = column.generation();
+    if (generation == null) {
+      return column;
+    }
+    String text =
+        convertText(
+            generation.expression(),
+            GeneratedColumns.createProbe(table, column, expressions.getFunctions()));
+    return column.withGenerationAndDomain(new Generation(text, generation.inputs()), null);
   }
 
   private Column convertColumn(Column column) {

@@ -7,8 +7,11 @@ import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.DdlCommand.CreateIndex;
+import io.kindb.sql.ast.Expression;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Binds CREATE INDEX. */
 final class IndexCommands {
@@ -37,6 +40,7 @@ final class IndexCommands {
     Index.Kind kind = chooseKind(command);
     IndexExpressions definition =
         new IndexDefinitions(draft, expressions, table).defineExpressions(command.key());
+    List<Integer> includedIds = resolveIncludedColumns(draft, table, command.includedNames());
     boolean plain = definition.listComputedTexts().isEmpty();
     List<Integer> columnIds =
         plain
@@ -46,7 +50,15 @@ final class IndexCommands {
         command.name() != null
             ? command.name()
             : ObjectNames.chooseRelationName(
-                draft, table, ObjectNames.deriveKeyNames(command.key().parts()), "idx");
+                draft,
+                table,
+                ObjectNames.deriveKeyNames(
+                    Stream.<Expression>concat(
+                            command.key().parts().stream(),
+                            command.includedNames().stream()
+                                .map(included -> new Expression.ColumnReference(null, included)))
+                        .toList()),
+                "idx");
     if (draft.claimRelationName(table.namespace(), name, command.ifNotExists())) {
       var index =
           new Index(
@@ -56,9 +68,18 @@ final class IndexCommands {
               columnIds,
               false,
               ElementState.PUBLIC,
-              plain ? null : definition);
+              plain ? null : definition,
+              includedIds);
       draft.editTable(table.id(), builder -> builder.indexes.add(index));
     }
+  }
+
+  static List<Integer> resolveIncludedColumns(CatalogDraft draft, Table table, List<String> names) {
+    if (!names.isEmpty()) {
+      draft.checkFeature(ClusterFeature.VIEWS_AND_DOMAINS, "INCLUDE");
+    }
+    checkColumnCount(names);
+    return ColumnCommands.resolveColumnIds(table, names, "column \"%s\" does not exist");
   }
 
   static Index.Kind chooseKind(CreateIndex command) {

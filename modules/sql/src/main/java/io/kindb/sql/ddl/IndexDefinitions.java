@@ -14,7 +14,6 @@ import io.kindb.sql.expression.BoundCall;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.ImmutableExpressions;
-import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.ModifiedType;
 import java.util.ArrayList;
@@ -76,7 +75,7 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
 
   private String formatText(Expression expression) {
     checkStorable(expression);
-    expressions.createRowProbe(table).bindVariant(expression, ParameterTypes.createEmpty());
+
     return expressions.formatRowExpression(table, expression);
   }
 

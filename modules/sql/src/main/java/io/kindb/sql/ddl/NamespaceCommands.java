@@ -3,12 +3,14 @@ package io.kindb.sql.ddl;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.DatabaseLock;
+import io.kindb.catalog.Domain;
 import io.kindb.catalog.EnumType;
 import io.kindb.catalog.NamespaceEntry;
 import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Publication;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.View;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.QualifiedName;
 import java.util.LinkedHashSet;
@@ -60,7 +62,13 @@ record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, Role
     contents.tables().forEach(table -> draft.removeTable(table.id()));
     draft.removeForeignKeys(Set.copyOf(contents.foreignKeys())::contains);
     contents.sequences().forEach(sequence -> draft.removeSequence(sequence.id()));
-    Stream.of(EnumType.class, NamespaceEntry.class, DatabaseLock.class, Publication.class)
+    Stream.of(
+            EnumType.class,
+            NamespaceEntry.class,
+            DatabaseLock.class,
+            Publication.class,
+            View.class,
+            Domain.class)
         .flatMap(contents::streamObjects)
         .forEach(object -> draft.removeObject(object.id()));
     draft.removeObject(database.id());
@@ -139,7 +147,17 @@ record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, Role
         namespace.isPublic()
             ? draft.getEnumTypes().stream().map(type -> QualifiedName.of(type.name())).toList()
             : List.of();
-    if (!cascade && (!typeNames.isEmpty() || streamRelations(namespace).findAny().isPresent())) {
+    List<QualifiedName> domainNames =
+        draft
+            .getCatalog()
+            .streamObjects(Domain.class)
+            .filter(_ -> namespace.isPublic())
+            .map(domain -> QualifiedName.of(domain.name()))
+            .toList();
+    if (!cascade
+        && (!typeNames.isEmpty()
+            || !domainNames.isEmpty()
+            || streamRelations(namespace).findAny().isPresent())) {
       throw new SqlException(
               SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
               "cannot drop schema %s because other objects depend on it"
@@ -148,7 +166,10 @@ record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, Role
               SqlException.Field.HINT, "Use DROP ... CASCADE to drop the dependent objects too.");
     }
     for (DdlCommand.RelationKind kind :
-        List.of(DdlCommand.RelationKind.TABLE, DdlCommand.RelationKind.SEQUENCE)) {
+        List.of(
+            DdlCommand.RelationKind.VIEW,
+            DdlCommand.RelationKind.TABLE,
+            DdlCommand.RelationKind.SEQUENCE)) {
       List<QualifiedName> names =
           streamRelations(namespace)
               .filter(relation -> relation.getKind() == kind)
@@ -158,6 +179,8 @@ record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, Role
     }
     new EnumCommands(draft, expressions)
         .applyCommand(new DdlCommand.TypeCommand.DropTypes(typeNames, false, true), roles);
+    new DomainCommands(draft, expressions, roles)
+        .applyCommand(new DdlCommand.DomainCommand.Remove(domainNames, false, true));
     setExistence(namespace, false);
   }
 

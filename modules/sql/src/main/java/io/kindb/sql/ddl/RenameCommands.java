@@ -9,6 +9,7 @@ import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.View;
 import io.kindb.sql.ast.AlterAction.RenameColumn;
 import io.kindb.sql.ast.AlterAction.RenameConstraint;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
@@ -38,7 +39,8 @@ final class RenameCommands {
     if (relation == null) {
       return;
     }
-    if (command.kind() == RelationKind.SEQUENCE && relation.getKind() != RelationKind.SEQUENCE) {
+    if ((command.kind() == RelationKind.SEQUENCE || command.kind() == RelationKind.VIEW)
+        && relation.getKind() != command.kind()) {
       throw CatalogDraft.createWrongKindError(relation, command.kind());
     }
     String newName = command.newName();
@@ -51,6 +53,11 @@ final class RenameCommands {
       }
       case CatalogRelation.OfIndex index -> renameIndex(index, newName);
       case CatalogRelation.OfSequence(Sequence sequence) -> renameSequence(sequence, newName);
+      case CatalogRelation.OfView(View view) -> {
+        draft.claimTypeName(CatalogRelation.qualifyName(view.namespace(), newName));
+        draft.putObject(view.withName(newName));
+        RegclassConstants.renameRelation(draft, relation, newName);
+      }
     }
   }
 
@@ -62,6 +69,7 @@ final class RenameCommands {
       throw TableColumn.createDuplicateError(table, action.newName());
     }
     draft.editColumn(tableId, column.id(), builder -> builder.name = action.newName());
+    GeneratedColumns.renameInput(draft, tableId, column, action.newName());
     draft.editTable(
         tableId,
         builder ->

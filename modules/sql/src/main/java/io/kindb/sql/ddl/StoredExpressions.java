@@ -115,8 +115,18 @@ public final class StoredExpressions {
 
   /** Returns the stored form of a valid {@code expression} over the columns of {@code table}. */
   String formatRowExpression(Table table, Expression expression) {
+    return formatExpression(expression, createRowProbe(table));
+  }
+
+  FunctionRegistry getFunctions() {
+    return functions;
+  }
+
+  /** Validates {@code expression} with {@code probe}, and returns its stored form. */
+  String formatExpression(Expression expression, StringLiterals.Probe probe) {
+    probe.bindVariant(expression, ParameterTypes.createEmpty());
     return formatText(
-        StringLiterals.convertToUtc(expression, context.getTimeZone(), createRowProbe(table)),
+        StringLiterals.convertToUtc(expression, context.getTimeZone(), probe),
         node ->
             node instanceof ColumnReference column
                 ? new ColumnReference(null, column.name())
@@ -138,6 +148,10 @@ public final class StoredExpressions {
   static void checkStorable(CatalogDraft draft, Expression expression, List<Column> columns) {
     for (Expression node : streamNodes(expression).toList()) {
       ExpressionAdditions.checkNode(draft, node);
+      if (node instanceof Expression.Cast cast
+          && UserTypes.findDomain(draft::getCatalog, cast.type()) != null) {
+        throw SqlException.createUnsupported("a stored cast to the domain " + cast.type().name());
+      }
       EnumType type =
           node instanceof Expression.Cast cast
               ? draft.findEnumType(QualifiedName.of(cast.type().name()))
@@ -177,7 +191,7 @@ public final class StoredExpressions {
   }
 
   private @Nullable BoundExpression bindStoredDefault(Column column) {
-    String text = column.defaultExpression();
+    String text = column.findEffectiveDefault();
     return text == null
         ? null
         : bindDefault(column, SqlParser.parseExpression(text), ParameterTypes.createEmpty());

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Rewrites the string literals of a stored expression according to the types that they get. */
-final class StringLiterals {
+public final class StringLiterals {
   /** Binds a variant of an expression, and so infers the types of its parameters. */
   interface Probe {
     void bindVariant(Expression variant, ParameterTypes parameters);
@@ -56,12 +56,22 @@ final class StringLiterals {
     return replaceLiterals(
         substitute(expression, StringLiterals::separateLiteralUses),
         probe,
-        (text, typeSupplier) -> {
-          SqlType type =
-              text.stripLeading().startsWith("{") ? SqlType.TIMESTAMPTZ_ARRAY : SqlType.TIMESTAMPTZ;
-          String utcText = formatInUtc(TypeCodec.of(type), text, zone);
-          return !utcText.equals(text) && typeSupplier.get() == type ? utcText : text;
-        });
+        (text, typeSupplier) -> convertTextToUtc(text, zone, typeSupplier));
+  }
+
+  /** As {@link #convertToUtc}, for one literal. */
+  public static Literal convertLiteralToUtc(
+      Literal literal, ZoneId zone, Supplier<SqlType> typeSupplier) {
+    return literal.kind() == Literal.Kind.STRING
+        ? new Literal(literal.kind(), convertTextToUtc(literal.text(), zone, typeSupplier))
+        : literal;
+  }
+
+  private static String convertTextToUtc(String text, ZoneId zone, Supplier<SqlType> typeSupplier) {
+    SqlType type =
+        text.stripLeading().startsWith("{") ? SqlType.TIMESTAMPTZ_ARRAY : SqlType.TIMESTAMPTZ;
+    String utcText = formatInUtc(TypeCodec.of(type), text, zone);
+    return !utcText.equals(text) && typeSupplier.get() == type ? utcText : text;
   }
 
   /** Expands a predicate that compares one literal several times, each time with its own type. */

@@ -2,7 +2,9 @@ package io.kindb.sql.ddl;
 
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.NamespaceKey;
+import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.View;
 import io.kindb.sql.ast.AlterAction;
 import io.kindb.sql.ast.AlterAction.AddColumn;
 import io.kindb.sql.ast.AlterAction.AddConstraint;
@@ -75,6 +77,7 @@ final class TableCommands {
             namespace));
     var columns = new ColumnCommands(draft, expressions, tableId);
     command.columns().forEach(columns::defineColumn);
+    new GeneratedColumns(draft, expressions, tableId).defineGenerations(command.columns());
     mergeEqualKeys(command.constraints())
         .forEach(new ConstraintCommands(draft, expressions, tableId)::addConstraint);
     if (draft.getTable(tableId).primaryKeyColumnIds().isEmpty()) {
@@ -86,6 +89,15 @@ final class TableCommands {
     CatalogRelation relation = draft.resolveRelation(command.name(), command.ifExists());
     if (relation == null) {
       return;
+    }
+    if (relation instanceof CatalogRelation.OfView(View view)
+        && command.actions().getFirst() instanceof RenameColumn rename) {
+      ViewCommands.renameColumn(draft, view, rename);
+      return;
+    }
+    if (relation instanceof CatalogRelation.OfView
+        && command.actions().getFirst() instanceof SetDefault) {
+      throw SqlException.createUnsupported("a default of a view's column");
     }
     Table table = CatalogDraft.requireTable(relation);
     int tableId = table.id();
@@ -126,6 +138,8 @@ final class TableCommands {
       case SetDefault change -> columns.setDefault(change);
       case SetType change ->
           new TypeChangeCommand(draft, expressions, conversion).changeType(change);
+      case AlterAction.DropExpression drop ->
+          new GeneratedColumns(draft, expressions, tableId).dropExpression(drop);
       case AddIdentity add -> columns.addIdentity(add);
       case DropIdentity drop -> new DropCommands(draft, false).dropIdentity(tableId, drop);
       case AddConstraint add ->
@@ -152,7 +166,7 @@ final class TableCommands {
         indexesByKey.put(key.columnNames(), merged.size());
       }
       Integer index =
-          constraint instanceof Unique unique
+          constraint instanceof Unique unique && unique.includedNames().isEmpty()
               ? indexesByKey.putIfAbsent(unique.columnNames(), merged.size())
               : null;
       if (index == null) {
@@ -170,7 +184,8 @@ final class TableCommands {
 
   private static Pass getPass(AlterAction action) {
     return switch (action) {
-      case DropColumn _, DropConstraint _, DropIdentity _ -> Pass.DROP;
+      case DropColumn _, DropConstraint _, DropIdentity _, AlterAction.DropExpression _ ->
+          Pass.DROP;
       case SetNotNull change -> change.notNull() ? Pass.SET_NOT_NULL : Pass.DROP;
       case SetDefault change -> change.expression() == null ? Pass.DROP : Pass.OTHER;
       case SetType _ -> Pass.ALTER_TYPE;
@@ -191,6 +206,8 @@ final class TableCommands {
       case Check _ -> Pass.ADD_CHECK;
       case PrimaryKey _ -> Pass.ADD_PRIMARY_KEY;
       case Unique _ -> Pass.ADD_UNIQUE;
+      case TableConstraint.UsingIndex key ->
+          key.isPrimaryKey() ? Pass.ADD_PRIMARY_KEY : Pass.ADD_UNIQUE;
       case References _ -> Pass.ADD_FOREIGN_KEY;
     };
   }

@@ -3,6 +3,7 @@ package io.kindb.sql.ddl;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.Domain;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.AlterAction.SetType;
@@ -47,11 +48,19 @@ final class TypeChangeCommand {
           "cannot alter type of column \"%s\" twice".formatted(column.name()));
     }
     ColumnType newType = ColumnTypes.resolveType(draft, action.type());
+    Domain newDomain = UserTypes.findDomain(draft::getCatalog, action.type());
+    ViewCommands.checkColumnUnused(draft, draft.getTable(tableId), column);
     if (column.identity() != Column.Identity.NONE) {
-      ColumnTypes.checkIdentityType(newType);
+      ColumnTypes.checkIdentityType(newType, newDomain);
       new SequenceCommands(draft).changeSequenceType(column.sequenceId(), newType.dataType());
     }
-    draft.editColumn(tableId, column.id(), builder -> builder.type = newType);
+    draft.editColumn(
+        tableId,
+        column.id(),
+        builder -> {
+          builder.type = newType;
+          builder.domain = newDomain;
+        });
     List<CheckConstraint> checks =
         draft.getTable(tableId).checks().stream()
             .filter(
@@ -71,13 +80,23 @@ final class TypeChangeCommand {
     Expression using = Objects.requireNonNullElse(action.using(), reference);
     boolean keepsValues =
         (using.equals(reference) || using.equals(new Cast(reference, action.type())))
-            && ColumnTypes.keepsValues(column.type(), newType);
+            && ColumnTypes.keepsValues(column.type(), newType)
+            && (newDomain == null
+                || !newDomain.hasConstraints()
+                || newDomain.equals(column.domain()));
+    GeneratedColumns.checkTypeChange(
+        draft.getTable(tableId), column, keepsValues && newDomain == null);
     if (!keepsValues
         || changesIndex
         || checks.stream().anyMatch(TypeChangeCommand::dependsOnWidth)) {
       // The rewrite stores a value in every row.
       draft.editColumn(tableId, column.id(), builder -> builder.missingValue = null);
-      conversion.assignColumn(draft.getTable(tableId).columns().get(column.id()), using);
+      // The conversion tests the column's domain itself, and can name none.
+      Expression value =
+          newDomain != null && using instanceof Cast cast && cast.type().equals(action.type())
+              ? new Cast(cast.operand(), ModifiedType.of(newType).toTypeName())
+              : using;
+      conversion.assignColumn(draft.getTable(tableId).columns().get(column.id()), value);
       String defaultText = convertDefault(column, newType);
       draft.editColumn(tableId, column.id(), builder -> builder.defaultExpression = defaultText);
     }

@@ -26,8 +26,12 @@ public record RowConstraints(TableSchema table, List<Check> checks) {
         : source.mapBatches(batch -> frame.evaluateRows(batch, row -> validateRow(frame, row)));
   }
 
-  /** Returns {@code values}, or throws the error for the first constraint that they violate. */
+  /**
+   * Fills in the generated columns of {@code values} and returns them, or throws the error for the
+   * first constraint that they violate.
+   */
   @Nullable Object[] validateRow(Frame frame, @Nullable Object[] values) {
+    table.getGeneratedValues().fillValues(values);
     List<Column> columns = table.getTable().columns();
     for (int columnId = 0; columnId < values.length; columnId++) {
       Column column = columns.get(columnId);

@@ -76,6 +76,7 @@ final class PatchPlanner {
 
   private boolean isUnconstrained(Column column) {
     return !table.isIndexed(column.id())
+        && column.generation() == null
         && table.getTable().checks().stream()
             .noneMatch(check -> check.columnIds().contains(column.id()));
   }

@@ -145,7 +145,7 @@ public final class PgOutputEncoder {
               tableSchema,
               hasFullIdentity,
               table.columns().stream()
-                  .filter(Column::isVisible)
+                  .filter(Column::isTransferred)
                   .map(
                       column ->
                           new Field(

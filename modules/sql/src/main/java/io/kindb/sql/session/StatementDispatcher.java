@@ -8,12 +8,16 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlStatement;
+import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.execution.SessionEvaluation;
 import io.kindb.sql.execution.SessionLocks;
+import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.plan.Plan;
 import io.kindb.transaction.StatementSettings;
+import java.util.List;
 
 /** Starts each statement of a session in the component that executes its kind. */
 final class StatementDispatcher {
@@ -102,6 +106,9 @@ final class StatementDispatcher {
       throw SessionBlock.createOutsideBlockError("LOCK TABLE");
     }
 
+    if (statement.command() instanceof DdlCommand.CreateTableAs && block.isAutocommit()) {
+      return executeInOwnBlock(statement, interruption);
+    }
     boolean isLock = statement.command() instanceof DdlCommand.LockTable;
     if (!isLock) {
       block.recordQuery();
@@ -120,7 +127,11 @@ final class StatementDispatcher {
                 .then(_ -> executor.execute(statement, context, cancellation, settings))
             : executor.stage(
                 statement, context, cancellation, settings, block.getStagedChanges(executor));
-    return tag.map(StatementResult::ofTag)
+    return tag.then(
+            commandTag ->
+                commandTag.equals(DdlExecutor.FILL_TABLE_TAG)
+                    ? fillTable((DdlCommand.CreateTableAs) statement.command(), interruption)
+                    : Promise.of(StatementResult.ofTag(commandTag)))
         .recover(
             failure -> {
               if (failure instanceof SqlException error
@@ -132,6 +143,28 @@ final class StatementDispatcher {
                   ? executeInOwnBlock(statement, interruption)
                   : Promise.failed(failure);
             });
+  }
+
+  private Promise<StatementResult> fillTable(
+      DdlCommand.CreateTableAs command, Interruption interruption) {
+    var insert =
+        new DmlStatement.Insert(
+            List.of(), command.name(), null, List.of(), false, command.query(), null, List.of());
+    PlanRun.PlanResolver resolver =
+        (scope, schema) -> {
+          var parameters = ParameterTypes.createEmpty();
+          Plan plan = engine.getPlanner().planStatement(insert, parameters, scope, schema);
+          return new PlanRun.ResolvedPlan(CachedPlan.of(plan, parameters), new Object[0]);
+        };
+    return new PlanRun(engine.getServices(), state, interruption, resolver)
+        .start()
+        .map(
+            result ->
+                StatementResult.ofTag(
+                    result
+                        .tagFormatter()
+                        .apply(0)
+                        .replace("INSERT 0", DdlExecutor.FILL_TABLE_TAG)));
   }
 
   private Promise<StatementResult> executeInOwnBlock(

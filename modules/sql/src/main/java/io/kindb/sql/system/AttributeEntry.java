@@ -2,6 +2,8 @@ package io.kindb.sql.system;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.Domain;
+import io.kindb.catalog.Generation;
 import io.kindb.catalog.Table;
 import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
@@ -50,12 +52,26 @@ record AttributeEntry(
     return tableColumn != null && tableColumn.notNull() && !tableColumn.validatingNotNull();
   }
 
+  @Nullable Generation findGeneration() {
+    return tableColumn == null ? null : tableColumn.generation();
+  }
+
+  @Nullable Domain findDomain() {
+    return tableColumn == null ? null : tableColumn.domain();
+  }
+
   Column.Identity getIdentity() {
     return tableColumn == null ? Column.Identity.NONE : tableColumn.identity();
   }
 
-  /** Returns the default's text. As in PostgreSQL, an identity column shows none. */
+  /**
+   * Returns the text of the default or generation. As in PostgreSQL, an identity column shows none.
+   */
   @Nullable String findDefault() {
+    Generation generation = findGeneration();
+    if (generation != null) {
+      return generation.expression();
+    }
     return tableColumn == null || getIdentity() != Column.Identity.NONE
         ? null
         : tableColumn.defaultExpression();

@@ -24,7 +24,9 @@ import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.Signature;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.type.ModifiedType;
+import io.kindb.sql.type.ObjectReference;
 import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class CatalogFunctions {
     PublicationCatalogs.register(registry);
     RoleCatalogs.register(registry);
     FunctionCatalogs.register(registry);
+    ViewCatalogs.register(registry);
     registerDefinitions(registry);
     registerProperties(registry);
     registerAbsentFeatures(registry);
@@ -81,7 +84,12 @@ public final class CatalogFunctions {
         Signature.of("pg_table_is_visible", BOOLEAN, OID), CatalogFunctions::isRelationVisible);
     registry.addStable(
         Signature.of("pg_type_is_visible", BOOLEAN, OID),
-        arguments -> findType(arguments) == null ? null : true);
+        arguments ->
+            (findType(arguments) == null
+                    && DomainCatalogs.findByOid(arguments.getContext(), arguments.getLong(0))
+                        .isEmpty())
+                ? null
+                : true);
     registry.addStable(
         Signature.of("pg_collation_is_visible", BOOLEAN, OID),
         arguments -> arguments.getLong(0) == Oids.DEFAULT_COLLATION ? true : null);
@@ -102,7 +110,6 @@ public final class CatalogFunctions {
             Signature.of("shobj_description", TEXT, OID, NAME),
             Signature.of("col_description", TEXT, OID, INTEGER),
             Signature.of("pg_get_functiondef", TEXT, OID),
-            Signature.of("pg_get_viewdef", TEXT, OID),
             Signature.of("pg_get_partkeydef", TEXT, OID),
             Signature.of("oidvectortypes", TEXT, OIDVECTOR),
             Signature.of("pg_get_triggerdef", TEXT, OID, BOOLEAN),
@@ -142,7 +149,9 @@ public final class CatalogFunctions {
     }
     SqlType type = findType(arguments);
     if (type == null) {
-      return "???";
+      return DomainCatalogs.findByOid(arguments.getContext(), arguments.getLong(0))
+          .map(ObjectReference::name)
+          .orElse("???");
     }
     return arguments.findValue(1) == null
         ? type.getSqlName()
@@ -157,6 +166,10 @@ public final class CatalogFunctions {
             constraint ->
                 DefinitionFormatter.formatConstraint(constraint, pretty)
                     + formatDumpSuffix(arguments, constraint))
+        .or(
+            () ->
+                DomainCatalogs.findCheckDefinition(
+                    arguments.getContext(), arguments.getLong(0), pretty))
         .orElse(null);
   }
 
@@ -183,7 +196,12 @@ public final class CatalogFunctions {
       return DefinitionFormatter.formatIndex(index, pretty)
           + (isMarked ? DumpMarkers.CHANGED_EXPRESSION : "");
     }
-    List<String> parts = DefinitionFormatter.listKeyParts(index);
+    var parts = new ArrayList<>(DefinitionFormatter.listKeyParts(index));
+    index
+        .index()
+        .includedColumnIds()
+        .forEach(
+            id -> parts.add(Identifiers.quoteIdentifier(index.table().columns().get(id).name())));
     return columnNumber > 0 && columnNumber <= parts.size() ? parts.get(columnNumber - 1) : "";
   }
 

@@ -34,7 +34,10 @@ final class ConstraintCatalogs {
 
   static List<RelationDefinition<?>> defineRelations() {
     return List.of(
-        defineIndexes(), defineIndexView(), defineConstraints(), OperatorClass.defineRelation());
+        defineIndexes(),
+        defineIndexView(),
+        defineConstraints().appendRows(DomainCatalogs.defineConstraints(), _ -> null),
+        OperatorClass.defineRelation());
   }
 
   static List<Integer> listColumnIds(CatalogConstraint constraint) {
@@ -63,7 +66,11 @@ final class ConstraintCatalogs {
     return defineCatalog("pg_index", ConstraintCatalogs::streamIndexes)
         .addColumn("indexrelid", OID, Oids::getRelationOid)
         .addColumn("indrelid", OID, index -> index.table().id())
-        .addColumn("indnatts", SMALLINT, index -> index.index().listKeyColumnIds().size())
+        .addColumn(
+            "indnatts",
+            SMALLINT,
+            index ->
+                index.index().listKeyColumnIds().size() + index.index().includedColumnIds().size())
         .addColumn("indnkeyatts", SMALLINT, index -> index.index().listKeyColumnIds().size())
         .addColumn("indisunique", BOOLEAN, index -> index.index().kind() == Index.Kind.UNIQUE)
         .addColumn("indisprimary", BOOLEAN, OfIndex::isPrimaryKey)
@@ -78,7 +85,13 @@ final class ConstraintCatalogs {
         .addColumn(
             "indkey",
             INT2VECTOR,
-            index -> AttributeEntry.listNumbers(index.table(), index.index().listKeyColumnIds()))
+            index ->
+                AttributeEntry.listNumbers(
+                    index.table(),
+                    Stream.concat(
+                            index.index().listKeyColumnIds().stream(),
+                            index.index().includedColumnIds().stream())
+                        .toList()))
         .addColumn(
             "indclass",
             SqlType.OIDVECTOR,
@@ -103,7 +116,7 @@ final class ConstraintCatalogs {
         .addColumn("indexdef", TEXT, index -> DefinitionFormatter.formatIndex(index, false));
   }
 
-  private static RelationDefinition<?> defineConstraints() {
+  private static RelationDefinition<CatalogConstraint> defineConstraints() {
     return defineCatalog("pg_constraint", CatalogConstraint::streamConstraints)
         .addColumn("oid", OID, Oids::getConstraintOid)
         .addColumn("conname", NAME, CatalogConstraint::getName)

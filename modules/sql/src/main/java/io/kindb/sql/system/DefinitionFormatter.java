@@ -27,7 +27,7 @@ final class DefinitionFormatter {
   static String formatIndex(CatalogRelation.OfIndex relation, boolean pretty) {
     Index index = relation.index();
     String predicate = findPredicate(index);
-    return "CREATE %sINDEX %s ON %s%s USING btree (%s)%s%s"
+    return "CREATE %sINDEX %s ON %s%s USING btree (%s)%s%s%s"
         .formatted(
             index.kind() == Index.Kind.UNIQUE ? "UNIQUE " : "",
             quoteIdentifier(index.name()),
@@ -36,6 +36,7 @@ final class DefinitionFormatter {
                 : quoteIdentifier(relation.getNamespace().schemaName()) + ".",
             quoteIdentifier(relation.table().name()),
             String.join(", ", listKeyParts(relation)),
+            formatIncludedColumns(relation),
             switch (index.kind()) {
               case LOCAL -> " WITH (local='true')";
               case ORDERED -> " WITH (ordered='true')";
@@ -80,7 +81,8 @@ final class DefinitionFormatter {
     String body =
         switch (constraint) {
           case CatalogConstraint.OfKey key ->
-              formatColumns(key.table(), key.key().index().columnIds());
+              formatColumns(key.table(), key.key().index().columnIds())
+                  + formatIncludedColumns(key.key());
           case CatalogConstraint.OfCheck check ->
               formatCondition(
                   ImplicitCasts.addArrayCasts(check.table(), check.check().expression()), pretty);
@@ -105,8 +107,13 @@ final class DefinitionFormatter {
   }
 
   /** A condition is boolean, so its text starts with a parenthesis only if that encloses it all. */
-  private static String formatCondition(String text, boolean pretty) {
+  static String formatCondition(String text, boolean pretty) {
     return pretty && text.startsWith("(") && text.endsWith(")") ? text : "(" + text + ")";
+  }
+
+  private static String formatIncludedColumns(CatalogRelation.OfIndex relation) {
+    List<Integer> columnIds = relation.index().includedColumnIds();
+    return columnIds.isEmpty() ? "" : " INCLUDE " + formatColumns(relation.table(), columnIds);
   }
 
   private static String formatForeignKey(CatalogConstraint.OfForeignKey constraint) {

@@ -23,8 +23,7 @@ final class EmptyCatalogs {
           "pg_publication_namespace oid pnpubid pnnspid",
           "pg_range rngtypid rngsubtype rngmultitypid",
           "pg_statistic_ext oid stxrelid stxname:name stxnamespace stxstattarget:int4 stxkind:_char",
-          "pg_trigger oid tgrelid tgparentid tgname:name tgenabled:char tgisinternal:bool tgconstraint",
-          "pg_views schemaname:name viewname:name definition:text");
+          "pg_trigger oid tgrelid tgparentid tgname:name tgenabled:char tgisinternal:bool tgconstraint");
 
   private EmptyCatalogs() {}
 

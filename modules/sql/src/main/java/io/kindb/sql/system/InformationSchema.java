@@ -63,8 +63,20 @@ final class InformationSchema {
             AttributeEntry::relation)
         .addColumn("column_name", NAME, AttributeEntry::name)
         .addColumn("ordinal_position", INTEGER, AttributeEntry::number)
-        .addComputedColumn("column_default", VARCHAR, DefaultFormatter::formatDefault)
-        .addColumn("is_nullable", VARCHAR, column -> formatFlag(!column.isNotNull()))
+        .addComputedColumn(
+            "column_default",
+            VARCHAR,
+            (column, context) ->
+                column.findGeneration() == null
+                    ? DefaultFormatter.formatDefault(column, context)
+                    : null)
+        .addColumn(
+            "is_nullable",
+            VARCHAR,
+            column ->
+                formatFlag(
+                    !column.isNotNull()
+                        && (column.findDomain() == null || !column.findDomain().notNull())))
         .addColumn("data_type", VARCHAR, column -> formatDataType(column.type()))
         .addColumn(
             "character_maximum_length",
@@ -102,8 +114,20 @@ final class InformationSchema {
         .addComputedColumn("identity_maximum", VARCHAR, describeIdentity(Sequence::maximum))
         .addComputedColumn("identity_minimum", VARCHAR, describeIdentity(Sequence::minimum))
         .addConstants(VARCHAR, formatFlag(false), "identity_cycle")
-        .addConstants(VARCHAR, "NEVER", "is_generated")
-        .addConstants(VARCHAR, null, "generation_expression");
+        .addColumn(
+            "is_generated", VARCHAR, column -> column.findGeneration() == null ? "NEVER" : "ALWAYS")
+        .addColumn(
+            "generation_expression",
+            VARCHAR,
+            column -> column.findGeneration() == null ? null : column.findDefault())
+        .addColumn(
+            "domain_schema",
+            NAME,
+            column -> column.findDomain() == null ? null : NamespaceKey.PUBLIC_NAME)
+        .addColumn(
+            "domain_name",
+            NAME,
+            column -> column.findDomain() == null ? null : column.findDomain().name());
   }
 
   /** Returns the accessor of a property of an identity column's sequence. */
@@ -222,8 +246,7 @@ final class InformationSchema {
             "column_name", NAME, usage -> usage.table().columns().get(usage.columnId()).name());
   }
 
-  private static <R> RelationDefinition<R> defineView(
-      String name, Function<Catalog, Stream<R>> objects) {
+  static <R> RelationDefinition<R> defineView(String name, Function<Catalog, Stream<R>> objects) {
     return RelationDefinition.defineCatalog(Namespace.INFORMATION_SCHEMA, name, objects);
   }
 
@@ -235,7 +258,7 @@ final class InformationSchema {
   }
 
   /** Adds the columns {@code prefix_catalog}, {@code prefix_schema} and {@code prefix_name}. */
-  private static <R> RelationDefinition<R> addUserObjectName(
+  static <R> RelationDefinition<R> addUserObjectName(
       RelationDefinition<R> view,
       String prefix,
       Function<R, NamespaceKey> namespace,

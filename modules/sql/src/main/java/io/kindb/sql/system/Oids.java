@@ -4,6 +4,7 @@ import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.View;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.type.SqlType;
@@ -40,6 +41,7 @@ final class Oids {
       case CatalogRelation.OfTable(Table table) -> table.id();
       case CatalogRelation.OfIndex(Table table, Index index) -> getIndexOid(table, index.id());
       case CatalogRelation.OfSequence(Sequence sequence) -> sequence.id();
+      case CatalogRelation.OfView(View view) -> view.id();
     };
   }
 

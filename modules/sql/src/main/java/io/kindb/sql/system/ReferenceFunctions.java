@@ -14,6 +14,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression.Cast;
 import io.kindb.sql.ast.Expression.Literal;
 import io.kindb.sql.ast.TypeName;
+import io.kindb.sql.ddl.UserTypes;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.Signature;
@@ -27,6 +28,7 @@ import io.kindb.sql.type.TypeCodec;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -66,10 +68,17 @@ final class ReferenceFunctions {
         REGTYPE,
         "type",
         SqlState.UNDEFINED_OBJECT,
-        (text, context) -> describeType(findType(text, context)),
+        (text, context) ->
+            Optional.ofNullable(UserTypes.findDomain(context::getCatalog, parseTypeName(text)))
+                .map(DomainCatalogs::describeDomain)
+                .orElseGet(() -> describeType(findType(text, context))),
         (oid, context) ->
-            describeType(
-                SqlType.findByOid(oid.intValue(), () -> context.getCatalog().listEnumTypes())));
+            Optional.ofNullable(
+                    describeType(
+                        SqlType.findByOid(
+                            oid.intValue(), () -> context.getCatalog().listEnumTypes())))
+                .or(() -> DomainCatalogs.findByOid(context, oid))
+                .orElse(null));
     addListedType(
         registry,
         REGNAMESPACE,

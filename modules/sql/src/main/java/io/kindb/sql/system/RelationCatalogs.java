@@ -99,19 +99,32 @@ final class RelationCatalogs {
     return defineCatalog("pg_attribute", AttributeEntry::streamEntries)
         .addColumn("attrelid", OID, attribute -> attribute.relation().oid())
         .addColumn("attname", NAME, AttributeEntry::name)
-        .addColumn("atttypid", OID, attribute -> attribute.type().getOid())
+        .addColumn(
+            "atttypid",
+            OID,
+            attribute ->
+                attribute.findDomain() != null
+                    ? attribute.findDomain().id()
+                    : attribute.type().getOid())
         .addConstants(INTEGER, -1, "attstattarget")
         .addColumn("attlen", SMALLINT, attribute -> attribute.type().getLength())
         .addColumn("attnum", SMALLINT, AttributeEntry::number)
         .addColumn("attndims", INTEGER, attribute -> attribute.type().isArray() ? 1 : 0)
         .addConstants(INTEGER, 0, "attinhcount")
-        .addColumn("atttypmod", INTEGER, AttributeEntry::typeModifier)
+        .addColumn(
+            "atttypmod",
+            INTEGER,
+            attribute -> attribute.findDomain() != null ? -1 : attribute.typeModifier())
         .addConstants(INTERNAL_CHAR, "p", "attstorage")
         .addColumn("attnotnull", BOOLEAN, AttributeEntry::isNotNull)
         .addColumn("atthasdef", BOOLEAN, attribute -> attribute.findDefault() != null)
         .addColumn(
             "attidentity", INTERNAL_CHAR, attribute -> getIdentityCode(attribute.getIdentity()))
-        .addConstants(INTERNAL_CHAR, "", "attgenerated", "attcompression")
+        .addColumn(
+            "attgenerated",
+            INTERNAL_CHAR,
+            attribute -> attribute.findGeneration() == null ? "" : "s")
+        .addConstants(INTERNAL_CHAR, "", "attcompression")
         .addConstants(BOOLEAN, false, "attisdropped")
         .addConstants(BOOLEAN, true, "attislocal")
         .addColumn("attcollation", OID, attribute -> Oids.getCollationOid(attribute.type()))

@@ -137,6 +137,41 @@ final class RelationDefinition<R> {
     }
   }
 
+  /**
+   * Returns this catalog relation followed by the rows of {@code other}. A column that {@code
+   * other} lacks has its value for the object that {@code fallback} gives, or is NULL without one.
+   */
+  <S> RelationDefinition<?> appendRows(
+      RelationDefinition<S> other, Function<S, @Nullable R> fallback) {
+    record Row<R, S>(@Nullable R own, @Nullable S appended) {}
+    var combined =
+        new RelationDefinition<Row<R, S>>(
+            name,
+            new CatalogSource<>(
+                catalog ->
+                    Stream.concat(
+                        streamObjects(catalog).map(object -> new Row<R, S>(object, null)),
+                        other
+                            .streamObjects(catalog)
+                            .map(object -> new Row<R, S>(fallback.apply(object), object)))));
+    for (int index = 0; index < columns.size(); index++) {
+      BiFunction<R, EvaluationContext, @Nullable Object> accessor = accessors.get(index);
+      int otherIndex = other.columns.indexOf(columns.get(index));
+      combined.addComputedColumn(
+          columns.get(index).name(),
+          columns.get(index).type(),
+          (row, context) ->
+              row.appended != null && otherIndex >= 0
+                  ? other.accessors.get(otherIndex).apply(row.appended, context)
+                  : row.own == null ? null : accessor.apply(row.own, context));
+    }
+    return combined;
+  }
+
+  private Stream<R> streamObjects(Catalog catalog) {
+    return ((CatalogSource<R>) source).objects.apply(catalog);
+  }
+
   QualifiedName getName() {
     return name;
   }
@@ -154,9 +189,7 @@ final class RelationDefinition<R> {
   }
 
   Iterator<@Nullable Object[]> iterateRows(EvaluationContext context) {
-    return ((CatalogSource<R>) source)
-        .objects
-        .apply(context.getCatalog())
+    return streamObjects(context.getCatalog())
         .<@Nullable Object[]>map(object -> computeRow(object, context))
         .iterator();
   }

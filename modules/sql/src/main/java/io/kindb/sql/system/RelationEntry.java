@@ -5,6 +5,7 @@ import io.kindb.catalog.Column;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.View;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ddl.CatalogRelation;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * A row of {@code pg_class}: a user relation, or a system relation, which appears as a view.
  *
  * @param userRelation null for a system relation
+ * @param systemColumns the columns of a system relation or a view
  */
 record RelationEntry(
     long oid,
@@ -44,7 +46,9 @@ record RelationEntry(
                         Namespace.resolveNamespace(catalog, relation.getNamespace()),
                         relation.getName(),
                         relation,
-                        List.of())));
+                        relation instanceof CatalogRelation.OfView(View view)
+                            ? ViewCatalogs.listColumns(catalog, view)
+                            : List.of())));
   }
 
   static @Nullable RelationEntry findByOid(Catalog catalog, long oid) {
@@ -84,6 +88,7 @@ record RelationEntry(
   String getKindCode() {
     return switch (userRelation) {
       case null -> "v";
+      case CatalogRelation.OfView _ -> "v";
       case CatalogRelation.OfTable _ -> "r";
       case CatalogRelation.OfIndex _ -> "i";
       case CatalogRelation.OfSequence _ -> "S";
@@ -91,7 +96,7 @@ record RelationEntry(
   }
 
   boolean isTableOrView() {
-    return userRelation == null || isTable();
+    return userRelation == null || isTable() || userRelation instanceof CatalogRelation.OfView;
   }
 
   boolean isTable() {
@@ -130,11 +135,27 @@ record RelationEntry(
               .toList();
       case CatalogRelation.OfIndex(Table table, Index index) -> listIndexAttributes(table, index);
       case CatalogRelation.OfSequence _ -> List.of();
+      case CatalogRelation.OfView(View view) ->
+          IntStream.range(0, systemColumns.size())
+              .mapToObj(
+                  index ->
+                      new AttributeEntry(
+                          this,
+                          index + 1,
+                          systemColumns.get(index).name(),
+                          systemColumns.get(index).type(),
+                          view.attributes().get(index).typeModifier(),
+                          null))
+              .toList();
     };
   }
 
   private List<AttributeEntry> listIndexAttributes(Table table, Index index) {
-    List<Column> columns = IndexSchema.listKeyColumns(table, index);
+    List<Column> columns =
+        Stream.concat(
+                IndexSchema.listKeyColumns(table, index).stream(),
+                index.includedColumnIds().stream().map(table.columns()::get))
+            .toList();
     List<String> names =
         ObjectNames.deriveKeyNames(
             columns.stream()

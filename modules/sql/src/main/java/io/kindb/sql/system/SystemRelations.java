@@ -27,7 +27,8 @@ public final class SystemRelations {
               StatisticsViews.defineRelations(),
               PublicationCatalogs.defineRelations(),
               EmptyCatalogs.defineRelations(),
-              InformationSchema.defineRelations())
+              InformationSchema.defineRelations(),
+              ViewCatalogs.defineRelations())
           .flatMap(List::stream)
           .toList();
 

@@ -24,14 +24,18 @@ final class TypeCatalogs {
   private TypeCatalogs() {}
 
   static List<RelationDefinition<?>> defineRelations() {
-    return List.of(defineTypes(), defineLabels());
+    return List.of(
+        defineTypes()
+            .appendRows(DomainCatalogs.defineTypes(), domain -> SqlType.of(domain.baseType())),
+        defineLabels(),
+        DomainCatalogs.defineDomainView());
   }
 
   static Namespace getNamespace(SqlType type) {
     return type.findEnumType() == null ? Namespace.PG_CATALOG : Namespace.PUBLIC;
   }
 
-  private static RelationDefinition<?> defineTypes() {
+  private static RelationDefinition<SqlType> defineTypes() {
     return defineCatalog("pg_type", catalog -> SqlType.streamTypes(catalog.listEnumTypes()))
         .addColumn("oid", OID, SqlType::getOid)
         .addColumn("typname", NAME, SqlType::getInternalName)
@@ -56,7 +60,7 @@ final class TypeCatalogs {
         .addConstants(INTEGER, -1, "typtypmod")
         .addConstants(INTEGER, 0, "typndims")
         .addColumn("typcollation", OID, Oids::getCollationOid)
-        .addConstants(TEXT, null, "typdefault");
+        .addConstants(TEXT, null, "typdefault", "typdefaultbin");
   }
 
   private static RelationDefinition<?> defineLabels() {

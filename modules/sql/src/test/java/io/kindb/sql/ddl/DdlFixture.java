@@ -18,11 +18,13 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Statement;
+import io.kindb.sql.bind.QueryInspector;
 import io.kindb.sql.expression.BuiltinFunctions;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.system.CatalogFunctions;
+import io.kindb.sql.system.SystemRelations;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.Database;
 import io.kindb.transaction.StatementSettings;
@@ -49,6 +51,7 @@ public final class DdlFixture implements SchemaChanger {
       new DdlExecutor(
               this,
               FUNCTIONS,
+              new QueryInspector(FUNCTIONS, new SystemRelations(null)),
               sequence -> Promise.of(new SequenceCounter(sequence.start(), false, 0)),
               ClusterVersion.createFixed(ClusterVersion.LATEST))
           .execute(

@@ -59,6 +59,9 @@ public record RowEdit(
         values[columnId] = previousValues == null ? null : previousValues[columnId];
       }
     }
+    table
+        .getGeneratedValues()
+        .updateValues(previousValues == null ? values : previousValues, values);
     return values;
   }
 }

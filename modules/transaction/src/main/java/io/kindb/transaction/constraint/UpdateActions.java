@@ -60,6 +60,7 @@ final class UpdateActions {
         && Arrays.equals(removedPrefix, Edges.computeUniqueKey(codec, values))) {
       throw errors.createStillReferenced(edge, oldParent);
     }
+    edge.getChild().getGeneratedValues().updateValues(childValues, values);
     return values;
   }
 }

@@ -333,7 +333,9 @@ final class SchemaAdoption {
   }
 
   private static boolean hasDefault(Column column) {
-    return column.defaultExpression() != null || column.identity() != Column.Identity.NONE;
+    return column.findEffectiveDefault() != null
+        || column.generation() != null
+        || column.identity() != Column.Identity.NONE;
   }
 
   /** A rollback to a savepoint can bring any buffered row back, so all of them must be valid. */

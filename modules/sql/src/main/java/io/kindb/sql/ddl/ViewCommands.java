@@ -1,0 +1,287 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.NamespaceKey;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.View;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.sql.ast.AlterAction;
+import io.kindb.sql.ast.DdlCommand;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.FromItem;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.Query;
+import io.kindb.sql.ast.SelectItem;
+import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.SqlType;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates and alters views, and adapts them to the changes of what they read.
+ *
+ * <p>Invariant: in every catalog, each view's definition normalizes to itself, with its stored
+ * dependencies and column types. A statement that would break this is refused.
+ */
+record ViewCommands(CatalogDraft draft, QueryAnalyzer analyzer) {
+  void createView(DdlCommand.CreateView command, ZoneId timeZone) {
+    draft.checkFeature(ClusterFeature.VIEWS_AND_DOMAINS, "a view");
+    Catalog catalog = draft.getCatalog();
+    Schema schema = compileSchema(catalog);
+    QueryAnalyzer.Definition definition =
+        analyzer.normalizeQuery(command.query(), schema, draft.getScope(), timeZone, catalog);
+    List<View.Attribute> attributes =
+        describeAttributes(command.query(), schema, command.columnNames());
+    NamespaceKey namespace = draft.resolveNewNamespace(command.name());
+    QualifiedName name = CatalogRelation.qualifyName(namespace, command.name().name());
+    CatalogRelation existing = command.replaces() ? draft.findRelation(name) : null;
+    if (existing == null) {
+      draft.claimRelationName(namespace, name.name(), false);
+      draft.claimTypeName(name);
+    } else {
+      checkReplacement(requireView(existing).attributes(), attributes);
+    }
+    var view =
+        new View(
+            existing == null ? draft.allocateId() : requireView(existing).id(),
+            namespace,
+            name.name(),
+            attributes,
+            definition.text(),
+            definition.dependencies());
+    draft.putObject(view);
+    verifyViews(List.of(view), "this definition of");
+  }
+
+  void renameColumn(DdlCommand.RenameViewColumn command) {
+    CatalogRelation relation = draft.resolveRelation(command.name(), command.ifExists());
+    if (relation != null) {
+      renameColumn(draft, requireView(relation), command.action());
+    }
+  }
+
+  static void renameColumn(CatalogDraft draft, View view, AlterAction.RenameColumn action) {
+    List<String> names = view.attributes().stream().map(View.Attribute::name).toList();
+    int index = names.indexOf(action.columnName());
+    if (index < 0) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN, "column \"%s\" does not exist".formatted(action.columnName()));
+    }
+    if (names.contains(action.newName())) {
+      throw new SqlException(
+          SqlState.DUPLICATE_COLUMN,
+          "column \"%s\" of relation \"%s\" already exists"
+              .formatted(action.newName(), view.name()));
+    }
+    var attributes = new ArrayList<>(view.attributes());
+    attributes.set(
+        index,
+        new View.Attribute(
+            action.newName(),
+            attributes.get(index).typeOid(),
+            attributes.get(index).typeModifier()));
+    draft.putObject(view.withAttributes(attributes));
+  }
+
+  /** Follows every statement. Gives the views the new names of what they read. */
+  void adaptViews() {
+    if (draft.getBase().streamObjects(View.class).findAny().isEmpty()) {
+      return;
+    }
+    Catalog base = draft.getBase().selectDatabase(draft.getScope().databaseId());
+    Catalog target = draft.getCatalog();
+    Set<List<String>> changedNames = collectChangedRelations(base, target);
+    boolean changesTypes =
+        !Set.copyOf(target.objects()).containsAll(UserTypes.streamTypes(base).toList());
+    Set<String> baseDefinitions =
+        base.streamObjects(View.class)
+            .map(view -> view.id() + view.definition())
+            .collect(Collectors.toSet());
+    List<View> affected =
+        target
+            .streamObjects(View.class)
+            .filter(view -> baseDefinitions.contains(view.id() + view.definition()))
+            .filter(
+                view ->
+                    changesTypes
+                        || view.dependencies().stream()
+                            .anyMatch(
+                                used ->
+                                    changedNames.contains(List.of(used.schemaName(), used.name()))))
+            .toList();
+    if (!affected.isEmpty()) {
+      Schema baseSchema = compileSchema(base);
+      List<View> renamed =
+          affected.stream()
+              .map(
+                  view -> {
+                    QueryAnalyzer.Definition definition = normalizeView(view, baseSchema, target);
+                    return view.withDefinition(definition.text(), definition.dependencies());
+                  })
+              .toList();
+      renamed.forEach(draft::putObject);
+      verifyViews(renamed, "a change that would affect");
+    }
+  }
+
+  /**
+   * Returns the schema and name, in {@code base}, of each table and view that differs in {@code
+   * target}.
+   */
+  private static Set<List<String>> collectChangedRelations(Catalog base, Catalog target) {
+    Map<Integer, Record> definitionsById = new HashMap<>();
+    target.tables().forEach(table -> definitionsById.put(table.id(), table));
+    target.streamObjects(View.class).forEach(view -> definitionsById.put(view.id(), view));
+    return Stream.concat(
+            base.tables().stream()
+                .filter(table -> !table.equals(definitionsById.get(table.id())))
+                .map(table -> List.of(table.namespace().schemaName(), table.name())),
+            base.streamObjects(View.class)
+                .filter(view -> !view.equals(definitionsById.get(view.id())))
+                .map(view -> List.of(view.namespace().schemaName(), view.name())))
+        .collect(Collectors.toSet());
+  }
+
+  /** Throws 0A000 if a view reads {@code column}, as PostgreSQL does for a change of its type. */
+  static void checkColumnUnused(CatalogDraft draft, Table table, Column column) {
+    for (View view : draft.getCatalog().streamObjects(View.class).toList()) {
+      if (view.dependencies().stream()
+          .anyMatch(
+              used ->
+                  used.schemaName().equals(table.namespace().schemaName())
+                      && used.name().equals(table.name())
+                      && used.columnIds().contains(column.id()))) {
+        throw new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "cannot alter type of a column used by a view or rule")
+            .withField(
+                SqlException.Field.DETAIL,
+                "rule _RETURN on view %s depends on column \"%s\""
+                    .formatted(view.name(), column.name()));
+      }
+    }
+  }
+
+  private void verifyViews(List<View> views, String subject) {
+    Catalog catalog = draft.getCatalog();
+    Schema schema = compileSchema(catalog);
+    for (View view : views) {
+      String problem = findProblem(view, schema, catalog);
+      if (problem != null) {
+        throw SqlException.createUnsupported("%s the view \"%s\"".formatted(subject, view.name()))
+            .withField(
+                SqlException.Field.DETAIL,
+                "Its stored query would be invalid: %s.".formatted(problem));
+      }
+    }
+  }
+
+  private @Nullable String findProblem(View view, Schema schema, Catalog catalog) {
+    try {
+      QueryAnalyzer.Definition definition = normalizeView(view, schema, catalog);
+      // The view itself is read as a statement would, which finds a cycle and excessive nesting.
+      var reference =
+          new FromItem.Relation(CatalogRelation.qualifyName(view.namespace(), view.name()), null);
+      Query query =
+          Query.of(
+              Query.Select.of(
+                  List.of(new SelectItem(new Expression.Star(null), null)), List.of(reference)));
+      return definition.equals(new QueryAnalyzer.Definition(view.definition(), view.dependencies()))
+              && describeAttributes(query, schema, List.of()).equals(view.attributes())
+          ? null
+          : "a name or a type in it would have another meaning";
+    } catch (SqlException error) {
+      if (error.getSqlState() == SqlState.STATEMENT_TOO_COMPLEX) {
+        throw error;
+      }
+      return error.getMessage();
+    }
+  }
+
+  private QueryAnalyzer.Definition normalizeView(View view, Schema schema, Catalog renamedCatalog) {
+    return analyzer.normalizeQuery(
+        SqlParser.parseStoredQuery(view.definition()),
+        schema,
+        draft.getScope(),
+        ZoneOffset.UTC,
+        renamedCatalog);
+  }
+
+  private List<View.Attribute> describeAttributes(Query query, Schema schema, List<String> names) {
+    List<QueryAnalyzer.ResultAttribute> results =
+        analyzer.describeQuery(query, schema, draft.getScope());
+    if (names.size() > results.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
+    }
+    var attributes = new ArrayList<View.Attribute>();
+    var usedNames = new HashSet<String>();
+    for (QueryAnalyzer.ResultAttribute result : results) {
+      String name = attributes.size() < names.size() ? names.get(attributes.size()) : result.name();
+      if (!usedNames.add(name)) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once".formatted(name));
+      }
+      SqlType type = result.type().type();
+      if (type.getScalarType().isRow() || type == SqlType.VOID) {
+        throw SqlException.createUnsupported(
+            "a column of type %s in a view".formatted(type.getSqlName()));
+      }
+      attributes.add(new View.Attribute(name, type.getOid(), result.type().modifier()));
+    }
+    return List.copyOf(attributes);
+  }
+
+  private static void checkReplacement(
+      List<View.Attribute> oldAttributes, List<View.Attribute> attributes) {
+    if (attributes.size() < oldAttributes.size()) {
+      throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
+    }
+    for (int index = 0; index < oldAttributes.size(); index++) {
+      View.Attribute old = oldAttributes.get(index);
+      if (!old.equals(attributes.get(index))) {
+        throw new SqlException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "cannot change %s of view column \"%s\""
+                .formatted(
+                    old.name().equals(attributes.get(index).name()) ? "data type" : "name",
+                    old.name()));
+      }
+    }
+  }
+
+  private static View requireView(CatalogRelation relation) {
+    if (relation instanceof CatalogRelation.OfView(View view)) {
+      return view;
+    }
+    throw CatalogDraft.createWrongKindError(relation, DdlCommand.RelationKind.VIEW);
+  }
+
+  /** The schema only serves to bind queries. A draft's new foreign keys lack their indexes. */
+  static Schema compileSchema(Catalog catalog) {
+    return new Schema(
+        new Catalog(
+            catalog.version(),
+            catalog.nextId(),
+            catalog.tables(),
+            List.of(),
+            catalog.sequences(),
+            catalog.objects()),
+        1,
+        BoundIndex::compileKey,
+        Set.of());
+  }
+}
