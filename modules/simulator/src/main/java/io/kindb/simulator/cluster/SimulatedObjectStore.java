@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Objects in memory. A call can be made to fail, before or after its effect. */
@@ -17,6 +18,14 @@ public final class SimulatedObjectStore implements ObjectStore {
   /** Each call fails if {@code source} returns true. */
   public void setFailureSource(BooleanSupplier source) {
     failureSource = source;
+  }
+
+  public <T> T runWithoutFailures(Supplier<T> access) {
+    BooleanSupplier source = failureSource;
+    failureSource = () -> false;
+    T result = access.get();
+    failureSource = source;
+    return result;
   }
 
   /** Returns the objects themselves, for a test to damage. */

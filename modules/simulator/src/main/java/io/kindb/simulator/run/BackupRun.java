@@ -11,6 +11,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.LogBlocks;
 import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedObjectStore;
 import io.kindb.simulator.replay.AppliedChangeChecker;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
@@ -33,6 +34,14 @@ final class BackupRun {
   private final AppliedChangeChecker checker;
   private final RunStatistics statistics;
 
+  /**
+   * The number of answered operations at the first and the last growth of the restorable ranges.
+   */
+  private long firstOperationCount = -1;
+
+  private long lastOperationCount = -1;
+  private String lastIndexName = "";
+
   BackupRun(SimulatedCluster cluster, AppliedChangeChecker checker, RunStatistics statistics) {
     this.cluster = cluster;
     this.checker = checker;
@@ -46,6 +55,26 @@ final class BackupRun {
     callCluster(new BackupRequest.Start(URL, choices.drawNumber(10, 40, 86_400)));
     int failurePercent = choices.drawNumber(0, 2, 15);
     cluster.getObjectStore(URL).setFailureSource(() -> choices.drawChance(failurePercent));
+  }
+
+  /**
+   * Returns about how many operations lie between the first and the last restorable point. Must be
+   * polled.
+   */
+  long countRestorableOperations() {
+    SimulatedObjectStore store = cluster.getObjectStore(URL);
+    String indexName = store.getObjects().lowerKey("index0");
+    if (indexName != null && !indexName.equals(lastIndexName)) {
+      lastIndexName = indexName;
+      if (!store
+          .runWithoutFailures(() -> cluster.openArchive(URL).readIndex())
+          .listRanges()
+          .isEmpty()) {
+        lastOperationCount = statistics.getCount(RunStatistics.OPERATION);
+        firstOperationCount = firstOperationCount < 0 ? lastOperationCount : firstOperationCount;
+      }
+    }
+    return lastOperationCount - firstOperationCount;
   }
 
   /**
@@ -71,9 +100,15 @@ final class BackupRun {
    * Restores the timestamp of a random change, or the one before it, on a random number of nodes.
    */
   RestoredCluster restoreRandomCut() {
+    cluster.getObjectStore(URL).setFailureSource(() -> false);
     ArchiveIndex index = cluster.openArchive(URL).readIndex();
-    statistics.addCount("backup: gap", index.listRanges().size() - 1);
-    statistics.addCount("backup: retained base", index.bases().size());
+    boolean hasGap = index.listRanges().size() > 1;
+    checkInvariant(
+        !hasGap || statistics.getCount(RunStatistics.FULL_DISK) > 0,
+        "the backup has a gap without a full disk: %s",
+        index);
+    statistics.addCount("backup: restore with a gap", hasGap ? 1 : 0);
+    statistics.addCount("backup: restore with several bases", index.bases().size() > 1 ? 1 : 0);
     var points = new ArrayList<ArchiveIndex.RestorePoint>();
     for (ArchiveIndex.Base base : index.listRestorableBases()) {
       RestorableRange range = base.range();

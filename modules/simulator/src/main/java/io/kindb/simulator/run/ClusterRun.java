@@ -1,6 +1,7 @@
 package io.kindb.simulator.run;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
@@ -36,6 +37,10 @@ public final class ClusterRun {
 
   private static final int MIN_OPERATION_COUNT = 1_000;
   private static final int MIN_RACE_OPERATION_COUNT = 1_500;
+  private static final int MIN_BACKUP_OPERATION_COUNT = 100;
+
+  /** A restore costs a fiftieth of its seed. */
+  private static final int RESTORE_COUNT = 5;
 
   private static final long MAX_FAULT_PHASE_MILLIS = 120_000;
 
@@ -85,10 +90,13 @@ public final class ClusterRun {
         ClusterFeature.TIMESTAMPED_SUBTREE_REMOVAL.isActiveIn(clusterVersion)
             ? new AppliedChangeChecker(cluster)
             : null;
-    streamChecker = changeChecker != null && seed % 3 == 1 ? new StreamChecker(cluster) : null;
+    streamChecker =
+        changeChecker != null && scenario != Scenario.BACKUP && seed % 3 == 1
+            ? new StreamChecker(cluster)
+            : null;
     simulation = cluster.getSimulation();
     backup =
-        changeChecker != null && seed % 2 == 1
+        changeChecker != null && (scenario == Scenario.BACKUP || seed % 2 == 1)
             ? new BackupRun(cluster, changeChecker, statistics)
             : null;
     simulation.setPacingForced(sizes.nextInt(4) == 0);
@@ -103,7 +111,11 @@ public final class ClusterRun {
     var run = new ClusterRun(seed, scenario);
     run.createTables();
     run.runClients();
-    run.checkRecovery();
+    if (scenario == Scenario.BACKUP) {
+      run.checkRestore();
+    } else {
+      run.checkRecovery();
+    }
     run.statistics.addCount("simulated seconds", run.simulation.getNowMillis() / 1000);
     return new Result(run.simulation.getTraceHash(), run.statistics);
   }
@@ -135,7 +147,7 @@ public final class ClusterRun {
     }
     List<ChangeLogConsumer> consumers = drawConsumers();
     consumers.forEach(consumer -> clients.add(consumer.start()));
-    if (scenario == Scenario.FAULTS) {
+    if (scenario != Scenario.RACES) {
       faults.start();
     } else {
       faults.startBaseConditions();
@@ -156,7 +168,7 @@ public final class ClusterRun {
   /** A third of the seeds reads the row changes of every other partition. */
   private List<ChangeLogConsumer> drawConsumers() {
     AppliedChangeChecker checker = changeChecker;
-    if (checker == null || simulation.getSeed() % 3 != 0) {
+    if (checker == null || scenario == Scenario.BACKUP || simulation.getSeed() % 3 != 0) {
       return List.of();
     }
     return IntStream.rangeClosed(1, cluster.getLatestSchema().getPartitionCount() / 2)
@@ -177,7 +189,9 @@ public final class ClusterRun {
     if (scenario == Scenario.RACES) {
       return statistics.getCount(RunStatistics.OPERATION) >= MIN_RACE_OPERATION_COUNT;
     }
-    return statistics.getCount(RunStatistics.OPERATION) >= MIN_OPERATION_COUNT
+    return (scenario == Scenario.BACKUP
+            ? requireNonNull(backup).countRestorableOperations() >= MIN_BACKUP_OPERATION_COUNT
+            : statistics.getCount(RunStatistics.OPERATION) >= MIN_OPERATION_COUNT)
         && statistics.getCount(RunStatistics.SCHEMA_CHANGE) > 0
         && statistics.getCount(RunStatistics.POWER_LOSS) > 0
         && statistics.getCount(RunStatistics.MOVE) > 0;
@@ -223,8 +237,22 @@ public final class ClusterRun {
     }
   }
 
+  /** The checker lacks a transaction's changes until it is resolved. */
+  private void checkRestore() {
+    waitUntil(
+        "every node is ready, and every transaction is resolved",
+        () ->
+            IntStream.range(0, cluster.getNodeCount())
+                    .allMatch(index -> cluster.isReady(index) || cluster.isRemoved(index))
+                && countBacklog(PartitionHost.Backlog::preparedCount) == 0,
+        CASCADE_DEADLINE_MILLIS);
+    for (int index = 0; index < RESTORE_COUNT; index++) {
+      checkRestoredCluster(requireNonNull(backup).restoreRandomCut());
+    }
+  }
+
   /** It must finish the transactions, cascades and schema change of its cut. */
-  private static void checkRestoredCluster(BackupRun.RestoredCluster restored) {
+  private void checkRestoredCluster(BackupRun.RestoredCluster restored) {
     SimulatedConnection connection = restored.cluster().connect(0);
     connection.query("CREATE TABLE after_restore (id bigint PRIMARY KEY)");
     Simulation restoredSimulation = restored.cluster().getSimulation();
@@ -234,8 +262,16 @@ public final class ClusterRun {
           restoredSimulation.getNowMillis() < deadlineMillis,
           "the restored cluster does not settle");
       restoredSimulation.runFor(10 * POLL_MILLIS);
-    } while (!hasNoBacklog(restored.cluster()) || !runAudit(connection));
+    } while (!(scenario == Scenario.BACKUP
+            ? hasNoOpenWork(restored.cluster())
+            : hasNoBacklog(restored.cluster()))
+        || !runAudit(connection));
     restored.checker().checkTables();
+  }
+
+  private static boolean hasNoOpenWork(SimulatedCluster cluster) {
+    return cluster.listBacklogs().stream()
+        .allMatch(backlog -> backlog.preparedCount() + backlog.tombstoneCount() == 0);
   }
 
   private static boolean hasNoBacklog(SimulatedCluster cluster) {

@@ -56,7 +56,7 @@ final class ConstraintWorkload implements Workload {
     schema = new ConstraintSchema(choices);
     statements = new ConstraintStatements(choices, schema);
     checker = new ReplayChecker(cluster);
-    maxPauseMillis = scenario == Scenario.FAULTS ? 300 : choices.drawNumber(10, 30, 100);
+    maxPauseMillis = scenario != Scenario.RACES ? 300 : choices.drawNumber(10, 30, 100);
     blockPercent = choices.drawNumber(10, 30, 60);
     maxStatementPauseMillis = choices.drawNumber(0, 10, 40);
   }

@@ -46,7 +46,7 @@ final class RowWorkload implements Workload {
     model = schema.model();
     spaces = new RowSpaces(simulation, schema, profile.spaceCount());
     maxPauseMillis =
-        scenario == Scenario.FAULTS ? MAX_PAUSE_UNDER_FAULTS_MILLIS : profile.maxPauseMillis();
+        scenario != Scenario.RACES ? MAX_PAUSE_UNDER_FAULTS_MILLIS : profile.maxPauseMillis();
   }
 
   @Override

@@ -19,7 +19,14 @@ final class WorkloadMix {
         choices.drawChance(55)
             ? new RowWorkload(scenario, cluster.getSimulation(), statistics)
             : new ConstraintWorkload(scenario, cluster, statistics));
-    if (scenario == Scenario.FAULTS) {
+    if (scenario == Scenario.BACKUP) {
+      workloads.add(
+          switch (choices.random().nextInt(4)) {
+            case 0 -> new TenantWorkload(cluster, faults, statistics);
+            case 1 -> new MigrationWorkload(cluster, choices, statistics);
+            default -> new TransferWorkload(choices.random(), statistics);
+          });
+    } else if (scenario == Scenario.FAULTS) {
       workloads.add(new TransferWorkload(choices.random(), statistics));
       workloads.add(new CounterWorkload(cluster, faults, statistics));
       if (choices.drawChance(70)) {

@@ -31,6 +31,16 @@ class ClusterRunTest {
         .isGreaterThanOrEqualTo(1_500);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void restoresEqualTheirCuts(long seed) {
+    assertThat(
+            ClusterRun.runSeed(seed, Scenario.BACKUP)
+                .statistics()
+                .getCount("backup: restore during the workload"))
+        .isPositive();
+  }
+
   @Test
   void replaysSeedExactly() {
     assertThat(ClusterRun.runSeed(100, Scenario.FAULTS).traceHash())

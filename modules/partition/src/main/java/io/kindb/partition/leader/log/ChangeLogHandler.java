@@ -91,10 +91,8 @@ public final class ChangeLogHandler {
    * later leader. So no entry is added up to it once the earlier proposals are applied (L2).
    */
   public Promise<PartitionResponse> readLog(PartitionRequest.ReadLog request) {
-    return leadership
-        .awaitProposals()
-        .then(_ -> readPage(request))
-        .then(leadership::confirmResponse);
+    Promise<PartitionResponse> page = leadership.awaitProposals().then(_ -> readPage(request));
+    return page.then(leadership::confirmResponse);
   }
 
   /** Closes the current timestamp, as {@link #readLog} does. */
