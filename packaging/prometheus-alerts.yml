@@ -37,6 +37,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'kindb status has a warning about the placement.'
+      - alert: KinDBBackupDelayed
+        expr: max(kindb_backup_problems * kindb_backup_running) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: 'The backup lacks recent writes, or has another problem. Run kindb status.'
+      - alert: KinDBBackupGap
+        expr: max(kindb_backup_ranges) > max(kindb_backup_ranges offset 1h) and max(kindb_backup_ranges) > 1
+        labels: {severity: warning}
+        annotations:
+          summary: 'The backup has a new gap, whose times cannot be restored. Run kindb status.'
       - alert: KinDBUnknownOutcomesOrInternalErrors
         expr: kindb_statement_errors_total{sqlstate=~"40003|XX000"} unless kindb_statement_errors_total == kindb_statement_errors_total offset 5m
         labels: {severity: warning}

@@ -27,6 +27,7 @@ import io.kindb.runtime.UnreachableException;
 import io.kindb.storage.Storage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in backups and restores. Its methods are called on loop 0. */
@@ -88,6 +89,16 @@ public final class BackupNode {
   /** Must complete between the node's joining and the opening of its replicas. */
   public Promise<Unit> prepareStorage() {
     return restoredStore.joinCluster(control.getClusterId());
+  }
+
+  /** Yields nothing if no coordinator answers. */
+  public Promise<Optional<BackupResponse.Status>> fetchStatus() {
+    return forwardCommand(new BackupRequest.GetStatus())
+        .map(
+            response ->
+                response instanceof BackupResponse.Status status
+                    ? Optional.of(status)
+                    : Optional.empty());
   }
 
   private Promise<BackupResponse> handleRequest(BackupRequest request) {

@@ -2,6 +2,7 @@ package io.kindb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kindb.testing.TestPorts;
 import java.io.IOException;
 import java.net.URI;
@@ -61,6 +62,20 @@ class ContinuousBackupTest {
     loadRows();
     assertCommand(
         0, "Restorable from", "backup", "start", "--host", source.getAddress(0), "--to", url);
+    assertThat(AdminPortTest.fetchPath(source.getAddress(0), "/metrics", "").body())
+        .contains(
+            "kindb_backup_running 1.0",
+            "kindb_backup_problems 0.0",
+            "\nkindb_backup_latest_time_seconds 1.");
+    assertThat(
+            new ObjectMapper()
+                .readTree(AdminPortTest.fetchPath(source.getAddress(0), "/status.json", "").body())
+                .at("/backup/ranges/0/earliestTime"))
+        .isEqualTo(
+            new ObjectMapper()
+                .readTree(
+                    TestCluster.runCommand("backup", "status", "--from", url, "--json").output())
+                .required("earliest_time"));
     // A restart resumes the hybrid clock from a bound that is ahead of the wall clock.
     source.getNode(0).kill();
     source.runClusterCommand("start-node", "--node", 0);

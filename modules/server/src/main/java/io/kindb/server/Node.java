@@ -179,7 +179,7 @@ public final class Node implements AutoCloseable {
   }
 
   public StatusCollector createStatusCollector() {
-    return new StatusCollector(control, storage, gateways, partitionHosts, engines);
+    return new StatusCollector(control, backup, storage, gateways, partitionHosts, engines);
   }
 
   /** Keeps another node's latency history for the status page. On loop 0. */

@@ -1,5 +1,7 @@
 package io.kindb.server;
 
+import io.kindb.backup.BackupNode;
+import io.kindb.backup.protocol.BackupResponse;
 import io.kindb.cascade.CascadeLister;
 import io.kindb.cascade.RunningCascade;
 import io.kindb.catalog.Catalog;
@@ -41,6 +43,7 @@ public final class StatusCollector {
       ReadStatistics storage) {}
 
   private final ControlNode control;
+  private final BackupNode backup;
   private final Storage storage;
   private final List<Gateway> gateways;
   private final List<PartitionHost> partitionHosts;
@@ -48,11 +51,13 @@ public final class StatusCollector {
 
   StatusCollector(
       ControlNode control,
+      BackupNode backup,
       Storage storage,
       List<Gateway> gateways,
       List<PartitionHost> partitionHosts,
       List<SqlLayer.LoopEngine> engines) {
     this.control = control;
+    this.backup = backup;
     this.storage = storage;
     this.gateways = gateways;
     this.partitionHosts = partitionHosts;
@@ -120,6 +125,11 @@ public final class StatusCollector {
   /** Asks the metadata group. Called on {@code loop}, once the node serves SQL. */
   public Promise<Optional<Integer>> countPendingMoves(EventLoop loop) {
     return control.getInspector(loop).countPendingMoves();
+  }
+
+  /** Asks the metadata group. Called on loop 0, once the node serves SQL. */
+  public Promise<Optional<BackupResponse.Status>> fetchBackupStatus() {
+    return backup.fetchStatus();
   }
 
   /** Asks every partition. Called on {@code loop}, once the node serves SQL. */

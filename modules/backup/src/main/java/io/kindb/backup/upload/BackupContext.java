@@ -204,15 +204,8 @@ final class BackupContext {
             });
   }
 
-  @Nullable String findProblem() {
-    if (!problemsByActivity.isEmpty()) {
-      return problemsByActivity.firstEntry().getValue();
-    }
-    BackupState.Chain chain = findChain();
-    return chain == null || chain.end().hasSynchronizedClocks()
-        ? null
-        : "the nodes' clocks are %d ms apart, so only the ends of the log's intervals are restorable"
-            .formatted(chain.end().computeClockOffset().toMillis());
+  @Nullable String findFailure() {
+    return problemsByActivity.isEmpty() ? null : problemsByActivity.firstEntry().getValue();
   }
 
   void clearProblems() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.backup.archive.Archive;
 import io.kindb.backup.archive.ArchiveIndex;
 import io.kindb.backup.archive.BackupException;
+import io.kindb.backup.archive.Cut;
 import io.kindb.backup.archive.ObjectStore;
 import io.kindb.backup.protocol.BackupRequest;
 import io.kindb.backup.protocol.BackupResponse;
@@ -15,6 +16,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class BackupCoordinator {
   private static final long ARCHIVE_INTERVAL_MILLIS = 5_000;
   private static final long IDLE_TIMEOUT_MILLIS = 60_000;
+  private static final Duration MAX_NORMAL_LAG = Duration.ofSeconds(30);
 
   /** How long a stop waits for the last interval. */
   private static final long STOP_TIMEOUT_MILLIS = 20_000;
@@ -101,7 +104,25 @@ public final class BackupCoordinator {
         state.phase() != BackupState.Phase.STOPPED,
         state.publishedRanges(),
         isRangeOpen,
-        context.findProblem());
+        findProblem(state));
+  }
+
+  private @Nullable String findProblem(BackupState state) {
+    String failure = context.findFailure();
+    BackupState.Chain chain = state.chain();
+    if (failure != null || chain == null || chain.endTimestamp() == 0) {
+      return failure;
+    }
+    Cut end = chain.end();
+    Duration lag = Duration.between(end.getTime(), context.drawCut().getTime());
+    if (lag.compareTo(MAX_NORMAL_LAG) > 0) {
+      return "the last %d s are not archived: a partition or the destination is slow or unavailable"
+          .formatted(lag.toSeconds());
+    }
+    return end.hasSynchronizedClocks()
+        ? null
+        : "the nodes' clocks are %d ms apart, so only the ends of the log's intervals are restorable"
+            .formatted(end.computeClockOffset().toMillis());
   }
 
   private void repeatWhenDue(String activity, BooleanSupplier isDue, Supplier<Promise<?>> duty) {

@@ -1,5 +1,7 @@
 package io.kindb.server.admin;
 
+import io.kindb.backup.archive.RestorableRange;
+import io.kindb.backup.protocol.BackupResponse;
 import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
 import io.kindb.runtime.HeapGovernor;
@@ -35,6 +37,7 @@ final class Metrics {
   private Metrics() {}
 
   static byte[] formatMetrics(StatusSource source) throws IOException {
+    source.startBackupQuery();
     var metrics = new Metrics();
     metrics.addGauge("kindb_ready", "1 if the node accepts SQL.", source.isReady() ? 1 : 0);
     metrics.addGauge(
@@ -46,6 +49,7 @@ final class Metrics {
     source
         .collectClusterState()
         .ifPresent(state -> metrics.addClusterMetrics(state, source.getNodeId()));
+    source.fetchBackupStatus().ifPresent(metrics::addBackupMetrics);
     var output = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(output, metrics.snapshots.build());
     return output.toByteArray();
@@ -225,6 +229,32 @@ final class Metrics {
         "kindb_cluster_placement_warnings",
         "The warnings that kindb status prints.",
         state.placementWarnings().size());
+  }
+
+  private void addBackupMetrics(BackupResponse.Status status) {
+    addGauge(
+        "kindb_backup_running",
+        "1 if the cluster has a running backup.",
+        status.isRunning() ? 1 : 0);
+    addGauge(
+        "kindb_backup_problems",
+        "1 if kindb status has a warning about the backup.",
+        status.problem() != null ? 1 : 0);
+    addGauge(
+        "kindb_backup_ranges",
+        "Restorable ranges. A gap or a stop lies between any two.",
+        status.ranges().size());
+    if (!status.ranges().isEmpty()) {
+      RestorableRange range = status.ranges().getLast();
+      addGauge(
+          "kindb_backup_earliest_time_seconds",
+          "Unix time at which the last restorable range starts.",
+          (double) range.earliest().wallClockMicros() / 1e6);
+      addGauge(
+          "kindb_backup_latest_time_seconds",
+          "Unix time at which the last restorable range ends.",
+          (double) range.latest().wallClockMicros() / 1e6);
+    }
   }
 
   private void addStateCounts(

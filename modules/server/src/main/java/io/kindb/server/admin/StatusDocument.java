@@ -1,5 +1,6 @@
 package io.kindb.server.admin;
 
+import io.kindb.backup.protocol.BackupResponse;
 import io.kindb.cascade.RunningCascade;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ForeignKey;
@@ -46,10 +47,17 @@ record StatusDocument(
     @Nullable List<LatencyHistory.Sample> samples,
     @Nullable LoadDocument load,
     int deadNodeTimeoutSeconds,
-    List<String> placementWarnings) {
+    List<String> placementWarnings,
+    @Nullable Backup backup) {
   private static final int FORMAT = 1;
 
   record Cascade(String table, String key, long catalogVersion, long ageMillis, long rowCount) {}
+
+  /** {@code url} is null if the cluster has never had a backup. */
+  record Backup(
+      @Nullable String url, boolean running, List<Range> ranges, @Nullable String problem) {}
+
+  record Range(String earliestTime, String latestTime) {}
 
   record Reference(
       String name, String child, String parent, ReferentialAction onDelete, boolean validated) {}
@@ -80,7 +88,21 @@ record StatusDocument(
         load.map(ClusterLoad::samples).orElse(null),
         load.map(LoadDocument::createDocument).orElse(null),
         state.deadNodeTimeoutSeconds(),
-        state.placementWarnings());
+        state.placementWarnings(),
+        source.fetchBackupStatus().map(StatusDocument::describeBackup).orElse(null));
+  }
+
+  private static Backup describeBackup(BackupResponse.Status status) {
+    return new Backup(
+        status.url(),
+        status.isRunning(),
+        status.ranges().stream()
+            .map(
+                range ->
+                    new Range(
+                        range.earliest().getTime().toString(), range.latest().getTime().toString()))
+            .toList(),
+        status.problem());
   }
 
   private static SchemaChangeStatus hideData(SchemaChangeStatus change) {

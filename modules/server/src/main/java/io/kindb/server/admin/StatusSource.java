@@ -2,6 +2,7 @@ package io.kindb.server.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.backup.protocol.BackupResponse;
 import io.kindb.cascade.RunningCascade;
 import io.kindb.catalog.Role;
 import io.kindb.control.SchemaChangeStatus;
@@ -51,6 +52,7 @@ public final class StatusSource {
   private final CachedQuery<List<SchemaChangeStatus>> schemaChanges;
   private final CachedQuery<Optional<Integer>> pendingMoveCount;
   private final CachedQuery<ClusterLoad> load;
+  private final CachedQuery<Optional<BackupResponse.Status>> backupStatus;
 
   public StatusSource(
       NodeRuntime runtime,
@@ -70,12 +72,13 @@ public final class StatusSource {
     schemaChanges = new CachedQuery<>(collector::listSchemaChanges);
     pendingMoveCount = new CachedQuery<>(collector::countPendingMoves);
     load = new CachedQuery<>(collector::collectLoad);
+    backupStatus = new CachedQuery<>(_ -> collector.fetchBackupStatus());
   }
 
   /** Starts all queries of the status page, so that their timeouts overlap. */
   void startStatusQueries() {
     if (isReady()) {
-      List.of(clusterState, cascades, schemaChanges, pendingMoveCount, load)
+      List.of(clusterState, cascades, schemaChanges, pendingMoveCount, load, backupStatus)
           .forEach(CachedQuery::refreshResult);
     }
   }
@@ -86,6 +89,17 @@ public final class StatusSource {
 
   Optional<Integer> countPendingMoves() {
     return pendingMoveCount.awaitValue().flatMap(count -> count);
+  }
+
+  /** Lets the timeout of {@link #fetchBackupStatus} overlap those of other queries. */
+  void startBackupQuery() {
+    if (isReady()) {
+      backupStatus.refreshResult();
+    }
+  }
+
+  Optional<BackupResponse.Status> fetchBackupStatus() {
+    return backupStatus.awaitValue().flatMap(status -> status);
   }
 
   Optional<ClusterLoad> collectLoad() {

@@ -70,11 +70,12 @@ function listLoadWarnings(status) {
 }
 
 function listWarnings(status) {
-  const { nodes, underReplicatedIds, cascades, schemaChanges, placementWarnings } = status;
+  const { nodes, underReplicatedIds, cascades, schemaChanges, placementWarnings, backup } = status;
   return [
     ...listLoadWarnings(status),
     underReplicatedIds.length > 0 && describeReplicas(status),
     ...placementWarnings,
+    backup?.running && backup.problem && `backup: ${backup.problem}`,
     ...nodes.filter((node) => node.state === 'unreachable').map((node) => `node ${node.nodeId} does not answer`),
     ...nodes.flatMap((node) => node.problems.map((problem) => `node ${node.nodeId}: ${problem}`)),
     ...nodes.filter((node) => node.problems.length === 0 && hasSlowLoop(node)).map((node) => `node ${node.nodeId} lacks CPU time`),

@@ -68,6 +68,21 @@ function drawSchemaChanges({ schemaChanges }) {
   return createTable(['Statement', 'State', 'Progress', 'Error or cause of delay'], rows);
 }
 
+function drawBackup({ backup }) {
+  if (backup === null) {
+    return createText('warning', 'Unknown: the metadata group did not answer.');
+  }
+  if (backup.url === null) {
+    return createText('note', 'None. Start one with kindb backup start.');
+  }
+  const rows = backup.ranges.toReversed().map((range) => [range.earliestTime, range.latestTime]);
+  return createElement('div', {}, [
+    createElement('p', {}, [backup.running ? 'Running to ' : 'Stopped, at ', createCode(backup.url)]),
+    createElement('p', { class: 'warning' }, [backup.problem ?? '']),
+    rows.length > 0 ? createTable(['Restorable from', 'To'], rows) : createText('warning', 'Not restorable: its first base is incomplete.'),
+  ]);
+}
+
 function formatPlacement({ partitions, pendingMoveCount }) {
   const movingCount = partitions.filter((partition) => partition.state === 'moving').length;
   return `${formatCount(partitions.length, 'partition')}, ${movingCount} moving now, `
@@ -112,6 +127,7 @@ function drawStatus(status) {
   updateSection('nodes', drawNodes(status));
   updateSection('cascades', drawCascades(status));
   updateSection('schema-changes', drawSchemaChanges(status));
+  updateSection('backup', drawBackup(status));
   updateSection('placement', formatPlacement(status));
   updateSection('partitions', drawPartitions(status));
   document.querySelector('main').className = '';

@@ -177,6 +177,7 @@ public final class SimulatedCluster {
     int version =
         machines.stream().mapToInt(SimulatedNode::getMaxClusterVersion).max().orElseThrow();
     other.machines.forEach(machine -> machine.setMaxClusterVersion(version));
+    other.setMaxClusterVersionOfNewNodes(version);
     IntStream.range(0, nodeCount).forEach(other::startNode);
     return other;
   }

@@ -27,6 +27,8 @@ final class BackupRun {
   private static final String URL = "s3://simulated";
   private static final long DEADLINE_MILLIS = 60_000;
   private static final long POLL_MILLIS = 500;
+  private static final int MAX_CRASH_DELAY_MILLIS = 1_000;
+  private static final int OUTAGE_MILLIS = 500;
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
@@ -127,21 +129,54 @@ final class BackupRun {
     SimulatedCluster restored = cluster.startEmptyNodes(nodeCount);
     AppliedChangeChecker restoreChecker = checker.createRestoreChecker(restored, point.timestamp());
     restored.addEffectListener(this::countResumedWork);
-    BackupResponse response =
-        restored
-            .getSimulation()
-            .await(
-                restored.callBackup(
-                    new BackupRequest.Restore(
-                        1,
-                        URL,
-                        point,
-                        Math.min(nodeCount, SimulatedCluster.REPLICA_COUNT),
-                        nodeCount)));
-    checkInvariant(
-        response instanceof BackupResponse.Restored, "the restore answered %s", response);
+    boolean hasCrash = choices.drawChance(50);
+    if (hasCrash) {
+      scheduleCrash(restored);
+    }
+    formCluster(restored, point, hasCrash);
+    if (choices.drawChance(25)) {
+      restored.addNode();
+    }
+    restored.getSimulation().runFor(MAX_CRASH_DELAY_MILLIS + OUTAGE_MILLIS);
     restored.waitUntilReady();
     return new RestoredCluster(restored, restoreChecker);
+  }
+
+  /** Cuts the power of a node soon after the restore has first read the store. */
+  private void scheduleCrash(SimulatedCluster restored) {
+    int nodeIndex = choices.random().nextInt(restored.getNodeCount());
+    int delayMillis = choices.random().nextInt(choices.drawNumber(30, 100, MAX_CRASH_DELAY_MILLIS));
+    Simulation restoredSimulation = restored.getSimulation();
+    SimulatedObjectStore store = cluster.getObjectStore(URL);
+    store.setFailureSource(
+        () -> {
+          store.setFailureSource(() -> false);
+          restoredSimulation.schedule(delayMillis, () -> restored.crashNode(nodeIndex));
+          restoredSimulation.schedule(
+              delayMillis + OUTAGE_MILLIS, () -> restored.startNode(nodeIndex));
+          return false;
+        });
+  }
+
+  /** After a crash, the restore may have to be repeated, or may have lost only its response. */
+  private void formCluster(
+      SimulatedCluster restored, ArchiveIndex.RestorePoint point, boolean hasCrash) {
+    int nodeCount = restored.getNodeCount();
+    for (int taskId = 1; ; taskId++) {
+      var request =
+          new BackupRequest.Restore(
+              taskId, URL, point, Math.min(nodeCount, SimulatedCluster.REPLICA_COUNT), nodeCount);
+      BackupResponse response = restored.getSimulation().await(restored.callBackup(request));
+      if (response instanceof BackupResponse.Restored
+          || (hasCrash
+              && response.equals(
+                  new BackupResponse.Failed("the node already belongs to a cluster")))) {
+        return;
+      }
+      checkInvariant(hasCrash && taskId == 1, "restore %d answered %s", taskId, response);
+      statistics.countEvent("backup: restore repeated after a crash");
+      restored.getSimulation().runFor(OUTAGE_MILLIS);
+    }
   }
 
   private void countResumedWork(Effect effect) {

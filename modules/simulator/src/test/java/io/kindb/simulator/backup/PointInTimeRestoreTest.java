@@ -10,6 +10,7 @@ import io.kindb.backup.archive.PointSelector;
 import io.kindb.backup.archive.RestorableRange;
 import io.kindb.backup.protocol.BackupRequest;
 import io.kindb.backup.protocol.BackupResponse;
+import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SimulatedObjectStore;
@@ -101,6 +102,20 @@ class PointInTimeRestoreTest {
     assertThat(getStatus().problem()).isNull();
     assertThat(getStatus().ranges()).hasSize(1);
     assertThat(countRestoredTasks(time)).isEqualTo(100);
+  }
+
+  @Test
+  void unavailablePartitionIsReported() {
+    startBackup(DAY_SECONDS);
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.ReadLog
+                ? 100_000
+                : 0);
+    simulation.runFor(40_000);
+
+    assertThat(getStatus().problem()).containsPattern("archiving the log|are not archived");
   }
 
   @Test
