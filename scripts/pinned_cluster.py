@@ -1,4 +1,4 @@
-"""Local KinDB nodes in three zones, each on CPUs of its own. Needs Linux and taskset."""
+"""Local KinDB nodes in three zones, pinned to CPUs. Needs Linux and taskset."""
 
 import os
 import signal
@@ -83,17 +83,22 @@ class Node:
 @contextmanager
 def run_cluster(kindb: str, directory: Path, node_count: int, first_port: int, cpus: list[int],
                 partition_count: int, node_options: list[str]) -> Iterator[list[Node]]:
-    """Yields the ready nodes of a new cluster, whose zones alternate, and kills them afterwards."""
-    cpus_per_node = len(cpus) // node_count
-    if cpus_per_node == 0:
-        raise ValueError(f"node_count={node_count} exceeds the {len(cpus)} server CPUs")
+    """Yields the ready nodes of a new cluster, whose zones alternate, and kills them afterwards.
+
+    With fewer `cpus` than nodes, the nodes of each zone share a third of them.
+    """
+    group_count = node_count if len(cpus) >= node_count else len(ZONES)
+    cpus_per_group = len(cpus) // group_count
+    if cpus_per_group == 0:
+        raise ValueError(f"cpus={cpus} has fewer CPUs than the {len(ZONES)} zones")
     addresses = [f"127.0.0.1:{first_port + index}" for index in range(node_count)]
     nodes: list[Node] = []
     try:
         for index in range(node_count):
             command = [kindb, "node", "--data-dir", str(directory / f"node{index}"), "--join", ",".join(addresses)]
             nodes.append(Node(command + node_options, first_port + index, ZONES[index % len(ZONES)],
-                              cpus[index * cpus_per_node:][:cpus_per_node], directory / f"node{index}.log"))
+                              cpus[index % group_count * cpus_per_group:][:cpus_per_group],
+                              directory / f"node{index}.log"))
         subprocess.run([kindb, "init", "--host", addresses[0], "--partitions", str(partition_count),
                         "--min-nodes", str(node_count)], check=True, stdout=subprocess.DEVNULL)
         for node in nodes:

@@ -43,7 +43,8 @@ final class PartitionRoute {
   private static final long MIN_PING_INTERVAL_MILLIS = 5;
   private static final long MAX_PING_INTERVAL_MILLIS = 50;
 
-  private static final int MAX_REDIRECT_COUNT = 2;
+  /** The target of a transfer names the old leader until that has told it to campaign. */
+  private static final int MAX_REDIRECT_COUNT = 4;
 
   private static final class Delivery {
     final Promise<PartitionResponse> result = new Promise<>();
@@ -105,11 +106,20 @@ final class PartitionRoute {
     this.partitionId = partitionId;
   }
 
-  int getLeaderNodeId() {
+  /**
+   * Ignores that the node has lost another leadership. A request to all partitions would otherwise
+   * redirect all routes of that node, before any answer can show that it still leads them.
+   */
+  int getLastLeaderNodeId() {
     if (leaderNodeId == Network.NO_NODE) {
       int[] replicaNodeIds = cluster.getReplicaNodeIds(partitionId);
       setPresumedLeader(replicaNodeIds.length == 0 ? Network.NO_NODE : replicaNodeIds[0], false);
     }
+    return leaderNodeId;
+  }
+
+  int getLeaderNodeId() {
+    getLastLeaderNodeId();
     if (leaderActivity.mayHaveResigned && deliveries.isEmpty()) {
       Arrays.stream(cluster.getReplicaNodeIds(partitionId))
           .filter(nodeId -> !activities.apply(nodeId).mayHaveResigned)

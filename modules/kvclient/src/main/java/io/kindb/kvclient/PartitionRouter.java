@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -295,35 +296,53 @@ public final class PartitionRouter {
       int limit,
       @Nullable RowProjection projection,
       int partitionCount) {
+    List<Integer> partitionIds = IntStream.rangeClosed(1, partitionCount).boxed().toList();
+    if (!partitionIds.stream().allMatch(this::acceptsMergedScan)) {
+      return Promise.of(Optional.empty());
+    }
+    return sendMergedScans(scan, limit, projection, partitionIds, /* allowsPartialAnswers= */ false)
+        .map(answers -> answers.stream().map(MergedScan.Answer::page).toList())
+        .map(pages -> Optional.ofNullable(MergedScan.mergePages(pages, scan.descending(), limit)));
+  }
+
+  /** Returns whether the partition has a presumed leader whose node answers batches. */
+  public boolean acceptsMergedScan(int partitionId) {
+    PartitionRoute route = getRoute(partitionId);
+    int nodeId = route.getLastLeaderNodeId();
+    return !route.isLeaderMissing()
+        && nodeId != Network.NO_NODE
+        && getBatcher(nodeId).isAvailable();
+  }
+
+  /** Yields answers that each of {@code partitionIds} is part of, or is omitted from. */
+  public Promise<List<MergedScan.Answer>> sendMergedScans(
+      PartitionRequest.Scan scan,
+      int limit,
+      @Nullable RowProjection projection,
+      List<Integer> partitionIds,
+      boolean allowsPartialAnswers) {
     var partitionsByNodeId = new Int2ObjectLinkedOpenHashMap<IntList>();
-    for (int partitionId = 1; partitionId <= partitionCount; partitionId++) {
-      int nodeId = findBatchNodeId(partitionId);
-      if (nodeId == Network.NO_NODE) {
-        return Promise.of(Optional.empty());
-      }
+    for (int partitionId : partitionIds) {
+      int nodeId =
+          acceptsMergedScan(partitionId)
+              ? getRoute(partitionId).getLastLeaderNodeId()
+              : Network.NO_NODE;
       partitionsByNodeId.computeIfAbsent(nodeId, _ -> new IntArrayList()).add(partitionId);
     }
-    requestCount += partitionCount;
-    var pages = new ArrayList<Promise<List<Optional<PartitionResponse.Page>>>>();
+    requestCount += partitionIds.size();
+    var answers = new ArrayList<Promise<List<MergedScan.Answer>>>();
     partitionsByNodeId.forEach(
-        (nodeId, partitionIds) ->
-            pages.add(
-                startLongRead(
-                    nodeId,
-                    () ->
-                        getBatcher(nodeId)
-                            .sendMergedScans(scan, limit, projection, partitionIds))));
-    return Promise.all(pages)
-        .map(nodePages -> nodePages.stream().flatMap(List::stream).toList())
-        .map(
-            answers ->
-                answers.contains(Optional.empty())
-                    ? Optional.empty()
-                    : Optional.ofNullable(
-                        MergedScan.mergePages(
-                            answers.stream().map(Optional::orElseThrow).toList(),
-                            scan.descending(),
-                            limit)));
+        (nodeId, ledIds) ->
+            answers.add(
+                nodeId == Network.NO_NODE
+                    ? Promise.of(List.of(MergedScan.Answer.omitAll(ledIds)))
+                    : startLongRead(
+                        nodeId,
+                        () ->
+                            getBatcher(nodeId)
+                                .sendMergedScans(
+                                    scan, limit, projection, ledIds, allowsPartialAnswers))));
+    return Promise.all(answers).map(lists -> lists.stream().flatMap(List::stream).toList());
   }
 
   /** Follows {@code wait}, but fails soon after {@code cancellationCheck} begins to throw. */

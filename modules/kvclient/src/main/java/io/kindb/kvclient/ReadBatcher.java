@@ -7,7 +7,6 @@ import io.kindb.catalog.RowProjection;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.runtime.EventLoop;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -109,21 +107,23 @@ final class ReadBatcher {
     return batches[partitionId % batches.length] != null;
   }
 
-  /** Yields the merged page of each loop that leads some of {@code partitionIds}, or nothing. */
-  Promise<List<Optional<PartitionResponse.Page>>> sendMergedScans(
+  /** Yields an answer of each loop. One without a page omits all its {@code partitionIds}. */
+  Promise<List<MergedScan.Answer>> sendMergedScans(
       PartitionRequest.Scan scan,
       int limit,
       @Nullable RowProjection projection,
-      IntList partitionIds) {
+      IntList partitionIds,
+      boolean allowsPartialAnswer) {
     var groups = new IntArrayList[loopCount];
     Arrays.setAll(groups, _ -> new IntArrayList());
     partitionIds.forEach(partitionId -> groups[partitionId % groups.length].add(partitionId));
-    var pages = new ArrayList<Promise<Optional<PartitionResponse.Page>>>(groups.length);
+    var pages = new ArrayList<Promise<MergedScan.Answer>>(groups.length);
     for (IntArrayList group : groups) {
       if (!group.isEmpty()) {
         long[] terms = new long[group.size()];
         Arrays.setAll(terms, index -> followedTerms.getTerm(group.getInt(index)));
-        var request = new MergedScan(scan, limit, projection, group.toIntArray(), terms);
+        var request =
+            new MergedScan(scan, limit, projection, group.toIntArray(), terms, allowsPartialAnswer);
         pages.add(
             loop.getMessenger()
                 .call(
@@ -133,10 +133,14 @@ final class ReadBatcher {
                     request,
                     computeTimeoutMillis(loop))
                 .handle(
-                    answer -> Promise.of(acceptPage(request, answer)),
+                    answer ->
+                        Promise.of(
+                            acceptPage(request, answer)
+                                ? answer
+                                : MergedScan.Answer.omitAll(group)),
                     _ -> {
                       suspend();
-                      return Promise.of(Optional.empty());
+                      return Promise.of(MergedScan.Answer.omitAll(group));
                     }));
       }
     }
@@ -271,15 +275,14 @@ final class ReadBatcher {
     return followedTerm == 0 || followedTerm == followedTerms.getTerm(partitionId);
   }
 
-  private Optional<PartitionResponse.Page> acceptPage(
-      MergedScan request, MergedScan.Answer answer) {
+  private boolean acceptPage(MergedScan request, MergedScan.Answer answer) {
     recordAnswer(answer.loopCount());
     for (int index = 0; index < request.partitionIds().length; index++) {
       if (!isTermUnchanged(request.partitionIds()[index], request.followedTerms()[index])) {
-        return Optional.empty();
+        return false;
       }
     }
-    return Optional.ofNullable(answer.page());
+    return answer.page() != null;
   }
 
   private void recordAnswer(int nodeLoopCount) {

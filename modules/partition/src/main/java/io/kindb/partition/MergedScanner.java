@@ -33,10 +33,7 @@ record MergedScanner(
         .then(
             answers ->
                 repeatBlockedReads(batch, answers.responses())
-                    .map(
-                        _ ->
-                            new MergedScan.Answer(
-                                answers.loopCount(), request.combinePages(answers.responses()))));
+                    .map(_ -> request.createAnswer(answers.loopCount(), answers.responses())));
   }
 
   /** At an uncertain snapshot, a wait would usually end in a restart. */

@@ -42,6 +42,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkClass;
 import io.kindb.runtime.WorkPriority;
 import io.kindb.runtime.WorkScheduler;
@@ -287,7 +288,10 @@ public final class PartitionHost implements StateMachine.Factory {
   private Promise<PartitionResponse> handleRequest(
       int sourceNodeId, PartitionRequest.Envelope envelope) {
     if (envelope.workClass() != WorkClass.BACKFILL) {
-      return dispatchRequest(sourceNodeId, envelope);
+      Promise<Unit> election = findElectionWait(envelope);
+      return election == null
+          ? dispatchRequest(sourceNodeId, envelope)
+          : election.then(_ -> dispatchRequest(sourceNodeId, envelope));
     }
     var response = new Promise<PartitionResponse>();
     context
@@ -300,6 +304,14 @@ public final class PartitionHost implements StateMachine.Factory {
               return WorkScheduler.MAX_TASK_COST;
             });
     return response;
+  }
+
+  private @Nullable Promise<Unit> findElectionWait(PartitionRequest.Envelope envelope) {
+    PartitionReplica replica = replicasById.get(envelope.partitionId());
+    boolean isPinned =
+        envelope.request() instanceof PartitionRequest.Read<?> read
+            && read.time() instanceof ReadTime.Pinned;
+    return replica == null || isPinned ? null : replica.findElectionWait();
   }
 
   private Promise<PartitionResponse> dispatchRequest(

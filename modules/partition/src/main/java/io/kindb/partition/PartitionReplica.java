@@ -9,7 +9,9 @@ import io.kindb.partition.state.PartitionState;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
 import io.kindb.runtime.ClusterVersion;
+import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ final class PartitionReplica implements StateMachine {
   /** Covers a transfer that times out, and an election after it. */
   private static final int HANDOVER_RETENTION_TICKS = 50;
 
+  /** Covers a transfer or an election, and stays below a gateway's timeout for silence. */
+  private static final long MAX_ELECTION_WAIT_MILLIS = 80;
+
   private final List<byte[]> deferredCommands = new ArrayList<>(0);
   private final PartitionHost host;
   private final Replica replica;
@@ -32,6 +37,7 @@ final class PartitionReplica implements StateMachine {
   private final PreparedBudget preparedBudget;
   private @Nullable PartitionLeader leader;
   private @Nullable ReplicaChecksum checksum;
+  private @Nullable Promise<Unit> electionWait;
   private boolean mayHoldLargePrepare;
 
   /** Invariant: null, or the last effect that this process has applied to {@link #state}. */
@@ -74,6 +80,37 @@ final class PartitionReplica implements StateMachine {
 
   int getLeaderNodeId() {
     return replica.getLeaderNodeId();
+  }
+
+  /**
+   * Returns null if a request can be answered or redirected now. Otherwise the result completes
+   * when it can, or after a short timeout, which saves the gateway from polling for the leader.
+   */
+  @Nullable Promise<Unit> findElectionWait() {
+    if (leader != null || followsOtherNode()) {
+      return null;
+    }
+    if (electionWait == null || electionWait.isDone()) {
+      var wait = new Promise<Unit>();
+      host.getContext().loop().schedule(MAX_ELECTION_WAIT_MILLIS, () -> wait.complete(Unit.VALUE));
+      electionWait = wait;
+    }
+    return electionWait;
+  }
+
+  private boolean followsOtherNode() {
+    int nodeId = getLeaderNodeId();
+    return nodeId != Network.NO_NODE
+        && nodeId != host.getContext().runtime().getNetwork().getLocalNodeId();
+  }
+
+  /** The waiting requests run in a later task, since they may propose. */
+  private void endElectionWait() {
+    Promise<Unit> wait = electionWait;
+    electionWait = null;
+    if (wait != null) {
+      host.getContext().loop().execute(() -> wait.complete(Unit.VALUE));
+    }
   }
 
   void handleTick() {
@@ -165,6 +202,7 @@ final class PartitionReplica implements StateMachine {
   public void onLeadershipGained() {
     leader = new PartitionLeader(host, replica, getState(), this::applyEffect, this::replaceLeader);
     leader.start(handover);
+    endElectionWait();
   }
 
   /** Discards a leader whose handler has failed. The next one starts from the replicated state. */
@@ -191,6 +229,9 @@ final class PartitionReplica implements StateMachine {
   @Override
   public void onFollowedTermChanged(long term) {
     host.getFollowedTerms().setTerm(replica.getGroupId(), term);
+    if (term != 0) {
+      endElectionWait();
+    }
   }
 
   @Override

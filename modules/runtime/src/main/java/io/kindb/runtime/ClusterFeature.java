@@ -71,6 +71,12 @@ public enum ClusterFeature {
   /** A role can have settings, a connection limit and membership in pg_monitor. */
   ROLE_OPTIONS(5),
 
+  /** The answer to a merged scan may omit the partitions that its loop does not lead. */
+  PARTIAL_MERGED_SCANS(5),
+
+  /** A snapshot's chunks may hold files of the store instead of keys and values. */
+  SNAPSHOT_FILES(5),
+
   /** Images and snapshots list the terms of compacted entries, which reveal a divergence. */
   TERM_HISTORY(5),
 

@@ -1,15 +1,19 @@
 package io.kindb.kvclient.read;
 
+import static io.kindb.runtime.MemoryReservation.UNRESERVED_BYTES;
+
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RoundMonitor;
+import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
@@ -18,10 +22,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Chooses the timestamp of a global snapshot in two rounds to all partitions. The first opens a
@@ -33,6 +38,8 @@ import java.util.stream.IntStream;
  * every write of a later version follows the timestamp too.
  */
 final class BarrierTimestamp {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BarrierTimestamp.class);
+  private static final long MIN_LOGGED_DELAY_MILLIS = 250;
 
   /** The time for which an unreachable node or a crashed reader keeps a barrier open. */
   private static final long INITIAL_TIMEOUT_MILLIS = 100;
@@ -213,7 +220,9 @@ final class BarrierTimestamp {
   private Promise<Long> runBarrierRounds(int attemptIndex, long roundMillis) {
     TransactionId id = gateway.committer().createTransactionId();
     long timeoutMillis = computeTimeoutMillis(attemptIndex, roundMillis);
+    long startMillis = gateway.loop().getMonotonicMillis();
     return runRound(new ReadTime.OpenBarrier(id, timeoutMillis, recordsTombstones))
+        .andFinally(() -> logSlowBarrier(startMillis, timeoutMillis))
         .then(timestamp -> runRound(new ReadTime.CloseBarrier(id, timestamp)))
         .recover(
             failure -> {
@@ -230,18 +239,35 @@ final class BarrierTimestamp {
                 timestamp == EXPIRED ? chooseWithBarrier(attemptIndex + 1) : Promise.of(timestamp));
   }
 
+  private void logSlowBarrier(long startMillis, long timeoutMillis) {
+    long delayMillis = Math.min(timeoutMillis, gateway.loop().getMonotonicMillis() - startMillis);
+    if (delayMillis >= MIN_LOGGED_DELAY_MILLIS) {
+      LOGGER.info("a global snapshot has delayed commits for up to delayMillis={}", delayMillis);
+    }
+  }
+
   /** Closes the barrier in the background, also after a cancellation or a restart. */
   private void abandonBarrier(TransactionId id) {
-    var closingSender =
-        new ReadSender(gateway, sender.getTag(), sender.getPartitionCount(), () -> {});
-    sendMergedRound(closingSender, new ReadTime.CloseBarrier(id, gateway.clock().nextTimestamp()))
+    sendMergedRound(
+            listPartitionIds(), new ReadTime.CloseBarrier(id, gateway.clock().nextTimestamp()))
         .reportDefect(gateway.loop(), "closing an abandoned barrier");
   }
 
-  private static Promise<Optional<PartitionResponse.Page>> sendMergedRound(
-      ReadSender sender, ReadTime time) {
+  private List<Integer> listPartitionIds() {
+    return IntStream.rangeClosed(1, sender.getPartitionCount()).boxed().toList();
+  }
+
+  private Promise<List<MergedScan.Answer>> sendMergedRound(
+      List<Integer> partitionIds, ReadTime time) {
     byte[] key = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, 0);
-    return sender.sendMergedScan(new KeyRange(key, key, false, 0), time, 1, 1);
+    return gateway
+        .router()
+        .sendMergedScans(
+            new KeyRange(key, key, false, 0).createScan(sender.getTag(), time, 1, UNRESERVED_BYTES),
+            1,
+            null,
+            partitionIds,
+            gateway.clusterVersion().isActive(ClusterFeature.PARTIAL_MERGED_SCANS));
   }
 
   /**
@@ -251,25 +277,57 @@ final class BarrierTimestamp {
     return runRound(time, this::getTimestamp);
   }
 
-  /** {@code timestampReader} gets each partition's response if one refuses the merged request. */
+  /**
+   * {@code timestampReader} gets the response of each partition that is asked by itself. Those that
+   * are known to be slow open a barrier first, so that no commit of the others waits for them.
+   */
   private Promise<Long> runRound(ReadTime time, ToLongFunction<ReadResponse> timestampReader) {
+    sender.throwIfCancelled();
+    var slowIds = new ArrayList<Integer>();
+    var fastIds = new ArrayList<Integer>();
+    for (int id : listPartitionIds()) {
+      boolean isSlow =
+          !(time instanceof ReadTime.CloseBarrier) && !gateway.router().acceptsMergedScan(id);
+      (isSlow ? slowIds : fastIds).add(id);
+    }
     Promise<Long> round =
-        sendMergedRound(sender, time)
-            .then(
-                page ->
-                    page.isPresent()
-                        ? Promise.of(page.get().timestamp())
-                        : askEachPartition(time, timestampReader));
+        askEachPartition(slowIds, time, timestampReader, 0)
+            .then(timestamp -> askEachLoop(fastIds, time, timestampReader, timestamp));
     return gateway.roundMonitor().monitorRound(round);
   }
 
+  /** As {@link #askEachPartition}, which only the partitions that an answer omits still need. */
+  private Promise<Long> askEachLoop(
+      List<Integer> partitionIds,
+      ReadTime time,
+      ToLongFunction<ReadResponse> timestampReader,
+      long minTimestamp) {
+    return sendMergedRound(partitionIds, time)
+        .then(
+            answers -> {
+              long timestamp = minTimestamp;
+              var omittedIds = new ArrayList<Integer>();
+              for (MergedScan.Answer answer : answers) {
+                omittedIds.addAll(answer.omittedIds());
+                if (answer.page() != null) {
+                  sender.recordConfirmation();
+                  timestamp = Math.max(timestamp, answer.page().timestamp());
+                }
+              }
+              return askEachPartition(omittedIds, time, timestampReader, timestamp);
+            });
+  }
+
+  /** Yields the highest of {@code minTimestamp} and the timestamps of {@code partitionIds}. */
   private Promise<Long> askEachPartition(
-      ReadTime time, ToLongFunction<ReadResponse> timestampReader) {
+      List<Integer> partitionIds,
+      ReadTime time,
+      ToLongFunction<ReadResponse> timestampReader,
+      long minTimestamp) {
     PartitionRequest.Read<?> request = createRequest(time);
     return Parallel.map(
-            IntStream.rangeClosed(1, sender.getPartitionCount()).boxed().toList(),
-            id -> sender.send(id, request).map(timestampReader::applyAsLong))
-        .map(Collections::max);
+            partitionIds, id -> sender.send(id, request).map(timestampReader::applyAsLong))
+        .map(timestamps -> timestamps.stream().reduce(minTimestamp, Math::max));
   }
 
   /**

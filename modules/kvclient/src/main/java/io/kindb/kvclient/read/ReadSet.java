@@ -49,6 +49,7 @@ final class ReadSet {
     }
   }
 
+  private static final int MAX_SMALL_READ_COUNT = 256;
   private static final int KEY_OVERHEAD_BYTES = 48;
   private static final int PAGE_OVERHEAD_BYTES = 256;
   private static final int MAX_EARLIER_SCAN_COUNT = 32;
@@ -149,6 +150,11 @@ final class ReadSet {
   void recordBarrier(int partitionId) {
     observations.put(partitionId, 0);
     contactNumbers.put(partitionId, 0);
+  }
+
+  /** Returns whether the current attempt has read many rows or pages. */
+  boolean isLarge() {
+    return overflowed || reads.size() > MAX_SMALL_READ_COUNT;
   }
 
   /** Returns the partitions that any attempt has asked, which may include {@code ANY_PARTITION}. */

@@ -30,7 +30,11 @@ public final class Snapshot {
   /** Each attempt may read a partition that the barrier of the previous ones does not cover. */
   private static final int GLOBAL_TIMESTAMP_RESTART_COUNT = 8;
 
+  /** A statement that loses its history after this long needs a pin. */
+  private static final long MAX_UNPINNED_MILLIS = 10_000;
+
   private final Gateway gateway;
+  private final long startMillis;
   private final ReadSet readSet;
   private final Int2LongMap observedClocks = new Int2LongOpenHashMap(1);
   private final boolean repeatable;
@@ -55,6 +59,7 @@ public final class Snapshot {
   public Snapshot(Gateway gateway, boolean repeatable) {
     this.gateway = gateway;
     this.repeatable = repeatable;
+    startMillis = gateway.loop().getMonotonicMillis();
     readSet = new ReadSet(gateway);
   }
 
@@ -277,6 +282,20 @@ public final class Snapshot {
     readSet.recordRestart();
     if (++restartCount >= GLOBAL_TIMESTAMP_RESTART_COUNT) {
       restartWithGlobalTimestamp();
+    }
+  }
+
+  /**
+   * Discards a timestamp that a partition cannot read, usually because its leader has changed. A
+   * small statement takes a later one, since the barrier of a global one delays every commit.
+   */
+  void restartAfterHistoryLoss() {
+    if (findReadSet() == null
+        || readSet.isLarge()
+        || gateway.loop().getMonotonicMillis() - startMillis >= MAX_UNPINNED_MILLIS) {
+      restartWithGlobalTimestamp();
+    } else {
+      restartAfterConflict();
     }
   }
 

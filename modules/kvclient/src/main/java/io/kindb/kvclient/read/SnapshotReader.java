@@ -228,7 +228,7 @@ final class SnapshotReader {
         throw sender.restart(target::restartAfterConflict);
       }
       case PartitionResponse.SnapshotUnavailable _ ->
-          throw sender.restart(target::restartWithGlobalTimestamp);
+          throw sender.restart(target::restartAfterHistoryLoss);
       default -> {}
     }
   }

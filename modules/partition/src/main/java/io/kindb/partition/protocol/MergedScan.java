@@ -4,6 +4,7 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowProjection;
 import io.kindb.partition.protocol.PartitionResponse.Page;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,19 +21,27 @@ import org.jspecify.annotations.Nullable;
  * @param limit the most keys in the answer
  * @param projection if not null, the answer has at most one item, the result for all rows read
  * @param followedTerms for each partition, as in {@link ReadBatch.Item}
+ * @param allowsPartialAnswer whether the page may omit the partitions that the answer lists
  */
 public record MergedScan(
     PartitionRequest.Scan scan,
     int limit,
     @Nullable RowProjection projection,
     int[] partitionIds,
-    long[] followedTerms) {
+    long[] followedTerms,
+    @Since(5) boolean allowsPartialAnswer) {
   /** The service that carries merged scans. Its shard is the id of one of the partitions. */
   public static final Service<MergedScan, Answer> SERVICE =
       new Service<>(22, RecordCodec.create(MergedScan.class), RecordCodec.create(Answer.class));
 
-  /** {@code page} is null unless every partition has answered with a page. */
-  public record Answer(int loopCount, @Nullable Page page) {}
+  /**
+   * {@code page} is null unless every partition but {@code omittedIds} has answered with a page.
+   */
+  public record Answer(int loopCount, @Nullable Page page, @Since(5) List<Integer> omittedIds) {
+    public static Answer omitAll(List<Integer> partitionIds) {
+      return new Answer(/* loopCount= */ 0, null, partitionIds);
+    }
+  }
 
   private record Item(byte[] key, byte @Nullable [] value) {}
 
@@ -51,8 +60,24 @@ public record MergedScan(
     return new ReadBatch(items, List.of(), /* allowsFollowerConfirmation= */ false);
   }
 
-  /** Returns the page of the answer, given the {@code responses} to {@link #createBatch}. */
-  public @Nullable Page combinePages(List<@Nullable PartitionResponse> responses) {
+  /** {@code responses} are those to {@link #createBatch}. */
+  public Answer createAnswer(int loopCount, List<@Nullable PartitionResponse> responses) {
+    var includedResponses = new ArrayList<@Nullable PartitionResponse>(responses.size());
+    var omittedIds = new ArrayList<Integer>(0);
+    for (int index = 0; index < responses.size(); index++) {
+      if (allowsPartialAnswer && !(responses.get(index) instanceof Page)) {
+        omittedIds.add(partitionIds[index]);
+      } else {
+        includedResponses.add(responses.get(index));
+      }
+    }
+    return new Answer(
+        loopCount,
+        includedResponses.isEmpty() ? null : combinePages(includedResponses),
+        omittedIds);
+  }
+
+  private @Nullable Page combinePages(List<@Nullable PartitionResponse> responses) {
     if (projection == null) {
       return mergePages(responses, scan.descending(), limit);
     }

@@ -75,6 +75,7 @@ public final class SimulatedCluster {
   private final EventLoop adminLoop;
   private final int maxLoopCount;
   private int connectionCount;
+  private int zoneCount;
   private int maxClusterVersionOfNewNodes = ClusterVersion.LATEST;
 
   private SimulatedCluster(
@@ -119,6 +120,16 @@ public final class SimulatedCluster {
   /** Returns a cluster whose nodes have one event loop each, as on two cores. */
   public static SimulatedCluster startWithOneLoop(long seed, int nodeCount, int partitionCount) {
     return startInVersion(seed, nodeCount, partitionCount, ClusterVersion.LATEST);
+  }
+
+  /** As {@link #startWithOneLoop}, with the node of index i in zone i modulo {@code zoneCount}. */
+  public static SimulatedCluster startInZones(
+      long seed, int nodeCount, int partitionCount, int zoneCount) {
+    var cluster =
+        new SimulatedCluster(new Simulation(seed), nodeCount, 1, CascadeThresholds.DEFAULT);
+    cluster.zoneCount = zoneCount;
+    return startAndInitialize(
+        cluster, new AdminRequest.Initialize(partitionCount, REPLICA_COUNT, nodeCount));
   }
 
   /** Returns a cluster whose nodes all have {@code loopCount} event loops. */
@@ -367,7 +378,7 @@ public final class SimulatedCluster {
     SimulatedProcess process = machine.start();
     var options =
         new NodeOptions(
-            new ControlOptions(joinAddresses, ""),
+            new ControlOptions(joinAddresses, zoneCount == 0 ? "" : "z" + nodeIndex % zoneCount),
             REPLICATION_OPTIONS,
             thresholds,
             this::getObjectStore);

@@ -19,17 +19,20 @@ final class MixLatencyBenchmark {
   static void main(String[] arguments) {
     var cluster = SimulatedCluster.startWithLoops(1, 48, 4_096, Integer.parseInt(arguments[1]));
     var tables = new TrackerTables(cluster.connect(0), new SplittableRandom(1));
-    SimulatedNetwork network = cluster.getSimulation().getNetwork();
-    switch (arguments[0]) {
-      case "ordinary" -> configureOrdinaryNetwork(network);
-      case "tunnelled" -> configureTunnelledNetwork(network);
-      default -> throw new IllegalArgumentException("unknown network=" + arguments[0]);
-    }
+    configureNetwork(cluster.getSimulation().getNetwork(), arguments[0]);
     cluster.getSimulation().runFor(40_000);
     var traffic = new MixTraffic(cluster, tables);
     for (String rate : Arrays.copyOfRange(arguments, 2, arguments.length)) {
       traffic.run(Integer.parseInt(rate), WARMUP_MILLIS);
       System.out.println(rate + ": " + traffic.run(Integer.parseInt(rate), DURATION_MILLIS));
+    }
+  }
+
+  static void configureNetwork(SimulatedNetwork network, String name) {
+    switch (name) {
+      case "ordinary" -> configureOrdinaryNetwork(network);
+      case "tunnelled" -> configureTunnelledNetwork(network);
+      default -> throw new IllegalArgumentException("unknown network=" + name);
     }
   }
 

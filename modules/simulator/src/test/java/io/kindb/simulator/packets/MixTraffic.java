@@ -9,6 +9,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Sends the mix to random nodes at a fixed rate, without waiting for responses. */
 final class MixTraffic {
@@ -36,10 +37,17 @@ final class MixTraffic {
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final TrackerTables tables;
+  private final List<Integer> gatewayIndexes;
   private final List<ArrayDeque<SimulatedConnection>> idleConnectionsByNode = new ArrayList<>();
   private Map<TrackerRequest, List<Double>> latenciesMillis = new EnumMap<>(TrackerRequest.class);
 
   MixTraffic(SimulatedCluster cluster, TrackerTables tables) {
+    this(cluster, tables, IntStream.range(0, cluster.getNodeCount()).boxed().toList());
+  }
+
+  /** Sends requests only to the nodes of {@code gatewayIndexes}. */
+  MixTraffic(SimulatedCluster cluster, TrackerTables tables, List<Integer> gatewayIndexes) {
+    this.gatewayIndexes = gatewayIndexes;
     this.cluster = cluster;
     this.tables = tables;
     simulation = cluster.getSimulation();
@@ -64,7 +72,7 @@ final class MixTraffic {
   private void sendRequest() {
     var type =
         TrackerRequest.findByPosition(simulation.getRandom().nextInt(TrackerRequest.TOTAL_WEIGHT));
-    int nodeIndex = simulation.getRandom().nextInt(cluster.getNodeCount());
+    int nodeIndex = gatewayIndexes.get(simulation.getRandom().nextInt(gatewayIndexes.size()));
     ArrayDeque<SimulatedConnection> idleConnections = idleConnectionsByNode.get(nodeIndex);
     SimulatedConnection connection =
         idleConnections.isEmpty() ? cluster.connect(nodeIndex) : idleConnections.pop();

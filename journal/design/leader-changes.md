@@ -1,0 +1,41 @@
+# Stalls while leaders change
+
+## The problem
+
+On 48 machines at 50,000 requests/s, a node's return delayed 8,122 statements by over 1 s, and a zone's loss up to 9,300 in each 10 s ([the record](pacing-controller.md)).
+Nearly all were writes, and their number was about that of the connections. The suspects were the transfer of leaderships and the catch-up.
+
+## The cause
+
+**Both suspects were wrong.** `FailoverBenchmark` kills and restarts a zone of 48 simulated nodes. At 25,000 uniform requests/s on the tunnelled network, p99 stayed below 205 ms throughout.
+But it counted seven global snapshots, although the mix has no statement that needs one. A read that met a new leader, which has no before-images, took a global snapshot, and its barrier delays every commit of the cluster.
+
+That needs a row that changes during the statement, so it is rare in uniform traffic. Real traffic has hot parents, whose lists then restarted for seconds. So I added two REPEATABLE READ reports a second to the benchmark, and got the real symptom: only writes stalled, for seconds, for as long as leaderships returned.
+Nine local nodes with 4,096 partitions showed it too: in the 20 s in which a zone took its leaderships back, 401 writes took over 1 s, against one in the other five minutes.
+That the 48 machines stalled for this reason is inferred; they logged no barriers. A barrier of over 250 ms is now logged.
+
+A barrier was slowest exactly while leaders changed:
+
+1. One outdated route voided the whole round, which then asked all 4,096 partitions, 256 at a time. Its timeout grew with that duration, up to 3.2 s.
+2. A node that had lost one leadership was presumed to have lost all, so one round redirected all its routes.
+3. A redirected request reached the transfer's target before that could serve, and began a search. A loop may ping each of 48 nodes only every 48 ms.
+
+## Changes
+
+The benchmark with `tunnelled 4 kill 16 2`, one seed. The figures are for the 14 s after the zone's return, whose steady p99 is 47 ms.
+
+| Build | Worst second's p99, ms | Slowest request, ms | Slowest report, ms |
+|---|--:|--:|--:|
+| A small statement restarts without a barrier; reports are unaffected by that | 1,385 | 3,039 | 10,871 |
+| Also, a loop's answer omits the partitions that it does not lead, and rounds ignore presumed resignations | 967 | 1,184 | 4,355 |
+| Also, a replica between two leaders holds requests for 80 ms | 117 | 221 | 825 |
+
+The first change alone removed the three barriers of the zone's loss under the uniform mix, and its slowest request fell from 1,607 to 1,012 ms.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Hand the before-images over in every transfer | It adds a replication round to each transfer, and does not help after an election |
+| Ask all partitions at once, without a window | Each waiting report would hold 4,096 requests |
+| Share one barrier among the waiting statements of a loop | It is the next step for many reports a second. It does not shorten one barrier |

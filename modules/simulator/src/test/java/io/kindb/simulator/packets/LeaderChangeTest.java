@@ -1,0 +1,119 @@
+package io.kindb.simulator.packets;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.replication.NodePhase;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import java.util.ArrayList;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A change of leaders delays only the statements that use their partitions, and only briefly. */
+class LeaderChangeTest {
+  private final SimulatedCluster cluster = SimulatedCluster.startInZones(1, 6, 96, 3);
+
+  @BeforeEach
+  void createTable() {
+    cluster.connect(0).query("CREATE TABLE tasks (id int PRIMARY KEY, body text)");
+    cluster.connect(0).query("INSERT INTO tasks SELECT generate_series(0, 999)");
+    cluster.getSimulation().runFor(10_000);
+  }
+
+  @Test
+  void smallStatementThatMeetsANewLeaderOpensNoGlobalBarrier() {
+    var barriers = new GlobalBarrierCounter(cluster.getSimulation());
+    var results =
+        IntStream.rangeClosed(1, 30)
+            .mapToObj(
+                id ->
+                    cluster
+                        .connect(1)
+                        .execute(
+                            "WITH delayed AS MATERIALIZED (SELECT id, pg_sleep(1) FROM tasks WHERE id = 0)"
+                                + " SELECT (SELECT body FROM tasks WHERE id = delayed.id + %d) FROM delayed"
+                                    .formatted(id)))
+            .toList();
+    cluster.getSimulation().runFor(50);
+    for (int id = 1; id <= 30; id++) {
+      cluster.connect(2).query("UPDATE tasks SET body = 'edited' WHERE id = " + id);
+    }
+    cluster.killNode(0);
+
+    for (var result : results) {
+      assertThat(cluster.getSimulation().await(result).requireSuccess().rows()).hasSize(1);
+    }
+    assertThat(barriers.takeCount()).isZero();
+  }
+
+  @Test
+  void requestsFollowTransfersWithoutSearchingForTheLeader() {
+    cluster.stopNode(0);
+    cluster.startNode(0);
+    updateTasks(800);
+    // A transfer then takes longer than all redirects of a request.
+    cluster.getMachine(0).setMaxBlockingLatencyMicros(20_000);
+    var pingedIds = new ArrayList<Integer>();
+    cluster
+        .getSimulation()
+        .setCallObserver(
+            (_, _, request, response) -> {
+              if (request instanceof PartitionRequest.Envelope envelope
+                  && envelope.request() instanceof PartitionRequest.AwaitRows await
+                  && await.keys().isEmpty()) {
+                // Only a search pings followers.
+                response.onValue(
+                    value -> {
+                      if (value instanceof PartitionResponse.NotLeader) {
+                        pingedIds.add(envelope.partitionId());
+                      }
+                    });
+              }
+            });
+    updateTasks(6_000);
+
+    assertThat(pingedIds).isEmpty();
+  }
+
+  @Test
+  void globalBarrierAsksOnlyTheMovedPartitionsOneByOne() {
+    SimulatedConnection connection = cluster.connect(1);
+    connection.query("SELECT count(*) FROM tasks");
+    cluster.getNode(0).setPhase(NodePhase.WARMING_UP);
+    cluster.getSimulation().runFor(3_000);
+    var askedIds = new TreeSet<Integer>();
+    cluster
+        .getSimulation()
+        .setCallObserver(
+            (_, _, request, _) -> {
+              if (request instanceof ReadBatch batch) {
+                batch.items().stream()
+                    .filter(item -> item.request().time() instanceof ReadTime.OpenBarrier)
+                    .forEach(item -> askedIds.add(item.partitionId()));
+              }
+            });
+    connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM tasks WHERE id = 1");
+
+    assertThat(askedIds).hasSizeBetween(1, 96 / 6);
+  }
+
+  private void updateTasks(int durationMillis) {
+    for (int millis = 0; millis < durationMillis; millis++) {
+      SimulatedConnection connection = cluster.connect(1);
+      connection
+          .execute("UPDATE tasks SET body = 'edited' WHERE id = " + millis % 1_000)
+          .onValue(
+              result -> {
+                result.requireSuccess();
+                connection.close();
+              });
+      cluster.getSimulation().runFor(1);
+    }
+  }
+}
