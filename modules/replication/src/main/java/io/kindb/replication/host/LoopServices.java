@@ -43,7 +43,7 @@ final class LoopServices {
     scheduler = new ReplicaScheduler(loop, node.options());
     var throttle = new CatchUpThrottle(loop);
     entrySender = new EntrySender(node, loop, links, throttle);
-    snapshotSender = new SnapshotSender(loop, session, throttle, node.options());
+    snapshotSender = new SnapshotSender(node.runtime(), loop, session, throttle, node.options());
     snapshotLoader = new SnapshotLoader(throttle, node.runtime().getDisk(), session);
   }
 

@@ -51,7 +51,7 @@ public final class SnapshotFile {
   public int loadNextChunk(GroupLoader loader) {
     byte[] chunk = readChunk();
     if (chunk.length > 0) {
-      SnapshotChunks.putPairs(chunk, loader);
+      SnapshotChunks.loadChunk(chunk, loader);
     } else {
       loader.finish();
     }

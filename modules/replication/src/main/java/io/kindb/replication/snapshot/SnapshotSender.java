@@ -1,18 +1,18 @@
 package io.kindb.replication.snapshot;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.raft.CatchUp;
 import io.kindb.replication.snapshot.SnapshotRequest.Chunk;
 import io.kindb.replication.snapshot.SnapshotRequest.Finish;
 import io.kindb.replication.snapshot.SnapshotRequest.Offer;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.OperationalFailure;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkClass;
 import io.kindb.storage.StorageSession;
-import io.kindb.storage.StorageSnapshot;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +41,10 @@ public final class SnapshotSender {
   /** Allows for the recipient's sync of the file at 10 MB/s. */
   private static final long SYNC_BYTES_PER_MILLI = 10_000;
 
+  /** The sender keeps one temporary file for each transfer, so a full disk sends pairs. */
+  private static final long MIN_FREE_BYTES_FOR_FILES = 2L << 30;
+
+  private final NodeRuntime runtime;
   private final EventLoop loop;
   private final StorageSession session;
   private final CatchUpThrottle throttle;
@@ -49,10 +53,12 @@ public final class SnapshotSender {
   private int runningCount;
 
   public SnapshotSender(
+      NodeRuntime runtime,
       EventLoop loop,
       StorageSession session,
       CatchUpThrottle throttle,
       ReplicationOptions options) {
+    this.runtime = runtime;
     this.loop = loop;
     this.session = session;
     this.throttle = throttle;
@@ -63,6 +69,12 @@ public final class SnapshotSender {
   public void sendSnapshot(Source source, CatchUp catchUp) {
     waitingTransfers.add(new Transfer(source, catchUp));
     loop.execute(this::startTransfers);
+  }
+
+  /** Blocks. */
+  private boolean allowsFiles() {
+    return runtime.getClusterVersion().isActive(ClusterFeature.SNAPSHOT_FILES)
+        && runtime.getDisk().getFreeBytes() >= MIN_FREE_BYTES_FOR_FILES;
   }
 
   private void startTransfers() {
@@ -91,16 +103,12 @@ public final class SnapshotSender {
     private final Source source;
     private final CatchUp catchUp;
     private final long transferId = loop.getRandom().nextLong();
-    private final GroupRange range;
-    private byte @Nullable [] nextKey;
     private long offset;
     private boolean isAccepted = true;
 
     Transfer(Source source, CatchUp catchUp) {
       this.source = source;
       this.catchUp = catchUp;
-      range = GroupRange.of(source.getGroupId());
-      nextKey = range.startKey();
     }
 
     Promise<Boolean> run() {
@@ -110,25 +118,39 @@ public final class SnapshotSender {
 
     private Promise<Boolean> sendState() {
       SnapshotHeader header = source.createSnapshotHeader();
-      StorageSnapshot snapshot = session.createSnapshot(source.getGroupId());
-      return Promise.repeatWhile(() -> sendChunk(snapshot, requireNonNull(nextKey)))
-          .andFinally(snapshot::close)
+      var reader =
+          new ChunkReader(
+              session.createSnapshot(source.getGroupId()),
+              source.getGroupId(),
+              options.snapshotChunkBytes(),
+              SnapshotSender.this::allowsFiles);
+      return Promise.repeatWhile(() -> sendChunks(reader))
+          .andFinally(() -> closeReader(reader))
           .then(_ -> isAccepted ? sendFinish(header) : Promise.of(false));
     }
 
-    private Promise<Boolean> sendChunk(StorageSnapshot snapshot, byte[] startKey) {
+    private void closeReader(ChunkReader reader) {
+      loop.executeBlocking(
+              () -> {
+                reader.close();
+                return Unit.VALUE;
+              })
+          .onValue(_ -> {});
+    }
+
+    /** Yields whether more chunks may follow. */
+    private Promise<Boolean> sendChunks(ChunkReader reader) {
       return throttle
           .executeBlocking(
-              () ->
-                  SnapshotChunks.encodeChunk(
-                      snapshot, startKey, range.endKey(), options.snapshotChunkBytes()),
-              chunk -> chunk.bytes().length)
+              reader::readChunks, chunks -> chunks.stream().mapToLong(chunk -> chunk.length).sum())
           .then(
-              chunk -> {
-                nextKey = chunk.nextKey();
-                return sendFragments(chunk.bytes(), 0);
-              })
-          .map(isOpen -> isOpen && nextKey != null);
+              chunks -> {
+                Promise<Boolean> sent = Promise.of(!chunks.isEmpty());
+                for (byte[] chunk : chunks) {
+                  sent = sent.then(isOpen -> isOpen ? sendFragments(chunk, 0) : Promise.of(false));
+                }
+                return sent;
+              });
     }
 
     /** A chunk with a wide value goes in fragments, so that heartbeats pass between them. */

@@ -1,5 +1,6 @@
 package io.kindb.simulator.runtime;
 
+import io.kindb.storage.GroupExporter;
 import io.kindb.storage.StorageSnapshot;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,11 @@ final class ImmutableTree implements StorageSnapshot {
   @Override
   public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
     visitRange(root, startKey, endKey, descending, visitor);
+  }
+
+  @Override
+  public @Nullable GroupExporter openExporter(int groupId) {
+    return SimulatedExporter.openIfLarge(this, groupId);
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.kindb.storage.StorageSize;
 import io.kindb.storage.StorageSnapshot;
 import io.kindb.storage.memory.TieredSession;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -207,6 +208,13 @@ public final class SimulatedStorage implements Storage {
     @Override
     public GroupLoader openGroupLoader(int groupId) {
       return new GroupLoader() {
+        private final ByteArrayOutputStream file = new ByteArrayOutputStream();
+
+        @Override
+        public void addFilePart(byte[] part) {
+          file.writeBytes(part);
+        }
+
         @Override
         public void put(byte[] key, byte[] value) {
           Session.this.put(key, value);
@@ -214,6 +222,7 @@ public final class SimulatedStorage implements Storage {
 
         @Override
         public void finish() {
+          SimulatedExporter.putPairs(file.toByteArray(), this);
           submitGroup(groupId);
         }
 

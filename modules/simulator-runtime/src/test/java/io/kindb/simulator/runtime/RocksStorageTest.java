@@ -32,6 +32,11 @@ class RocksStorageTest extends StorageContractTest {
     return RocksStorage.open(directory, 32 << 20, 2);
   }
 
+  @Override
+  protected void eraseStore() {
+    directory = directory.resolve("empty");
+  }
+
   /** Each restart empties the block cache. */
   @Test
   void readOfDataOnDiskMissesInsteadOfReturningAWrongResult() {

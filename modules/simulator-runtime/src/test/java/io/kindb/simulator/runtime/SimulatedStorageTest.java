@@ -12,6 +12,11 @@ class SimulatedStorageTest extends StorageContractTest {
     return process.getStorage();
   }
 
+  @Override
+  protected void eraseStore() {
+    node.wipeDisk();
+  }
+
   @Test
   void crashKeepsAnyPrefixOfTheUnflushedWrites() {
     var survivorCounts = new TreeSet<Integer>();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
+import io.kindb.storage.GroupExporter;
 import io.kindb.storage.GroupLoader;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageReader;
@@ -22,6 +23,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,9 @@ abstract class StorageContractTest {
 
   /** Opens the store of {@code process}, with the content that its predecessor left. */
   protected abstract Storage openStorage(SimulatedProcess process);
+
+  /** Makes the next {@link #openStorage} return an empty store. */
+  protected abstract void eraseStore();
 
   @BeforeEach
   void startNode() {
@@ -101,6 +106,69 @@ abstract class StorageContractTest {
       stopNode();
       startNode();
     }
+  }
+
+  /** The random values of the larger group fill two SST files. */
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 400_000})
+  void exportedGroupIsRestoredAsOfItsSnapshot(int valueBytes) {
+    // A descending scan finds this key only if the loader is told of its long suffix.
+    byte[] longKey = parseHex("0001" + "ee".repeat(12) + "ff".repeat(50));
+    var random = new SplittableRandom(1);
+    for (int index = 0; index < 100; index++) {
+      byte[] value = new byte[valueBytes];
+      random.nextBytes(value);
+      session.put(new byte[] {0, 1, (byte) index}, value);
+    }
+    session.put(longKey, parseHex("aa"));
+    session.put(parseHex("000201"), parseHex("bb"));
+    session.submit();
+    storage.flush();
+    long expectedHash = hashGroup(1);
+    var parts = new ArrayList<byte[]>();
+    try (StorageSnapshot snapshot = session.createSnapshot(1);
+        GroupExporter exporter = snapshot.openExporter(1)) {
+      session.put(parseHex("000101"), parseHex("cc"));
+      session.submit();
+      while (parts.addAll(exporter.exportParts(64 << 10))) {}
+    }
+    stopNode();
+    eraseStore();
+    startNode();
+
+    try (GroupLoader loader = session.openGroupLoader(1)) {
+      parts.forEach(loader::addFilePart);
+      loader.finish();
+    }
+
+    assertThat(parts).allMatch(part -> part.length <= (64 << 10) + 1);
+    assertThat(hashGroup(1)).isEqualTo(expectedHash);
+    assertThat(session.get(parseHex("000201"))).isNull();
+    byte[] prefix = Arrays.copyOf(longKey, Storage.FILTER_PREFIX_LENGTH);
+    assertThat(scan(session, prefix, parseHex("0001" + "ee".repeat(11) + "ef"), true, 10))
+        .containsExactly(HexFormat.of().formatHex(longKey) + "=aa");
+  }
+
+  @Test
+  void smallGroupHasNoExporter() {
+    session.put(parseHex("000101"), parseHex("aa"));
+    try (StorageSnapshot snapshot = session.createSnapshot(1)) {
+      assertThat(snapshot.openExporter(1)).isNull();
+    }
+  }
+
+  private long hashGroup(int groupId) {
+    var checksum = new CRC32C();
+    session.scan(
+        Storage.createGroupPrefix(groupId),
+        Storage.createGroupPrefix(groupId + 1),
+        /* descending= */ false,
+        (key, value) -> {
+          checksum.update(key);
+          checksum.update(value);
+          return true;
+        });
+    return checksum.getValue();
   }
 
   @Test

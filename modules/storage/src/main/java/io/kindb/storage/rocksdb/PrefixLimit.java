@@ -39,10 +39,19 @@ final class PrefixLimit {
 
   /** Must be called before {@code key} is written. */
   void observeKey(byte[] key) {
+    if (exceedsPadding(key)) {
+      recordExceededPadding();
+    }
+  }
+
+  static boolean exceedsPadding(byte[] key) {
     int end = PREFIX_LENGTH + PADDING.length;
-    if (key.length >= end
-        && Arrays.equals(key, PREFIX_LENGTH, end, PADDING, 0, PADDING.length)
-        && !paddingExceeded) {
+    return key.length >= end && Arrays.equals(key, PREFIX_LENGTH, end, PADDING, 0, PADDING.length);
+  }
+
+  /** Must be called before a key that {@link #exceedsPadding} is written. */
+  void recordExceededPadding() {
+    if (!paddingExceeded) {
       try (var options = new WriteOptions().setDisableWAL(true)) {
         database.put(options, MARKER_KEY, new byte[0]);
       } catch (RocksDBException exception) {

@@ -133,13 +133,13 @@ final class RocksSession implements DiskSession {
   @Override
   public GroupLoader openGroupLoader(int groupId) {
     submitGroup(groupId);
-    return new SstLoader(database, databaseOptions, prefixLimit, groupId);
+    return new SstLoader(database, databaseOptions, prefixLimit);
   }
 
   @Override
   public StorageSnapshot createSnapshot(int groupId) {
     submitGroup(groupId);
-    return new RocksSnapshot(database, prefixLimit);
+    return new RocksSnapshot(database, databaseOptions, prefixLimit);
   }
 
   void close() {

@@ -1,8 +1,10 @@
 package io.kindb.storage.rocksdb;
 
+import io.kindb.storage.GroupExporter;
 import io.kindb.storage.StorageSnapshot;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -14,12 +16,14 @@ import org.rocksdb.Snapshot;
  */
 final class RocksSnapshot implements StorageSnapshot {
   private final RocksDB database;
+  private final Options databaseOptions;
   private final PrefixLimit prefixLimit;
   private final Snapshot snapshot;
   private final ReadOptions getOptions;
   private boolean closed;
 
-  RocksSnapshot(RocksDB database, PrefixLimit prefixLimit) {
+  RocksSnapshot(RocksDB database, Options databaseOptions, PrefixLimit prefixLimit) {
+    this.databaseOptions = databaseOptions;
     this.database = database;
     this.prefixLimit = prefixLimit;
     this.snapshot = database.getSnapshot();
@@ -47,6 +51,13 @@ final class RocksSnapshot implements StorageSnapshot {
     // A long scan would evict the blocks that point reads use.
     ReadOptions options = new ReadOptions().setSnapshot(snapshot).setFillCache(limit != null);
     Scans.scanOnce(database, options, startKey, endKey, limit, descending, visitor);
+  }
+
+  @Override
+  public @Nullable GroupExporter openExporter(int groupId) {
+    return SpaceManager.estimateGroupBytes(database, groupId) < SstLoader.MIN_FILE_BYTES
+        ? null
+        : new SstExporter(this, databaseOptions, SstLoader.createTemporaryPath(database), groupId);
   }
 
   @Override

@@ -148,8 +148,7 @@ public final class RocksStorage implements Storage {
 
   @Override
   public long estimateGroupBytes(int groupId) {
-    return spaceManager.estimateRangeBytes(
-        Storage.createGroupPrefix(groupId), Storage.createGroupPrefix(groupId + 1));
+    return SpaceManager.estimateGroupBytes(database, groupId);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.kindb.storage.rocksdb;
 
+import io.kindb.storage.Storage;
 import io.kindb.storage.StorageSize;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,9 +66,9 @@ final class SpaceManager implements AutoCloseable {
     }
   }
 
-  long estimateRangeBytes(byte[] startKey, byte[] endKey) {
-    try (var start = new Slice(startKey);
-        var end = new Slice(endKey)) {
+  static long estimateGroupBytes(RocksDB database, int groupId) {
+    try (var start = new Slice(Storage.createGroupPrefix(groupId));
+        var end = new Slice(Storage.createGroupPrefix(groupId + 1))) {
       return database
           .getApproximateSizes(
               List.of(new Range(start, end)),

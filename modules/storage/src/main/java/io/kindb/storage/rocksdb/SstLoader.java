@@ -1,13 +1,16 @@
 package io.kindb.storage.rocksdb;
 
 import io.kindb.storage.GroupLoader;
+import java.io.IOError;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
@@ -21,35 +24,47 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * Writes a group's pairs to SST files and ingests them, so they pass through no memtable. A small
- * group, and the small rest of a large one, is written as a batch, because each ingestion stops all
- * writes for a sync of the manifest. See journal/design/catch-up.md.
+ * Writes a group's pairs, or the parts of an {@link SstExporter}, to SST files and ingests them, so
+ * they pass through no memtable. A small group, and the small rest of a large one, is written as a
+ * batch, because each ingestion stops all writes for a sync of the manifest. See
+ * journal/design/catch-up.md.
  */
 final class SstLoader implements GroupLoader {
   private record Pair(byte[] key, byte[] value) {}
 
+  static final long MIN_FILE_BYTES = 1 << 20;
+
   private static final String FILE_NAME_PREFIX = "ingest-";
-  private static final long MIN_FILE_BYTES = 1 << 20;
   private static final long MAX_FILE_BYTES = 64 << 20;
+
+  /** The WAL's syncs would wait behind one sync of a whole file. */
+  private static final long SYNC_INTERVAL_BYTES = 4 << 20;
+
+  private static final AtomicLong TEMPORARY_FILE_COUNT = new AtomicLong();
 
   private final RocksDB database;
   private final Options options;
   private final PrefixLimit prefixLimit;
-  private final Path path;
+  private final List<String> pendingPaths = new ArrayList<>();
   private final List<Pair> bufferedPairs = new ArrayList<>();
   private @Nullable SstFileWriter writer;
+  private @Nullable RandomAccessFile copiedFile;
 
   /** The size of the pairs in {@code bufferedPairs} or {@code writer}. */
   private long pendingBytes;
 
-  SstLoader(RocksDB database, Options options, PrefixLimit prefixLimit, int groupId) {
+  SstLoader(RocksDB database, Options options, PrefixLimit prefixLimit) {
     this.database = database;
     this.options = options;
     this.prefixLimit = prefixLimit;
-    path = Path.of(database.getName(), FILE_NAME_PREFIX + groupId);
   }
 
-  /** Deletes the files of the loads that an earlier process did not finish. */
+  /** Returns a new path that {@link #deleteUnfinishedFiles} covers. */
+  static Path createTemporaryPath(RocksDB database) {
+    return Path.of(database.getName(), FILE_NAME_PREFIX + TEMPORARY_FILE_COUNT.incrementAndGet());
+  }
+
+  /** Deletes the files of the loads and exports that an earlier process did not finish. */
   static void deleteUnfinishedFiles(RocksDB database) {
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(Path.of(database.getName()), FILE_NAME_PREFIX + "*")) {
@@ -80,14 +95,39 @@ final class SstLoader implements GroupLoader {
   }
 
   @Override
+  public void addFilePart(byte[] part) {
+    if ((part[0] & SstExporter.PADDING_EXCEEDED) != 0) {
+      prefixLimit.recordExceededPadding();
+    }
+    try {
+      if (copiedFile == null) {
+        copiedFile = new RandomAccessFile(addPendingPath(), "rw");
+      }
+      long startOffset = copiedFile.getFilePointer();
+      copiedFile.write(part, 1, part.length - 1);
+      if (startOffset / SYNC_INTERVAL_BYTES != copiedFile.getFilePointer() / SYNC_INTERVAL_BYTES) {
+        copiedFile.getChannel().force(/* metaData= */ false);
+      }
+    } catch (IOException exception) {
+      throw new IOError(exception);
+    }
+    if ((part[0] & SstExporter.END_OF_FILE) != 0) {
+      close();
+    }
+  }
+
+  @Override
   public void finish() {
     try {
-      if (writer == null) {
-        writeBufferedPairs();
-      } else {
+      if (writer != null) {
         writer.finish();
         close();
-        ingestFile();
+      }
+      if (pendingPaths.isEmpty()) {
+        writeBufferedPairs();
+      } else {
+        ingestFiles();
+        pendingPaths.clear();
       }
       pendingBytes = 0;
     } catch (RocksDBException exception) {
@@ -101,6 +141,19 @@ final class SstLoader implements GroupLoader {
       writer.close();
       writer = null;
     }
+    if (copiedFile != null) {
+      try {
+        copiedFile.close();
+      } catch (IOException exception) {
+        throw new IOError(exception);
+      }
+      copiedFile = null;
+    }
+  }
+
+  private String addPendingPath() {
+    pendingPaths.add(createTemporaryPath(database).toString());
+    return pendingPaths.getLast();
   }
 
   private SstFileWriter getWriter() throws RocksDBException {
@@ -108,7 +161,7 @@ final class SstLoader implements GroupLoader {
       try (var envOptions = new EnvOptions().setBytesPerSync(options.bytesPerSync())) {
         writer = new SstFileWriter(envOptions, options);
       }
-      writer.open(path.toString());
+      writer.open(addPendingPath());
       for (Pair pair : bufferedPairs) {
         writer.put(pair.key, pair.value);
       }
@@ -133,20 +186,19 @@ final class SstLoader implements GroupLoader {
    * The deletion of the group's earlier keys may still be in a memtable. RocksDB would stop all
    * writes while it flushes that, so it is told to refuse instead.
    */
-  private void ingestFile() throws RocksDBException {
-    List<String> paths = List.of(path.toString());
+  private void ingestFiles() throws RocksDBException {
     try (var ingestOptions =
             new IngestExternalFileOptions().setMoveFiles(true).setAllowBlockingFlush(false);
         var flushOptions = new FlushOptions().setWaitForFlush(true)) {
       try {
-        database.ingestExternalFile(paths, ingestOptions);
+        database.ingestExternalFile(pendingPaths, ingestOptions);
       } catch (RocksDBException exception) {
         if (exception.getStatus() == null
             || exception.getStatus().getCode() != Status.Code.InvalidArgument) {
           throw exception;
         }
         database.flush(flushOptions);
-        database.ingestExternalFile(paths, ingestOptions.setAllowBlockingFlush(true));
+        database.ingestExternalFile(pendingPaths, ingestOptions.setAllowBlockingFlush(true));
       }
     }
   }
