@@ -79,7 +79,7 @@ final class ImportRun {
       while (findOwnToken().isPresent()) {
         try (ControlTables control = target.openControlTables(DatabaseLock.CONTROL_TOKEN)) {
           while (findOwnToken().isPresent()) {
-            control.recordHeartbeat(lag.getLagMillis(), detail);
+            control.recordHeartbeat(lag.findLagMillis(), detail);
             openRequests = control.listOpenRequests();
             if (!aborts && hasOpenRequest(ControlTables.Action.ABORT)) {
               aborts = true;

@@ -3,6 +3,7 @@ package io.kindb.cli.importer;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the lag on this node's clock alone, from samples of the end of the source's WAL.
@@ -21,6 +22,7 @@ final class LagTracker {
   private long currentNanos = System.nanoTime();
   private long nextSampleNanos = currentNanos;
   private boolean isSourceIdle;
+  private boolean hasAppliedSample;
 
   /**
    * Records that all changes below {@code appliedLsn} are applied, and takes a sample if one is
@@ -47,11 +49,18 @@ final class LagTracker {
   private synchronized void removeSamples(long appliedLsn) {
     while (!unappliedSamples.isEmpty() && unappliedSamples.getFirst().lsn <= appliedLsn) {
       currentNanos = unappliedSamples.removeFirst().nanos;
+      hasAppliedSample = true;
     }
   }
 
-  /** Returns the time since the last moment whose changes are all known to be applied. */
-  synchronized long getLagMillis() {
+  /**
+   * Returns the time since the last moment whose changes are all known to be applied, or null if
+   * there is none.
+   */
+  synchronized @Nullable Long findLagMillis() {
+    if (!hasAppliedSample) {
+      return null;
+    }
     long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - currentNanos);
     return isSourceIdle && ageMillis < IDLE_SAMPLE_LIFETIME_MILLIS ? 0 : ageMillis;
   }
