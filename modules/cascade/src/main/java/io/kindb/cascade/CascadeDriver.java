@@ -16,10 +16,12 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkClass;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Drives the tombstones of the partitions that one event loop leads. */
 public final class CascadeDriver implements CascadeExecutor {
@@ -46,6 +48,17 @@ public final class CascadeDriver implements CascadeExecutor {
   @Override
   public long getMinBudgetBytes() {
     return gateway.cluster().getMinMemoryBudgetBytes();
+  }
+
+  /** A delete must free space on a full disk, and not take more. */
+  @Override
+  public long getUndoRetentionSeconds(int partitionId) {
+    Set<Integer> fullNodeIds = gateway.cluster().getFullDiskNodeIds();
+    return !fullNodeIds.isEmpty()
+            && Arrays.stream(gateway.cluster().getReplicaNodeIds(partitionId))
+                .anyMatch(fullNodeIds::contains)
+        ? 0
+        : gateway.cluster().getUndoRetentionSeconds();
   }
 
   @Override

@@ -413,7 +413,9 @@ final class CascadeLevel {
 
   private void runTransaction(int partitionId, Step step, RangeProgress.Entry entry, int rowBytes) {
     if (setNullQueue == null) {
-      setNullQueue = new SetNullQueue(gateway, this::getCatalogVersion, driver.lockWaitBudget);
+      setNullQueue =
+          new SetNullQueue(
+              gateway, id.cascade.id(), this::getCatalogVersion, driver.lockWaitBudget);
     }
     setNullQueue
         .clearReference(new SetNullTransaction.Target(partitionId, step), rowBytes)

@@ -4,6 +4,7 @@ import io.kindb.cascade.SetNullTransaction.Result;
 import io.kindb.cascade.SetNullTransaction.Target;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
@@ -43,6 +44,7 @@ final class SetNullQueue {
   private static final int OVERHEAD_BYTES_PER_ROW = 768;
 
   private final Gateway gateway;
+  private final TransactionId cascadeId;
   private final LongSupplier catalogVersion;
   private final LockWaitBudget waitBudget;
   private final ArrayDeque<QueuedStep> queuedSteps = new ArrayDeque<>();
@@ -50,7 +52,12 @@ final class SetNullQueue {
   private int runningBatchCount;
   private boolean startScheduled;
 
-  SetNullQueue(Gateway gateway, LongSupplier catalogVersion, LockWaitBudget waitBudget) {
+  SetNullQueue(
+      Gateway gateway,
+      TransactionId cascadeId,
+      LongSupplier catalogVersion,
+      LockWaitBudget waitBudget) {
+    this.cascadeId = cascadeId;
     this.waitBudget = waitBudget;
     this.gateway = gateway;
     this.catalogVersion = catalogVersion;
@@ -153,6 +160,6 @@ final class SetNullQueue {
 
   private Promise<List<Result>> runTransaction(List<Target> targets, OnConflict onConflict) {
     return SetNullTransaction.clearReferences(
-        gateway, catalogVersion.getAsLong(), targets, onConflict);
+        gateway, cascadeId, catalogVersion.getAsLong(), targets, onConflict);
   }
 }

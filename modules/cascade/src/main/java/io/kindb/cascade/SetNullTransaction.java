@@ -23,6 +23,7 @@ import io.kindb.partition.protocol.SetNullWrites;
 import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,10 +58,12 @@ final class SetNullTransaction {
   private final Gateway gateway;
   private final FenceTag tag;
   private final TransactionId id;
+  private final TransactionId cascadeId;
   private final TransactionLocks locks;
   private int commitCount;
 
-  private SetNullTransaction(Gateway gateway, long catalogVersion) {
+  private SetNullTransaction(Gateway gateway, TransactionId cascadeId, long catalogVersion) {
+    this.cascadeId = cascadeId;
     this.gateway = gateway;
     tag = new FenceTag(catalogVersion, true);
     id = gateway.committer().createTransactionId();
@@ -69,7 +72,11 @@ final class SetNullTransaction {
 
   /** Makes one attempt. {@code onConflict} may wait only if there is a single target. */
   static Promise<List<Result>> clearReferences(
-      Gateway gateway, long catalogVersion, List<Target> targets, OnConflict onConflict) {
+      Gateway gateway,
+      TransactionId cascadeId,
+      long catalogVersion,
+      List<Target> targets,
+      OnConflict onConflict) {
     Schema schema = gateway.cluster().getSchemas().findSchema(catalogVersion);
     if (schema == null) {
       gateway.cluster().requestRefresh();
@@ -82,7 +89,7 @@ final class SetNullTransaction {
       }
       edges.add(edge);
     }
-    var transaction = new SetNullTransaction(gateway, catalogVersion);
+    var transaction = new SetNullTransaction(gateway, cascadeId, catalogVersion);
     return transaction
         .lockAndUpdate(targets, edges, onConflict)
         .andFinally(transaction.locks::close);
@@ -136,7 +143,11 @@ final class SetNullTransaction {
         new Condition.RowLive(
             row.key(), LockMode.EXCLUSIVE, row.version(), Condition.ANY, RowLockMode.UPDATE));
     SetNullWrites.computeWrites(edge, row, Row.generateStamp(gateway.loop().getRandom()))
+        .writes()
         .forEach(request::addWrite);
+    if (gateway.clusterVersion().isActive(ClusterFeature.UNDO)) {
+      request.addDeleteIntent(rowKey, cascadeId, /* roleId= */ 0).nulledKeys().add(rowKey);
+    }
     return Result.CLEARED;
   }
 

@@ -46,6 +46,8 @@ public record Row(
   /** The bits of a creation stamp that a primary-key update keeps. */
   private static final long LINEAGE_MASK = -1L << 40;
 
+  private static final long RESTORED_STAMP_MASK = -1L << 32;
+
   /**
    * Returns whether primary-key updates can lead from one of these creation stamps to the other.
    */
@@ -61,6 +63,27 @@ public record Row(
   /** Returns the creation stamp of this row after the primary-key update that has {@code stamp}. */
   public long computeMovedStamp(long stamp) {
     return (creationStamp & LINEAGE_MASK) | (stamp & ~LINEAGE_MASK);
+  }
+
+  /**
+   * Returns this deleted row as an undo inserts it, with the new {@code stamp}. Each column that a
+   * write has set to NULL keeps half of that write's stamp, for {@link #isNulledBy}.
+   */
+  public Row restoreWith(@Nullable Object[] newValues, long stamp) {
+    long[] stamps = NO_STAMPS;
+    for (int id = 0; id < columnStamps.length; id++) {
+      if (columnStamps[id] != 0 && values[id] == null) {
+        stamps = stamps.length == 0 ? new long[columnStamps.length] : stamps;
+        stamps[id] = columnStamps[id] ^ (((stamp | 2) & ~1L) & ~RESTORED_STAMP_MASK);
+      }
+    }
+    return new Row(key, 0, stamp, stamp, stamps, newValues);
+  }
+
+  /** Returns whether the column still has the NULL that the write with {@code stamp} has stored. */
+  public boolean isNulledBy(int columnId, long stamp) {
+    return values[columnId] == null
+        && ((getColumnStamp(columnId) ^ stamp) & RESTORED_STAMP_MASK) == 0;
   }
 
   /** Returns a new stamp. */
@@ -89,7 +112,7 @@ public record Row(
     return stamp | 1;
   }
 
-  long getColumnStamp(int columnId) {
+  public long getColumnStamp(int columnId) {
     boolean changed = columnId < columnStamps.length && columnStamps[columnId] != 0;
     return changed ? columnStamps[columnId] : creationStamp;
   }

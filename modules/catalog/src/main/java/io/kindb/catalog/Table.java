@@ -1,5 +1,6 @@
 package io.kindb.catalog;
 
+import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.Since;
 import java.util.List;
 import java.util.Objects;
@@ -121,6 +122,14 @@ public record Table(
                         other.id() != earlier.id()
                             && other.state() == ElementState.PUBLIC
                             && other.name().equals(earlier.name())));
+  }
+
+  /** Decodes a result of {@link TableSchema#encodePrimaryKeyValues}. */
+  public List<Object> decodePrimaryKeyValues(byte[] encodedValues) {
+    var reader = new ByteReader(encodedValues);
+    return primaryKeyColumnIds.stream()
+        .map(columnId -> ValueCodec.readValue(reader, columns.get(columnId).type().dataType()))
+        .toList();
   }
 
   public NamespaceKey namespace() {

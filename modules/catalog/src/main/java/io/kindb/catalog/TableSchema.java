@@ -171,6 +171,16 @@ public final class TableSchema {
         row.backfillStamp());
   }
 
+  /** Returns the primary-key columns of {@code row} in a form that can be decoded. */
+  public byte[] encodePrimaryKeyValues(Row row) {
+    var writer = new ByteWriter(16);
+    for (int columnId : table.primaryKeyColumnIds()) {
+      DataType dataType = table.columns().get(columnId).type().dataType();
+      ValueCodec.writeValue(writer, dataType, requireNonNull(row.values()[columnId]));
+    }
+    return writer.toByteArray();
+  }
+
   /** Returns a new row. Its primary-key columns must not be null. */
   public Row createRow(@Nullable Object[] values, long stamp) {
     byte[] key = requireNonNull(primaryKeyCodec.encodeRow(values), "null in a primary key");

@@ -6,9 +6,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 
 /** {@code kindb check}, which prints the view {@code kindb.check}. */
@@ -18,23 +15,11 @@ import picocli.CommandLine.Command;
         "Audit a cluster for orphans, missing index entries and diverged replicas."
             + " Exit with 0 only if every replica was compared and there are none.")
 final class CheckCommand extends SqlClientCommand {
-  private static final long PROGRESS_INTERVAL_SECONDS = 10;
-
   @Override
   protected void execute() {
     int violationCount = 0;
     String incompleteReason = null;
-    long startNanos = System.nanoTime();
-    Runnable report =
-        () ->
-            printProgress(
-                "Still auditing after %d s"
-                    .formatted(TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos)));
-    ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-    var _ =
-        timer.scheduleAtFixedRate(
-            report, PROGRESS_INTERVAL_SECONDS, PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
-    try (timer;
+    try (var _ = startProgressTimer("auditing");
         Connection connection = openConnection();
         Statement statement = connection.createStatement();
         ResultSet violations = statement.executeQuery("SELECT * FROM kindb.check")) {

@@ -1,8 +1,10 @@
 package io.kindb.cli;
 
 import io.kindb.cli.client.AdminClient;
+import io.kindb.cli.client.CommandException;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.ClusterSettings;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.server.process.UsageException;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -41,6 +43,13 @@ final class ConfigureCommand extends HostCommand {
       description = "Duration from which a statement is logged, on new connections; -1 logs none.")
   @Nullable Integer slowStatementMillis;
 
+  @Option(
+      names = "--undo-retention",
+      paramLabel = "DURATION",
+      converter = Arguments.DurationConverter.class,
+      description = "How long a delete can be undone, such as 90m; at most 7d. 0 retains no rows.")
+  @Nullable Long undoRetentionSeconds;
+
   @Override
   protected void execute() throws InterruptedException {
     checkRange("--replicas", replicaCount, 1, ClusterSettings.MAX_REPLICA_COUNT);
@@ -52,23 +61,33 @@ final class ConfigureCommand extends HostCommand {
         ClusterSettings.UNLIMITED_CASCADE_WAIT,
         ClusterSettings.MAX_CASCADE_WAIT_MILLIS);
     checkRange("--slow-statement", slowStatementMillis, -1, Integer.MAX_VALUE);
-    if (Stream.of(
-            replicaCount,
-            movesPerMinute,
-            deadNodeTimeoutSeconds,
-            cascadeWaitMillis,
-            slowStatementMillis)
-        .allMatch(Objects::isNull)) {
+    if (undoRetentionSeconds != null
+        && undoRetentionSeconds > ClusterSettings.MAX_UNDO_RETENTION_SECONDS) {
+      throw new UsageException("--undo-retention must be at most 7d");
+    }
+    if (undoRetentionSeconds == null
+        && Stream.of(
+                replicaCount,
+                movesPerMinute,
+                deadNodeTimeoutSeconds,
+                cascadeWaitMillis,
+                slowStatementMillis)
+            .allMatch(Objects::isNull)) {
       throw new UsageException("no setting was given; see 'kindb configure --help'");
     }
     try (AdminClient client = openAdminClient()) {
+      if (undoRetentionSeconds != null
+          && !ClusterFeature.UNDO.isActiveIn(client.fetchStatus().clusterVersion())) {
+        throw new CommandException("--undo-retention needs a finished upgrade of all nodes");
+      }
       client.send(
           new AdminRequest.Configure(
               replicaCount,
               movesPerMinute,
               deadNodeTimeoutSeconds,
               cascadeWaitMillis,
-              slowStatementMillis));
+              slowStatementMillis,
+              undoRetentionSeconds == null ? null : undoRetentionSeconds.intValue()));
     }
     printLine("Changed the settings.");
   }

@@ -26,6 +26,7 @@ import picocli.CommandLine.Option;
       DecommissionCommand.class,
       RecoverCommand.class,
       CheckCommand.class,
+      UndoCommand.class,
       CheckRestartCommand.class,
       ImportCommand.class,
       DumpCommand.class,

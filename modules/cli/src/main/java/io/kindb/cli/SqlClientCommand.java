@@ -8,6 +8,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.jdbc.SslMode;
 import org.postgresql.util.PSQLState;
@@ -16,6 +20,7 @@ import picocli.CommandLine.ParameterException;
 
 /** A command that connects to a node's SQL port, with the TLS options of PostgreSQL's clients. */
 abstract class SqlClientCommand extends HostCommand {
+  private static final long PROGRESS_INTERVAL_SECONDS = 10;
   private static final String SSL_MODE_NAMES =
       "disable, allow, prefer, require, verify-ca or verify-full";
 
@@ -57,6 +62,22 @@ abstract class SqlClientCommand extends HostCommand {
       }
       throw exception;
     }
+  }
+
+  /** Prints that {@code activity} continues every 10 s, until the result is closed. */
+  final ExecutorService startProgressTimer(String activity) {
+    long startNanos = System.nanoTime();
+    Runnable report =
+        () ->
+            printProgress(
+                "Still %s after %d s"
+                    .formatted(
+                        activity, TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos)));
+    ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    var _ =
+        timer.scheduleAtFixedRate(
+            report, PROGRESS_INTERVAL_SECONDS, PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    return timer;
   }
 
   /** As in libpq, {@code require} verifies the authority if a root certificate is given. */

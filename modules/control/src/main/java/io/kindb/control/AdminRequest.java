@@ -61,15 +61,33 @@ public sealed interface AdminRequest {
       @Nullable Integer movesPerMinute,
       @Nullable Integer deadNodeTimeoutSeconds,
       @Nullable Integer cascadeWaitMillis,
-      @Nullable Integer slowStatementMillis)
+      @Nullable Integer slowStatementMillis,
+      @Since(5) @Nullable Integer undoRetentionSeconds)
       implements AdminRequest {
+    /** Leaves the undo retention unchanged. */
+    public Configure(
+        @Nullable Integer replicaCount,
+        @Nullable Integer movesPerMinute,
+        @Nullable Integer deadNodeTimeoutSeconds,
+        @Nullable Integer cascadeWaitMillis,
+        @Nullable Integer slowStatementMillis) {
+      this(
+          replicaCount,
+          movesPerMinute,
+          deadNodeTimeoutSeconds,
+          cascadeWaitMillis,
+          slowStatementMillis,
+          null);
+    }
+
     public ClusterSettings applyTo(ClusterSettings settings) {
       return new ClusterSettings(
           Objects.requireNonNullElse(replicaCount, settings.replicaCount()),
           Objects.requireNonNullElse(movesPerMinute, settings.movesPerMinute()),
           Objects.requireNonNullElse(deadNodeTimeoutSeconds, settings.deadNodeTimeoutSeconds()),
           cascadeWaitMillis != null ? cascadeWaitMillis : settings.cascadeWaitMillis(),
-          slowStatementMillis != null ? slowStatementMillis : settings.slowStatementMillis());
+          slowStatementMillis != null ? slowStatementMillis : settings.slowStatementMillis(),
+          undoRetentionSeconds != null ? undoRetentionSeconds : settings.undoRetentionSeconds());
     }
   }
 }

@@ -14,18 +14,23 @@ import org.jspecify.annotations.Nullable;
  * @param cascadeWaitMillis the {@code cascade_wait} of new sessions, or null for no limit
  * @param slowStatementMillis the {@code log_min_duration_statement} of new sessions, or null for 1
  *     s
+ * @param undoRetentionSeconds how long a delete can be undone, or null for an hour
  */
 public record ClusterSettings(
     int replicaCount,
     int movesPerMinute,
     int deadNodeTimeoutSeconds,
     @Since(2) @Nullable Integer cascadeWaitMillis,
-    @Since(3) @Nullable Integer slowStatementMillis) {
-  public static final ClusterSettings DEFAULT = new ClusterSettings(3, 1200, 300, null, null);
+    @Since(3) @Nullable Integer slowStatementMillis,
+    @Since(5) @Nullable Integer undoRetentionSeconds) {
+  public static final ClusterSettings DEFAULT = new ClusterSettings(3, 1200, 300, null, null, null);
 
   public static final int MAX_REPLICA_COUNT = 7;
   public static final int MAX_CASCADE_WAIT_MILLIS = 60_000;
   public static final int UNLIMITED_CASCADE_WAIT = -1;
+  public static final int MAX_UNDO_RETENTION_SECONDS = 7 * 24 * 3_600;
+
+  private static final int DEFAULT_UNDO_RETENTION_SECONDS = 3_600;
   private static final int DEFAULT_SLOW_STATEMENT_MILLIS = 1_000;
   private static final int MIN_DEAD_NODE_TIMEOUT_SECONDS = 5;
 
@@ -61,6 +66,11 @@ public record ClusterSettings(
           "the slow-statement threshold is %d ms, but must be at least -1"
               .formatted(getSlowStatementMillis()));
     }
+    if (getUndoRetentionSeconds() < 0 || getUndoRetentionSeconds() > MAX_UNDO_RETENTION_SECONDS) {
+      return Optional.of(
+          "the undo retention is %d s, but must be from 0 to %d s"
+              .formatted(getUndoRetentionSeconds(), MAX_UNDO_RETENTION_SECONDS));
+    }
     return Optional.empty();
   }
 
@@ -72,8 +82,17 @@ public record ClusterSettings(
     return Objects.requireNonNullElse(slowStatementMillis, DEFAULT_SLOW_STATEMENT_MILLIS);
   }
 
+  public int getUndoRetentionSeconds() {
+    return Objects.requireNonNullElse(undoRetentionSeconds, DEFAULT_UNDO_RETENTION_SECONDS);
+  }
+
   public ClusterSettings withReplicaCount(int count) {
     return new ClusterSettings(
-        count, movesPerMinute, deadNodeTimeoutSeconds, cascadeWaitMillis, slowStatementMillis);
+        count,
+        movesPerMinute,
+        deadNodeTimeoutSeconds,
+        cascadeWaitMillis,
+        slowStatementMillis,
+        undoRetentionSeconds);
   }
 }

@@ -44,6 +44,11 @@ public interface ClusterView {
     return Promise.of(SchemaChangeOwner.NONE);
   }
 
+  /** Returns how long a delete can be undone, or -1 if this node does not know that yet. */
+  default long getUndoRetentionSeconds() {
+    return -1;
+  }
+
   /** Returns the ids of the members whose partitions must accept no new data. */
   default Set<Integer> getFullDiskNodeIds() {
     return Set.of();

@@ -2,7 +2,9 @@ package io.kindb.kvclient;
 
 import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.DeleteIntent;
 import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.EncodedList;
@@ -13,6 +15,8 @@ import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSets;
@@ -20,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The conditions and writes of one transaction, grouped by the partitions of their keys. A large
@@ -38,6 +43,7 @@ public final class CommitRequest {
   private final Int2ObjectMap<Participant> participants = new Int2ObjectLinkedOpenHashMap<>(3);
   private IntSet deletingPartitionIds = IntSets.EMPTY_SET;
   private Int2LongMap lockTokensByPartitionId = Int2LongMaps.EMPTY_MAP;
+  private Int2ObjectMap<DeleteIntent> deleteIntentsByPartitionId = Int2ObjectMaps.emptyMap();
   private int writeCount;
   private long entryBytes;
   private int sortedCount;
@@ -72,6 +78,23 @@ public final class CommitRequest {
     if (++writeCount == MIN_ENCODED_WRITE_COUNT) {
       List.copyOf(participants.values()).forEach(this::encodeParticipant);
     }
+  }
+
+  /**
+   * Returns the intent for the partition of {@code rowKey}, to which the caller can add that key.
+   * The other parameters are those of {@link DeleteIntent}, and are the same in all calls.
+   */
+  public DeleteIntent addDeleteIntent(
+      byte[] rowKey, @Nullable TransactionId cascadeId, int roleId) {
+    if (deleteIntentsByPartitionId.isEmpty()) {
+      deleteIntentsByPartitionId = new Int2ObjectOpenHashMap<>(1);
+    }
+    return deleteIntentsByPartitionId.computeIfAbsent(
+        Keys.getPartitionId(rowKey), _ -> DeleteIntent.createEmpty(cascadeId, roleId));
+  }
+
+  @Nullable DeleteIntent findDeleteIntent(int partitionId) {
+    return deleteIntentsByPartitionId.get(partitionId);
   }
 
   /** States that the transaction inserts a row, or sets a column to a value other than NULL. */

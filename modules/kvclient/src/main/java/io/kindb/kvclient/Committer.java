@@ -145,7 +145,8 @@ public final class Committer {
               resolved,
               request.isCascadeAwaited() && participantIds.length == 1,
               request.hasCascadePermit(),
-              request.countDeletingPartitions(participant.partitionId()));
+              request.countDeletingPartitions(participant.partitionId()),
+              request.findDeleteIntent(participant.partitionId()));
       Promise<Vote> vote = router.send(participant.partitionId(), prepare, request.getWorkClass());
       vote.onComplete(
           (response, failure) -> {

@@ -14,6 +14,7 @@ import io.kindb.partition.leader.cascade.TombstoneTracker;
 import io.kindb.partition.leader.commit.Participant;
 import io.kindb.partition.leader.lock.RowLockHandler;
 import io.kindb.partition.leader.log.ChangeLogHandler;
+import io.kindb.partition.leader.log.DeleteLogHandler;
 import io.kindb.partition.leader.read.ReadHandler;
 import io.kindb.partition.leader.sequence.SequenceAllocator;
 import io.kindb.partition.lock.RowLockTable;
@@ -58,6 +59,7 @@ final class PartitionLeader {
   private final StaleEntryCollector staleEntryCollector;
   private final SequenceAllocator sequences;
   private final ChangeLogHandler changeLog;
+  private final DeleteLogHandler deleteLog;
   private final OperationMeter operations;
   private final Consumer<Effect> effectApplier;
 
@@ -93,6 +95,11 @@ final class PartitionLeader {
     changeLog =
         new ChangeLogHandler(
             leadership, cascades.thresholds().memoryLimitBytes(), this::awaitEvaluatedAttempts);
+    deleteLog =
+        new DeleteLogHandler(
+            leadership,
+            () -> cascades.executor().getUndoRetentionSeconds(leadership.getPartitionId()),
+            this::awaitEvaluatedAttempts);
     participant = new Participant(leadership, host.getCommitContext(), cascades, fence, tombstones);
     steps = new StepHandler(leadership, cascades, fence, rowLocks, tombstones, cleanup);
   }
@@ -168,6 +175,7 @@ final class PartitionLeader {
     admission.handleTick();
     fence.recordIdBoundAfterUpgrade();
     staleEntries.forgetIfDue();
+    deleteLog.applyRetention();
     steps.resumePausedTasks();
     leadership.flushProposals();
   }
@@ -277,7 +285,13 @@ final class PartitionLeader {
       case PartitionRequest.ReadLog read -> changeLog.readLog(read);
       case PartitionRequest.ReadChanges read -> changeLog.readChanges(read);
       case PartitionRequest.Pin pin -> reads.pin(pin);
-      case PartitionRequest.AdvanceFence advance -> fence.advanceFence(advance);
+      case PartitionRequest.ListDeletes list -> deleteLog.listDeletes(list);
+      case PartitionRequest.ReadDeletePages read -> deleteLog.readPages(read);
+      case PartitionRequest.AdvanceFence advance -> {
+        // So the first table of a new cluster follows the start of every partition's log.
+        deleteLog.applyRetention();
+        yield fence.advanceFence(advance);
+      }
       case PartitionRequest.DropRelations(int[] relationIds) ->
           new RelationDropper(leadership, sequences).dropRelationsWhenWritable(relationIds);
       case PartitionRequest.ComputeChecksum(long checksumId) ->

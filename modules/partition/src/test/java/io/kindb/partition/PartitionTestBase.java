@@ -68,7 +68,8 @@ abstract class PartitionTestBase {
         new PartitionRequest.ResolvedRange(0, 0),
         /* awaitsCascade= */ false,
         /* hasCascadePermit= */ false,
-        /* deletingPartitionCount= */ 0);
+        /* deletingPartitionCount= */ 0,
+        /* deleteIntent= */ null);
   }
 
   /** Returns one multi-partition transaction with the content of {@code partCount} prepares. */
@@ -141,7 +142,8 @@ abstract class PartitionTestBase {
         request.resolved(),
         request.awaitsCascade(),
         /* hasCascadePermit= */ false,
-        /* deletingPartitionCount= */ 0);
+        /* deletingPartitionCount= */ 0,
+        /* deleteIntent= */ null);
   }
 
   long prepare(Prepare request) {

@@ -89,6 +89,7 @@ class PreparedBudgetTest extends PartitionTestBase {
         first.resolved(),
         first.awaitsCascade(),
         /* hasCascadePermit= */ false,
-        /* deletingPartitionCount= */ 0);
+        /* deletingPartitionCount= */ 0,
+        /* deleteIntent= */ null);
   }
 }

@@ -172,6 +172,7 @@ class RowLockProtocolTest extends PartitionTestBase {
         request.resolved(),
         request.awaitsCascade(),
         /* hasCascadePermit= */ false,
-        /* deletingPartitionCount= */ 0);
+        /* deletingPartitionCount= */ 0,
+        /* deleteIntent= */ null);
   }
 }

@@ -303,6 +303,11 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   }
 
   @Override
+  public long getUndoRetentionSeconds(int partitionId) {
+    return 0;
+  }
+
+  @Override
   public long getMinBudgetBytes() {
     return Long.MAX_VALUE;
   }

@@ -83,6 +83,8 @@ public enum ClusterFeature {
   /** Cascade steps name their cascade, and the removal of a subtree has a timestamp. */
   TIMESTAMPED_SUBTREE_REMOVAL(5),
 
+  /** Partitions retain the rows that deletes remove, so that a delete can be undone. */
+  UNDO(5),
   /** The answers to a batch of reads carry the node's clock, and a bound of each row's vote. */
   VOTE_BOUNDS(5),
 

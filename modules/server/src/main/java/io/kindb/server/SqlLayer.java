@@ -39,6 +39,7 @@ import io.kindb.transaction.audit.Auditor;
 import io.kindb.transaction.audit.ClusterAuditor;
 import io.kindb.transaction.database.ClusterDatabase;
 import io.kindb.transaction.execution.NodeResources;
+import io.kindb.transaction.undo.ClusterDeleteHistory;
 import java.util.stream.Collectors;
 
 /** Builds each loop's SQL engine, on the resources that all loops of a node share. */
@@ -114,6 +115,7 @@ final class SqlLayer {
             collector,
             new SizeEstimator(gateway)::estimateSizes,
             slots::listSlots,
+            new ClusterDeleteHistory(gateway, database, resources::createErrors),
             SqlEngine.listSettingNames());
     SchemaChanger schemaChanger = control.getSchemaChanger(gateway, rowEvaluator);
     if (loop.getIndex() == 0) {

@@ -3,6 +3,7 @@ package io.kindb.transaction;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
@@ -24,6 +25,11 @@ public interface CommitGuard {
 
   /** Returns conditions on distinct keys, which fail if a lock may have been lost. */
   List<Condition> listConditions();
+
+  /** Returns writes to the keys of those conditions, which commit with the transaction's own. */
+  default List<Write> listWrites() {
+    return List.of();
+  }
 
   /** Declares that a commit or schema change under these locks may still take effect. */
   default void recordUnknownCommit() {}

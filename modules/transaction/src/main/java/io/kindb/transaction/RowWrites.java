@@ -43,6 +43,9 @@ public interface RowWrites {
   /** Without {@code limitsRowSize}, only the limits of the transaction apply. */
   void insertRow(TableSchema table, @Nullable Object[] values, boolean limitsRowSize);
 
+  /** Inserts {@code deletedRow} again, with {@code values} and whatever its size. */
+  void restoreRow(TableSchema table, Row deletedRow, @Nullable Object[] values);
+
   /** Updates a row that this attempt read and has not written. The primary key may change. */
   void updateRow(TableSchema table, Row row, @Nullable Object[] values);
 

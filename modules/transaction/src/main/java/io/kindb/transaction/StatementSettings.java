@@ -2,6 +2,7 @@ package io.kindb.transaction;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.kvclient.lock.LockSettings;
+import io.kindb.partition.protocol.DeletePage;
 import io.kindb.runtime.ConnectionAccount;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     for no limit
  * @param minCatalogVersion the least catalog version that may plan the statement, or 0
  * @param account that of the session, or null for internal work
+ * @param roleId that of the session, which {@code kindb.deletes} shows
  */
 public record StatementSettings(
     long cascadeWaitMillis,
@@ -24,7 +26,8 @@ public record StatementSettings(
     ZoneId timeZone,
     Cancellation cancellation,
     Consumer<SqlException> noticeListener,
-    @Nullable ConnectionAccount account) {
+    @Nullable ConnectionAccount account,
+    int roleId) {
   /** Creates settings with {@link LockSettings#DEFAULT}. */
   public StatementSettings(
       long cascadeWaitMillis,
@@ -39,6 +42,7 @@ public record StatementSettings(
         ZoneOffset.UTC,
         cancellation,
         noticeListener,
-        null);
+        null,
+        DeletePage.UNKNOWN_ROLE_ID);
   }
 }

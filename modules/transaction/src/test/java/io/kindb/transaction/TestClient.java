@@ -80,7 +80,8 @@ final class TestClient {
         ZoneOffset.UTC,
         cancellation,
         notices::add,
-        null);
+        null,
+        /* roleId= */ 0);
   }
 
   <T> Promise<T> start(StatementBody<T> body) {

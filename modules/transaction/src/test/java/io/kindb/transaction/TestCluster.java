@@ -249,6 +249,11 @@ final class TestCluster {
       }
 
       @Override
+      public long getUndoRetentionSeconds(int partitionId) {
+        return 0;
+      }
+
+      @Override
       public long getMinBudgetBytes() {
         return Long.MAX_VALUE;
       }

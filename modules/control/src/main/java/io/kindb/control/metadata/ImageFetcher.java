@@ -86,6 +86,13 @@ public final class ImageFetcher implements ClusterView {
   }
 
   @Override
+  public long getUndoRetentionSeconds() {
+    return store.findImage() == null
+        ? -1
+        : store.getTopology().settings().getUndoRetentionSeconds();
+  }
+
+  @Override
   public boolean isNodeDrained(int nodeId) {
     return store.getTopology().isDrained(nodeId);
   }

@@ -12,6 +12,7 @@ import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.protocol.StoredRow;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.ByteReader;
@@ -97,9 +98,12 @@ public final class InternalRows {
 
   /** Yields the row's newest stored value, if the row exists. */
   public Promise<Optional<byte[]>> readRow(byte[] key) {
-    return new KeyReader(gateway, schema, null, () -> {})
-        .getRows(List.of(key))
-        .map(rows -> Optional.ofNullable(rows.getFirst().value()));
+    return readRows(List.of(key)).map(rows -> Optional.ofNullable(rows.getFirst().value()));
+  }
+
+  /** Yields the newest version of each row. They need not belong to one snapshot. */
+  public Promise<List<StoredRow>> readRows(List<byte[]> keys) {
+    return new KeyReader(gateway, schema, null, () -> {}).getRows(keys);
   }
 
   /**
@@ -130,15 +134,20 @@ public final class InternalRows {
   public static void addReplacement(
       CommitRequest request, byte[] key, byte @Nullable [] storedValue, byte[] payload) {
     boolean keepsStamp = new ByteReader(payload).readLong() == getKeyStamp(storedValue);
-    request.addCondition(
-        storedValue == null
-            ? new Condition.RowAbsent(key, LockMode.EXCLUSIVE)
-            : new Condition.RowLive(
-                key,
-                keepsStamp ? LockMode.UPDATE : LockMode.EXCLUSIVE,
-                RowCodec.getVersion(storedValue),
-                Condition.ANY,
-                keepsStamp ? RowLockMode.UPDATE : RowLockMode.KEY_UPDATE));
+    request.addCondition(createCondition(key, storedValue, keepsStamp));
     request.addWrite(new Write.PutRow(key, payload));
+  }
+
+  /** Returns the condition of a write that replaces {@code storedValue}. */
+  public static Condition createCondition(
+      byte[] key, byte @Nullable [] storedValue, boolean keepsStamp) {
+    return storedValue == null
+        ? new Condition.RowAbsent(key, LockMode.EXCLUSIVE)
+        : new Condition.RowLive(
+            key,
+            keepsStamp ? LockMode.UPDATE : LockMode.EXCLUSIVE,
+            RowCodec.getVersion(storedValue),
+            Condition.ANY,
+            keepsStamp ? RowLockMode.UPDATE : RowLockMode.KEY_UPDATE);
   }
 }

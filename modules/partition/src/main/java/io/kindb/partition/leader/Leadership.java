@@ -13,6 +13,7 @@ import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.read.VersionHistory;
+import io.kindb.partition.state.DeleteLog;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.LastExclusiveWrites;
 import io.kindb.partition.state.PartitionFormat;
@@ -25,7 +26,9 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkPriority;
 import io.kindb.runtime.WorkScheduler;
+import io.kindb.storage.StorageReader;
 import io.kindb.storage.StorageSession;
+import io.kindb.storage.StorageSnapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +36,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +82,9 @@ public final class Leadership {
    */
   public Fence fence;
 
+  /** Whether mutations must have the pages of their deletes. It includes the proposed effects. */
+  public boolean retainsDeletes;
+
   private final Replica replica;
   private final GuardedLoop loop;
   private final Runnable failureHandler;
@@ -101,6 +108,7 @@ public final class Leadership {
     this.replica = replica;
     this.state = state;
     fence = state.getFence();
+    retainsDeletes = state.getDeleteLog().getStartTimestamp() != DeleteLog.DISABLED;
     stampsEntries = state.getChangeLog().isHeld();
     lastStamp = state.getChangeLog().getLastTimestamp();
     term = replica.getTerm();
@@ -277,6 +285,18 @@ public final class Leadership {
     return applied;
   }
 
+  /**
+   * Reads the applied state on a worker thread. It never completes if the leadership has ended,
+   * when storage may have been replaced.
+   */
+  public <T> Promise<T> readSnapshot(Function<StorageReader, T> read) {
+    if (!active) {
+      return new Promise<>();
+    }
+    StorageSnapshot snapshot = state.getChangeLog().createSnapshot();
+    return loop.executeBlocking(() -> read.apply(snapshot)).andFinally(snapshot::close);
+  }
+
   /** Applies the oldest proposal, which needs no decoding, with {@code applier}. */
   public void applyProposal(long index, Consumer<Effect> applier) {
     Proposal proposal = proposals.remove();
@@ -324,6 +344,15 @@ public final class Leadership {
       }
     }
     return false;
+  }
+
+  public boolean overlapsClosedRange(byte[] prefix) {
+    return closedPrefixes.stream()
+        .anyMatch(
+            closed -> {
+              int length = Math.min(closed.length, prefix.length);
+              return Arrays.equals(closed, 0, length, prefix, 0, length);
+            });
   }
 
   public boolean isAwaitingRepair(byte[] key) {

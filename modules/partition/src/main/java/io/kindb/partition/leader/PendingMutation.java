@@ -215,7 +215,19 @@ public final class PendingMutation {
       writes.add(write instanceof Write.PutRow ? new Write.PutRow(write.key(), NO_PAYLOAD) : write);
     }
     mutation =
-        new Mutation(writes, mutation.tombstones(), mutation.exclusiveWrites(), mutation.details());
+        new Mutation(
+            writes,
+            mutation.tombstones(),
+            mutation.exclusiveWrites(),
+            mutation.details(),
+            List.of());
+  }
+
+  /** Gives the evaluated mutation the changes that {@code pages} has collected. */
+  public void addDeletePages(DeletePageBuilder pages, TransactionId deleteId, int roleId) {
+    var allPages = new ArrayList<>(mutation.deletePages());
+    allPages.addAll(pages.encodePages(leadership, deleteId, roleId, /* commitPageId= */ 0));
+    mutation = mutation.withDeletePages(allPages);
   }
 
   /** Adds the before-images to the evaluated mutation, if a holder of the change log needs them. */

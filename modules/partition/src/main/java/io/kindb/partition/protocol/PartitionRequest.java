@@ -12,6 +12,7 @@ import io.kindb.runtime.Tag;
 import io.kindb.runtime.WorkClass;
 import io.kindb.runtime.codec.RecordCodec;
 import java.util.List;
+import java.util.SortedSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -286,6 +287,7 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
    * @param hasCascadePermit whether the gateway has waited for a permit for a large cascade
    * @param deletingPartitionCount the participants that delete rows, and so share the steps that
    *     need no permit; 0 if this one deletes none
+   * @param deleteIntent null unless the writes include those of a delete that can be undone
    */
   @Tag(6)
   record Prepare(
@@ -299,7 +301,8 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
       ResolvedRange resolved,
       boolean awaitsCascade,
       @Since(4) boolean hasCascadePermit,
-      @Since(4) int deletingPartitionCount)
+      @Since(4) int deletingPartitionCount,
+      @Since(5) @Nullable DeleteIntent deleteIntent)
       implements PartitionRequest<PartitionResponse.Vote> {
     /** A later response would count as lost on a relayed call. */
     public static final long MAX_CASCADE_WAIT_MILLIS = 80;
@@ -617,4 +620,23 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
   @Since(5)
   record ReadChanges(long holderId, long afterTimestamp, int maxBytes)
       implements PartitionRequest<PartitionResponse.ChangesResponse> {}
+
+  /**
+   * Summarizes the retained deletes up to {@code maxId}, from the newest. The response ends after
+   * about {@code maxBytes}, and has at least one.
+   */
+  @Tag(100)
+  @Since(5)
+  record ListDeletes(TransactionId maxId, int maxBytes)
+      implements PartitionRequest<PartitionResponse.Deletes> {}
+
+  /**
+   * Reads about {@code maxBytes} of the pages of a delete after {@code afterPageId}. It omits those
+   * that have no row of {@code tableIds} or, if that is empty, no reference.
+   */
+  @Tag(101)
+  @Since(5)
+  record ReadDeletePages(
+      TransactionId deleteId, long afterPageId, SortedSet<Integer> tableIds, int maxBytes)
+      implements PartitionRequest<PartitionResponse.DeletePages> {}
 }

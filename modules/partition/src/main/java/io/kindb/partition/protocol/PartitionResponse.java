@@ -304,6 +304,18 @@ public sealed interface PartitionResponse {
   record Changes(List<CommittedChange> changes, long resolvedTimestamp, boolean hasMore)
       implements ChangesResponse {}
 
+  /** The partition has all pages of the deletes whose ids are at least {@code startTimestamp}. */
+  @Tag(100)
+  @Since(5)
+  record Deletes(long startTimestamp, List<DeleteSummary> deletes, boolean hasMore)
+      implements PartitionResponse {}
+
+  /** Has no page if the delete {@code isExpired}. */
+  @Tag(101)
+  @Since(5)
+  record DeletePages(boolean isExpired, List<DeletePage> pages, boolean hasMore)
+      implements PartitionResponse {}
+
   /** A running root, with the rows that its finished steps have changed under this leader. */
   record TombstoneStatus(Tombstone tombstone, long ageMillis, long rowCount) {}
 

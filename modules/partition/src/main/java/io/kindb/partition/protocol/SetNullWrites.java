@@ -9,17 +9,15 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Computes what a SET NULL step writes, whether a partition applies it alone or in a transaction.
- * No size limit applies, since the delete has committed (I9).
+ * What a SET NULL step writes, whether a partition applies it alone or in a transaction. No size
+ * limit applies, since the delete has committed (I9).
  */
-public final class SetNullWrites {
-  private SetNullWrites() {}
-
+public record SetNullWrites(List<Write> writes, DeletePage.NulledReference reference) {
   /**
    * Returns the writes that clear the reference of {@code row}. The step's sender removes its
    * entry.
    */
-  public static List<Write> computeWrites(Edge edge, Row row, long stamp) {
+  public static SetNullWrites computeWrites(Edge edge, Row row, long stamp) {
     TableSchema table = edge.getChild();
     Row updated = table.updateRowWithoutLimits(row, edge.clearReference(row.values()), stamp);
     var writes = new ArrayList<Write>();
@@ -33,6 +31,6 @@ public final class SetNullWrites {
         changes.addedKeys().forEach(key -> writes.add(new Write.PutEntry(key)));
       }
     }
-    return writes;
+    return new SetNullWrites(writes, DeletePage.NulledReference.compareRows(table, row, updated));
   }
 }

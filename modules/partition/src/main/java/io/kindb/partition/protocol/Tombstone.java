@@ -1,8 +1,6 @@
 package io.kindb.partition.protocol;
 
 import io.kindb.catalog.Table;
-import io.kindb.catalog.ValueCodec;
-import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Since;
 import java.util.List;
@@ -77,12 +75,7 @@ public record Tombstone(
 
   /** Returns the key columns of a root, whose table is {@code table}. */
   public List<Object> decodePrimaryKey(Table table) {
-    var reader = new ByteReader(primaryKeyValues);
-    return table.primaryKeyColumnIds().stream()
-        .map(
-            columnId ->
-                ValueCodec.readValue(reader, table.columns().get(columnId).type().dataType()))
-        .toList();
+    return table.decodePrimaryKeyValues(primaryKeyValues);
   }
 
   /** Returns the total length of the tombstone's keys and prefixes. */

@@ -160,6 +160,16 @@ public sealed interface Effect {
   @Since(5)
   record ReleaseLogHold(long holderId) implements Effect {}
 
+  /** Enables, trims or {@linkplain DeleteLog#DISABLED disables} the {@link DeleteLog}. */
+  @Tag(50)
+  @Since(5)
+  record MoveDeleteLogStart(long timestamp) implements Effect {}
+
+  /** Stores a page of a subtree before its removal, which has the page that validates it. */
+  @Tag(51)
+  @Since(5)
+  record StageDeletePage(DeleteLog.EncodedPage page) implements Effect {}
+
   /** The open barriers of snapshots. No barrier with an id above {@code watermark} has expired. */
   record Barriers(long watermark, List<ReadTime.OpenBarrier> openBarriers) {}
 

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * PatchRow}, and may remove entries of other partitions, which are then queued as stale.
  *
  * @param details null unless a holder of the {@link ChangeLog} needs them
+ * @param deletePages what the {@link DeleteLog} retains of the writes
  */
 public record Mutation(
     List<Write> writes,
     List<Tombstone> tombstones,
     @Since(4) List<ExclusiveWrite> exclusiveWrites,
-    @Since(5) @Nullable Details details) {
+    @Since(5) @Nullable Details details,
+    @Since(5) List<DeleteLog.EncodedPage> deletePages) {
   /**
    * What a reader needs to decode the writes.
    *
@@ -44,15 +46,19 @@ public record Mutation(
   public record ExclusiveWrite(byte[] key, boolean movesRow) {}
 
   public Mutation(List<Write> writes, List<Tombstone> tombstones) {
-    this(writes, tombstones, List.of(), null);
+    this(writes, tombstones, List.of(), null, List.of());
   }
 
   public Mutation withDetails(Details newDetails) {
-    return new Mutation(writes, tombstones, exclusiveWrites, newDetails);
+    return new Mutation(writes, tombstones, exclusiveWrites, newDetails, deletePages);
+  }
+
+  public Mutation withDeletePages(List<DeleteLog.EncodedPage> newPages) {
+    return new Mutation(writes, tombstones, exclusiveWrites, details, newPages);
   }
 
   public static Mutation createEmpty() {
-    return new Mutation(new ArrayList<>(), new ArrayList<>(0), new ArrayList<>(0), null);
+    return new Mutation(new ArrayList<>(), new ArrayList<>(0), new ArrayList<>(0), null, List.of());
   }
 
   public boolean startsCascade() {

@@ -43,7 +43,8 @@ public final class PartitionState {
       @Since(2) List<HeldLocks> handedOverLocks,
       @Since(4) List<SpilledCascade> spilledCascades,
       @Since(4) List<LastExclusiveWrites> exclusiveWrites,
-      @Since(5) ChangeLog.@Nullable Image changeLog) {}
+      @Since(5) ChangeLog.@Nullable Image changeLog,
+      @Since(5) DeleteLog.@Nullable Image deleteLog) {}
 
   private static final Codec<Image> IMAGE_CODEC = RecordCodec.create(Image.class);
   private static final Image INITIAL_IMAGE =
@@ -56,6 +57,7 @@ public final class PartitionState {
           List.of(),
           List.of(),
           List.of(),
+          null,
           null);
   private static final byte[] ENTRY_VALUE = {};
   private static final int MIN_BATCH_WRITE_COUNT = 48;
@@ -68,6 +70,7 @@ public final class PartitionState {
   private final SpillStore spillStore;
   private final OutcomeTable outcomes;
   private final ChangeLog changeLog;
+  private final DeleteLog deleteLog;
   private final Map<Integer, LastExclusiveWrites> exclusiveWritesByBucket = new TreeMap<>();
 
   private final StaleEntryStore staleEntries;
@@ -98,6 +101,7 @@ public final class PartitionState {
     spillStore = new SpillStore(partitionId, storage, image.spilledCascades);
     outcomes = new OutcomeTable(image.outcomes);
     changeLog = new ChangeLog(partitionId, storage, image.changeLog);
+    deleteLog = new DeleteLog(partitionId, storage, image.deleteLog);
     image.prepared.forEach(prepare -> preparedById.put(prepare.id(), prepare));
     image.tombstones.forEach(this::putTombstone);
   }
@@ -137,11 +141,16 @@ public final class PartitionState {
             rowLocks,
             List.copyOf(spillStore.getCascades()),
             List.copyOf(getLastExclusiveWrites()),
-            changeLogImage));
+            changeLogImage,
+            deleteLog.createImage()));
   }
 
   public ChangeLog getChangeLog() {
     return changeLog;
+  }
+
+  public DeleteLog getDeleteLog() {
+    return deleteLog;
   }
 
   /** Returns the timestamp of the oldest vote without an outcome, or {@code Long.MAX_VALUE}. */
@@ -249,6 +258,8 @@ public final class PartitionState {
       case Effect.AcquireLogHold acquire -> changeLog.acquireHold(acquire);
       case Effect.AdvanceLogHold advance -> changeLog.advanceHold(advance);
       case Effect.ReleaseLogHold(long holderId) -> changeLog.releaseHold(holderId);
+      case Effect.MoveDeleteLogStart(long timestamp) -> deleteLog.moveStart(timestamp);
+      case Effect.StageDeletePage(DeleteLog.EncodedPage page) -> deleteLog.addPage(page);
       case Effect.ComputeChecksum _, Effect.HandOverHistory _, Effect.Stamp _ -> {}
     }
   }
@@ -276,6 +287,9 @@ public final class PartitionState {
       storage.writeBatch(partitionId, () -> applyWrites(mutation.writes(), timestamp));
     }
     removeRanges(removedRanges);
+    for (int index = 0; index < mutation.deletePages().size(); index++) {
+      deleteLog.addPage(mutation.deletePages().get(index));
+    }
     changeListener.onChange(timestamp, transactionId, mutation.writes(), removedRanges);
     mutation.tombstones().forEach(this::putTombstone);
     for (Mutation.ExclusiveWrite write : mutation.exclusiveWrites()) {

@@ -79,6 +79,9 @@ public final class PreparedContent {
 
   public static PreparedContent of(Mutation mutation, List<RowLock> locks) {
     int dataBytes = mutation.details() == null ? 0 : mutation.details().computeSizeBytes();
+    for (DeleteLog.EncodedPage page : mutation.deletePages()) {
+      dataBytes += page.content().length;
+    }
     for (RowLock lock : locks) {
       dataBytes += lock.key().length;
     }

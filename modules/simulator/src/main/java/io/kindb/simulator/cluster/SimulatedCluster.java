@@ -18,6 +18,7 @@ import io.kindb.kvclient.RetryException;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.partition.state.ChangeListener;
+import io.kindb.partition.state.DeleteLog;
 import io.kindb.partition.state.Effect;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.ClusterVersion;
@@ -283,6 +284,7 @@ public final class SimulatedCluster {
     relationIds.subSet(0, Catalog.INITIAL.nextId()).clear();
     // The change log, which a replication slot may hold.
     relationIds.remove(-1);
+    relationIds.remove(DeleteLog.RELATION_ID);
     return relationIds;
   }
 

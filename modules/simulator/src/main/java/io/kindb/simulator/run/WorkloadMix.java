@@ -1,5 +1,6 @@
 package io.kindb.simulator.run;
 
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,10 @@ final class WorkloadMix {
       }
       if (choices.drawChance(20)) {
         workloads.add(new ReassignmentWorkload(cluster, choices, statistics));
+      }
+      if (ClusterFeature.UNDO.isActiveIn(cluster.getMachine(0).getMaxClusterVersion())
+          && choices.drawChance(50)) {
+        workloads.add(new UndoWorkload(cluster, choices, statistics));
       }
     }
     workloads.forEach(

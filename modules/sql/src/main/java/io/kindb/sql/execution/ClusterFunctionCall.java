@@ -20,6 +20,17 @@ public record ClusterFunctionCall(ClusterFunction function, List<BoundExpression
       }
       arguments.add(value);
     }
-    return frame.readClusterState(() -> function.body().computeResult(arguments, frame));
+    return (isIrreversible() ? frame.disableRetry() : Promise.done())
+        .then(_ -> frame.readClusterState(() -> function.body().computeResult(arguments, frame)));
+  }
+
+  @Override
+  public boolean hasSideEffects() {
+    return isIrreversible();
+  }
+
+  @Override
+  public boolean isIrreversible() {
+    return function.isIrreversible();
   }
 }

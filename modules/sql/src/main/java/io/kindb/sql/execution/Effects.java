@@ -92,7 +92,8 @@ public record Effects(List<Slot> calls, List<Integer> lockingClauseIndexes) {
     return slot instanceof AdvisoryLockCall
         || slot instanceof SleepCall
         || slot instanceof SignalCall
-        || slot instanceof ReplicationCall;
+        || slot instanceof ReplicationCall
+        || (slot instanceof ClusterFunctionCall call && call.isIrreversible());
   }
 
   /** Returns whether rows must be evaluated one at a time, and only when they are read. */

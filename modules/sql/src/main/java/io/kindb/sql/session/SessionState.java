@@ -254,7 +254,8 @@ final class SessionState implements SessionContext {
         getTimeZone(),
         cancellation,
         notice -> sendNotice(SessionClient.Severity.NOTICE, notice),
-        account);
+        account,
+        role.getId());
   }
 
   void sendNotice(SessionClient.Severity severity, SqlException notice) {

@@ -15,13 +15,15 @@ public final class CascadeKeys {
 
   /** Formats the deleted row's key as its values in parentheses. */
   public static String formatKey(RunningCascade cascade, ZoneId timeZone) {
-    Table table = cascade.table();
+    return formatKey(cascade.table(), cascade.keyValues(), timeZone);
+  }
+
+  static String formatKey(Table table, List<Object> keyValues, ZoneId timeZone) {
     List<String> values = new ArrayList<>();
-    for (int index = 0; index < cascade.keyValues().size(); index++) {
+    for (int index = 0; index < keyValues.size(); index++) {
       Column column = table.columns().get(table.primaryKeyColumnIds().get(index));
       values.add(
-          TypeCodec.of(SqlType.of(column.type()))
-              .formatText(cascade.keyValues().get(index), timeZone));
+          TypeCodec.of(SqlType.of(column.type())).formatText(keyValues.get(index), timeZone));
     }
     return "(" + String.join(", ", values) + ")";
   }

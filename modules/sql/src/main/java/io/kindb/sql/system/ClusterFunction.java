@@ -9,8 +9,17 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A built-in function whose result comes from other nodes. A null argument gives null. */
-public record ClusterFunction(List<SqlType> parameterTypes, SqlType resultType, Body body) {
+/**
+ * A built-in function whose result comes from other nodes. A null argument gives null.
+ *
+ * @param isIrreversible whether a call has an effect that its statement must not repeat
+ */
+public record ClusterFunction(
+    List<SqlType> parameterTypes, SqlType resultType, boolean isIrreversible, Body body) {
+  ClusterFunction(List<SqlType> parameterTypes, SqlType resultType, Body body) {
+    this(parameterTypes, resultType, /* isIrreversible= */ false, body);
+  }
+
   /** Computes the result. */
   public interface Body {
     Promise<Optional<Object>> computeResult(List<Object> arguments, EvaluationContext context);
@@ -24,6 +33,7 @@ public record ClusterFunction(List<SqlType> parameterTypes, SqlType resultType, 
       case "kindb_encryption_key" ->
           new ClusterFunction(
               List.of(), SqlType.BYTEA, (_, context) -> fetchEncryptionKey(sources, context));
+      case UndoFunction.NAME -> UndoFunction.createFunction(sources);
       default -> SizeFunctions.findByName(name, sources);
     };
   }

@@ -34,6 +34,7 @@ final class ClusterViews {
         definePartitions(),
         defineCascades(),
         PendingDeleteKeyView.DEFINITION,
+        DeleteView.DEFINITION,
         defineSchemaChanges(),
         defineSequences(),
         defineCheck());

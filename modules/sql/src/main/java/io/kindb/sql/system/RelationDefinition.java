@@ -28,7 +28,8 @@ final class RelationDefinition<R> {
 
   /** Produces the objects of one scan from the tables' data, in pages. The last page is empty. */
   non-sealed interface StreamedSource<R> extends Origin<R> {
-    Supplier<Promise<List<R>>> openScan(RowAccess rows, EvaluationContext context);
+    Supplier<Promise<List<R>>> openScan(
+        SystemSources sources, RowAccess rows, EvaluationContext context);
   }
 
   /** Produces the objects of one scan. */
@@ -202,9 +203,9 @@ final class RelationDefinition<R> {
   }
 
   Supplier<Promise<List<@Nullable Object[]>>> streamRows(
-      RowAccess rows, EvaluationContext context) {
+      SystemSources sources, RowAccess rows, EvaluationContext context) {
     checkReadable(context);
-    Supplier<Promise<List<R>>> scan = ((StreamedSource<R>) source).openScan(rows, context);
+    Supplier<Promise<List<R>>> scan = ((StreamedSource<R>) source).openScan(sources, rows, context);
     return () -> scan.get().map(objects -> computeRows(objects, context));
   }
 

@@ -8,6 +8,7 @@ import io.kindb.partition.protocol.SequenceCounter;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.activity.ActivitySource;
 import io.kindb.transaction.audit.AuditReport;
+import io.kindb.transaction.undo.DeleteHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -30,4 +31,5 @@ public record SystemSources(
     ActivitySource activity,
     IntFunction<Promise<Map<Integer, Long>>> sizeEstimator,
     Supplier<Promise<List<ReplicationSlot>>> slotLister,
+    DeleteHistory deletes,
     List<String> settingNames) {}

@@ -35,7 +35,7 @@ public final class VirtualTable {
   /** Opens a scan whose calls yield the next rows, or an empty list at the end. */
   public Supplier<Promise<List<@Nullable Object[]>>> streamRows(
       RowAccess rows, EvaluationContext context) {
-    return definition.streamRows(rows, context);
+    return definition.streamRows(sources, rows, context);
   }
 
   /**

@@ -109,6 +109,7 @@ class CatalogFunctionsTest {
             new IdleActivity(),
             _ -> Promise.of(Map.of()),
             () -> Promise.of(List.of()),
+            /* deletes= */ null,
             List.of());
     int valueCount = 0;
     for (RelationDefinition<?> definition : SystemRelations.getDefinitions()) {

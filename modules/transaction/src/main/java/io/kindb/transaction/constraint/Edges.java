@@ -49,6 +49,18 @@ public final class Edges {
     return encodeWithoutNulls(codec, keyValues);
   }
 
+  /** Returns the distinct parent keys by which other rows can reference {@code parent}. */
+  public static List<byte[]> listReferencedKeys(TableSchema table, Row parent) {
+    var keys = new ArrayList<byte[]>(1);
+    for (Edge edge : table.getChildEdges()) {
+      byte[] key = computeReferencedKey(edge, parent);
+      if (key != null && keys.stream().noneMatch(other -> Arrays.equals(other, key))) {
+        keys.add(key);
+      }
+    }
+    return keys;
+  }
+
   /** Returns the key that the children of {@code parent} have as their parent key, or null. */
   static byte @Nullable [] computeReferencedKey(Edge edge, Row parent) {
     IndexSchema index = findParentIndex(edge);

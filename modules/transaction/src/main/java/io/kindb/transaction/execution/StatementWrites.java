@@ -151,6 +151,15 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
   }
 
   @Override
+  public void restoreRow(TableSchema table, Row deletedRow, @Nullable Object[] values) {
+    table.checkIndexValues(values);
+    Row row =
+        deletedRow.restoreWith(values, Row.generateStamp(state.getGateway().loop().getRandom()));
+    writes.addWrite(
+        new RowWrite.Put(table, null, row, table.getRowCodec().encodePayloadWithoutLimit(row)));
+  }
+
+  @Override
   public void updateRow(TableSchema table, Row row, @Nullable Object[] values) {
     writes.addWrite(RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom()));
   }

@@ -19,6 +19,7 @@ import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.StatementSettings;
@@ -178,6 +179,10 @@ final class WriteAttempt {
     }
     state.addLockTokens(request);
     settings.commitGuard().listConditions().forEach(request::addCondition);
+    settings.commitGuard().listWrites().forEach(request::addWrite);
+    if (state.getGateway().clusterVersion().isActive(ClusterFeature.UNDO)) {
+      DeleteMarker.markDeletes(scope.buffer(), deltas, request, settings.roleId());
+    }
     request.setCascadeAwaited(CascadeWait.canBeginWithCommit(settings, deltas));
     return state
         .getPermitClient()

@@ -13,6 +13,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.LockTarget;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.lock.LockSettings;
+import io.kindb.partition.protocol.DeletePage;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Parallel;
@@ -98,7 +99,8 @@ final class BatchedBackfill implements ColumnBackfill {
             state.getTimeZone(),
             cancellation,
             _ -> {},
-            null);
+            null,
+            DeletePage.UNKNOWN_ROLE_ID);
   }
 
   @Override

@@ -48,6 +48,11 @@ public interface CascadeExecutor {
   /** Returns the memory budget of the smallest node of the cluster. */
   long getMinBudgetBytes();
 
+  /**
+   * Returns how long {@code partitionId} retains a delete, or -1 if this node does not know yet.
+   */
+  long getUndoRetentionSeconds(int partitionId);
+
   /** Removes stale entries of one partition. Completes when that is durable, and may fail. */
   Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys);
 }

@@ -1,13 +1,18 @@
 package io.kindb.partition.leader.cascade;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.partition.leader.DeletePageBuilder;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.leader.PendingMutation;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.SetNullWrites;
 import io.kindb.partition.protocol.Tombstone;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.RowLock;
@@ -34,8 +39,12 @@ public final class CascadeWrites {
   /** The rows and the entries of this partition that the mutation removes. Never iterated. */
   private final Set<byte[]> removedKeys = KeyMap.createLookupSet();
 
-  private final Map<byte[], List<Write>> setNullWritesByRowKey = KeyMap.createMap();
+  private final Map<byte[], SetNullWrites> setNullWritesByRowKey = KeyMap.createMap();
   private final List<RowLock> addedLocks = new ArrayList<>(0);
+
+  /** Null unless the partition retains deletes. */
+  private final @Nullable DeletePageBuilder deletePages;
+
   private long derivedBytes;
   private long keyBytes;
 
@@ -45,15 +54,17 @@ public final class CascadeWrites {
     childRanges = new ChildRangeReader(leadership.storage, pending);
     writes = pending.getMutation().writes();
     initialWriteCount = writes.size();
+    deletePages = leadership.retainsDeletes ? new DeletePageBuilder() : null;
   }
 
   /**
-   * Locks the row of a local step. Returns false if the row is already being removed, or if any
-   * owner, that of the mutation included, holds or awaits a lock on it.
+   * Locks the row of a local step. Returns false if the row is already being removed or its range is
+   * closed, or if any owner, that of the mutation included, holds or awaits a lock on it.
    */
   boolean tryLockRow(byte[] rowKey) {
     var lock = new RowLock(rowKey, LockMode.EXCLUSIVE);
     return !isRemoved(rowKey)
+        && !leadership.isClosed(rowKey)
         && !leadership.rowLocks.isBlocked(rowKey, RowLockMode.DELETE, null)
         && leadership.locks.findConflicts(lock).isEmpty()
         && leadership.pendingWrites.findRangeRemover(rowKey) == null
@@ -94,7 +105,14 @@ public final class CascadeWrites {
   }
 
   /** Replaces a SET NULL of the same row. */
-  void removeRow(byte[] rowKey) {
+  void removeRow(TableSchema table, Row row, boolean isRoot) {
+    byte[] rowKey = row.key();
+    if (deletePages != null) {
+      deletePages.addDeletedRow(rowKey, requireNonNull(readRow(rowKey)));
+      if (isRoot) {
+        deletePages.addRoot(table, row);
+      }
+    }
     setNullWritesByRowKey.remove(rowKey);
     removedKeys.add(rowKey);
     writes.add(new Write.RemoveRow(rowKey));
@@ -140,9 +158,9 @@ public final class CascadeWrites {
    */
   boolean tryClearReference(Edge edge, Row row) {
     long stamp = Row.generateStamp(leadership.context.loop().getRandom());
-    List<Write> setNullWrites = SetNullWrites.computeWrites(edge, row, stamp);
-    setNullWrites.forEach(write -> keyBytes += write.key().length);
-    for (Write write : setNullWrites) {
+    var setNullWrites = SetNullWrites.computeWrites(edge, row, stamp);
+    setNullWrites.writes().forEach(write -> keyBytes += write.key().length);
+    for (Write write : setNullWrites.writes()) {
       if (!(write instanceof Write.RemoveEntry) && !leadership.isLocal(write.key())) {
         return false;
       }
@@ -158,13 +176,21 @@ public final class CascadeWrites {
   }
 
   /** Completes the mutation and gives it the locks of its local steps, unless it had misses. */
-  public void finishMutation() {
+  public void finishMutation(TransactionId deleteId, int roleId) {
     if (pending.hasMisses()) {
       return;
     }
-    setNullWritesByRowKey.values().forEach(writes::addAll);
+    for (SetNullWrites setNullWrites : setNullWritesByRowKey.values()) {
+      writes.addAll(setNullWrites.writes());
+      if (deletePages != null) {
+        deletePages.addReference(setNullWrites.reference());
+      }
+    }
     // Storage and the pending writes are both faster with keys in order.
     writes.sort(Write.KEY_ORDER);
     pending.addLocks(addedLocks);
+    if (deletePages != null) {
+      pending.addDeletePages(deletePages, deleteId, roleId);
+    }
   }
 }

@@ -2,20 +2,17 @@ package io.kindb.partition.leader.cascade;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.DataType;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
-import io.kindb.catalog.ValueCodec;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.CascadePriority;
 import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.Tombstone;
-import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,7 +137,7 @@ public final class RowDeleter {
   }
 
   private List<EntryPage> deleteSubtree(TableSchema table, Row row, int creatorIndexId, int depth) {
-    writes.removeRow(row.key());
+    writes.removeRow(table, row, creatorIndexId == NO_CREATOR);
     List<byte[]> keptEntryKeys = removeEntries(table, row, creatorIndexId);
     var childRanges = new ArrayList<Tombstone.ChildRange>(0);
     var firstPages = new ArrayList<EntryPage>(0);
@@ -171,7 +168,7 @@ public final class RowDeleter {
               isRoot
                   ? new byte[0]
                   : requireNonNull(table.getIndex(creatorIndexId).computeEntryKey(row)),
-              isRoot ? encodePrimaryKey(table, row) : new byte[0],
+              isRoot ? table.encodePrimaryKeyValues(row) : new byte[0],
               childRanges,
               keptEntryKeys,
               cascade.rootPartitionId(),
@@ -272,6 +269,9 @@ public final class RowDeleter {
     boolean deletesRow = edge.getDeleteBehavior() == DeleteBehavior.CASCADE;
     int writtenBytes = deletesRow ? 0 : table.getRowCodec().estimateUpdatedLength(storedValue);
     localCost += Math.max(storedValue.length, writtenBytes) / Step.ROW_BYTES_PER_COST;
+    if (deletesRow && leadership.retainsDeletes) {
+      writtenBytes = storedValue.length;
+    }
     if (!writes.tryReserveRow(rowKey, writtenBytes)) {
       return false;
     }
@@ -282,14 +282,5 @@ public final class RowDeleter {
 
   private boolean hasBudget() {
     return localCost < context.thresholds().maxLocalCost() && !writes.isFull();
-  }
-
-  private static byte[] encodePrimaryKey(TableSchema table, Row row) {
-    var writer = new ByteWriter();
-    for (int columnId : table.getTable().primaryKeyColumnIds()) {
-      DataType dataType = table.getTable().columns().get(columnId).type().dataType();
-      ValueCodec.writeValue(writer, dataType, requireNonNull(row.values()[columnId]));
-    }
-    return writer.toByteArray();
   }
 }

@@ -176,8 +176,12 @@ final class StepBatch {
       }
       stepCount++;
       nulledRows.replaceBeforeImage(step.rowKey, pending);
-      byte[] clearedRow = step.deletesRow() ? null : pending.readRow(step.rowKey);
-      writtenBytes += clearedRow == null ? 0 : step.estimateWrittenLength(clearedRow);
+      byte[] storedValue = pending.readRow(step.rowKey);
+      if (storedValue != null && !step.deletesRow()) {
+        writtenBytes += step.estimateWrittenLength(storedValue);
+      } else if (storedValue != null && leadership.retainsDeletes) {
+        writtenBytes += storedValue.length;
+      }
     }
     pending.addWrittenBytes(writtenBytes + reservedKeyBytes);
     localCost = (int) (Math.max(pending.getRowBytes(), writtenBytes) / Step.ROW_BYTES_PER_COST);
@@ -241,6 +245,11 @@ final class StepBatch {
         }
         continue;
       }
+      if (step.deletesRow() && leadership.isClosed(step.rowKey)) {
+        // Otherwise two deletes could retain the row.
+        step.status = PartitionResponse.StepStatus.PENDING;
+        continue;
+      }
       if (writes.isFull()) {
         deferSteps(evaluatedSteps.subList(evaluatedSteps.indexOf(step), evaluatedSteps.size()));
         break;
@@ -260,7 +269,7 @@ final class StepBatch {
     if (lacksKeyMemory) {
       writes.discardWrites();
     } else {
-      writes.finishMutation();
+      writes.finishMutation(firstRequest.cascade().id(), /* roleId= */ 0);
     }
     localCost += deleter.getLocalCost();
     return null;

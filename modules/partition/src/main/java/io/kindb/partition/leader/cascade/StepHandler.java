@@ -195,7 +195,8 @@ public final class StepHandler {
    * do not queue behind it.
    */
   private boolean refuseIfStalled(RowStep step) {
-    if (stalledBatchesByRowKey.isEmpty() || !stalledBatchesByRowKey.containsKey(step.rowKey)) {
+    if ((stalledBatchesByRowKey.isEmpty() || !stalledBatchesByRowKey.containsKey(step.rowKey))
+        && !leadership.isClosed(step.rowKey)) {
       return false;
     }
     step.status = PartitionResponse.StepStatus.PENDING;

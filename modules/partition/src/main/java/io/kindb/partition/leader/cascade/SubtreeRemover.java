@@ -9,6 +9,7 @@ import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.DeleteLog;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.Mutation;
 import io.kindb.runtime.Bytes;
@@ -24,7 +25,8 @@ import java.util.function.Supplier;
 
 /**
  * Removes the {@link KeySubtree} of a root tombstone with range deletions, if it is large. The time
- * for that does not depend on the number of rows. The cascade driver then finds what is left.
+ * for that does not depend on the number of rows, unless a {@link SubtreeCopier} retains them. The
+ * cascade driver then finds what is left.
  *
  * <p>Invariant: no write is applied to a range after its deletion, unless it was also evaluated
  * after it. The ranges are closed to new writes first, and earlier transactions are awaited.
@@ -66,15 +68,16 @@ public final class SubtreeRemover {
       return Promise.done();
     }
     Object[] keyValues = tombstone.decodePrimaryKey(root.getTable()).toArray();
-    var prefixes = new ArrayList<>(subtree.listRowPrefixes(keyValues));
-    return countRows(List.copyOf(prefixes))
+    List<byte[]> rowPrefixes = subtree.listRowPrefixes(keyValues);
+    return countRows(rowPrefixes)
         .then(
             rowCount -> {
               if (rowCount < minRowCount) {
                 return Promise.done();
               }
+              var prefixes = new ArrayList<>(rowPrefixes);
               prefixes.addAll(subtree.listEntryPrefixes(keyValues, leadership.getPartitionId()));
-              return removePrefixes(prefixes, tombstone);
+              return removePrefixes(rowPrefixes, prefixes, tombstone);
             });
   }
 
@@ -103,7 +106,15 @@ public final class SubtreeRemover {
     return rowCount;
   }
 
-  private Promise<Unit> removePrefixes(List<byte[]> prefixes, Tombstone root) {
+  /**
+   * Steps remove the rows of a subtree that overlaps another one's, so that no row is copied twice.
+   */
+  private Promise<Unit> removePrefixes(
+      List<byte[]> rowPrefixes, List<byte[]> prefixes, Tombstone root) {
+    if (leadership.retainsDeletes
+        && rowPrefixes.stream().anyMatch(leadership::overlapsClosedRange)) {
+      return Promise.done();
+    }
     leadership.closedPrefixes.addAll(prefixes);
     var drained = new Promise<Boolean>();
     transactionBarrier.get().onValue(_ -> drained.complete(true));
@@ -111,22 +122,39 @@ public final class SubtreeRemover {
     return drained
         .then(
             isDrained -> {
-              // A later version may have allowed rows without a parent, as DROP NOT NULL does.
-              // Only steps wait for row locks, and log the rows that they delete.
-              if (!isDrained
-                  || leadership.state.getChangeLog().needsRows()
-                  || fence.hasAcceptedVersionAbove(root.catalogVersion())
-                  || leadership.fence.hasPendingRepair()
-                  || leadership.rowLocks.hasLockedKey(leadership::isClosed)) {
+              if (!isDrained || needsSteps(root)) {
                 return Promise.done();
               }
-              return proposeRemoval(prefixes, root.cascadeId());
+              if (!leadership.retainsDeletes) {
+                return proposeRemoval(prefixes, root.cascadeId(), List.of());
+              }
+              var copier = new SubtreeCopier(leadership, root.cascadeId());
+              return copier
+                  .copyRows(rowPrefixes)
+                  .then(
+                      _ ->
+                          needsSteps(root)
+                              ? Promise.done()
+                              : proposeRemoval(
+                                  prefixes, root.cascadeId(), List.of(copier.createCommitPage())));
             })
         .andFinally(() -> leadership.closedPrefixes.removeAll(prefixes));
   }
 
+  /**
+   * A later version may have allowed rows without a parent, as DROP NOT NULL does. Only steps wait
+   * for row locks, and log the rows that they delete.
+   */
+  private boolean needsSteps(Tombstone root) {
+    return leadership.state.getChangeLog().needsRows()
+        || fence.hasAcceptedVersionAbove(root.catalogVersion())
+        || leadership.fence.hasPendingRepair()
+        || leadership.rowLocks.hasLockedKey(leadership::isClosed);
+  }
+
   /** Reads from the removal's timestamp on wait until it is applied, as for any other write. */
-  private Promise<Unit> proposeRemoval(List<byte[]> prefixes, TransactionId cascadeId) {
+  private Promise<Unit> proposeRemoval(
+      List<byte[]> prefixes, TransactionId cascadeId, List<DeleteLog.EncodedPage> deletePages) {
     List<Effect.KeySpan> ranges =
         prefixes.stream()
             .map(prefix -> new Effect.KeySpan(prefix, Bytes.computePrefixEnd(prefix)))
@@ -137,7 +165,8 @@ public final class SubtreeRemover {
     ranges.forEach(range -> leadership.history.recordBulkRemoval(range, timestamp));
     Effect effect =
         leadership.hasFeature(ClusterFeature.TIMESTAMPED_SUBTREE_REMOVAL)
-            ? new Effect.Mutate(timestamp, Mutation.createEmpty(), cascadeId, ranges)
+            ? new Effect.Mutate(
+                timestamp, Mutation.createEmpty().withDeletePages(deletePages), cascadeId, ranges)
             : new Effect.Cleanup(List.of(), List.of(), ranges);
     leadership.propose(
         effect,

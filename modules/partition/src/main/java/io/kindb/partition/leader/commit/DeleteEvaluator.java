@@ -3,8 +3,11 @@ package io.kindb.partition.leader.commit;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
+import io.kindb.partition.leader.DeletePageBuilder;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.leader.PendingMutation;
 import io.kindb.partition.leader.admission.SmallDeleteCheck;
@@ -15,11 +18,16 @@ import io.kindb.partition.leader.cascade.RowDeleter;
 import io.kindb.partition.leader.commit.Evaluation.Refused;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.CascadeAddress;
+import io.kindb.partition.protocol.DeleteIntent;
+import io.kindb.partition.protocol.DeletePage;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.Write;
+import io.kindb.partition.state.KeyMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the deletes of one prepare to its mutation, if their roots have memory. */
@@ -47,17 +55,50 @@ record DeleteEvaluator(
     }
   }
 
+  /** Retains the rows and references that the transaction's own writes delete. */
+  void retainMarkedRows(DeleteIntent intent) {
+    var pages = new DeletePageBuilder();
+    for (byte[] key : intent.rootKeys()) {
+      pages.addRoot(getTable(key), decodeRow(key, getOldValue(key)));
+      pages.addDeletedRow(key, getOldValue(key));
+    }
+    intent.descendantKeys().forEach(key -> pages.addDeletedRow(key, getOldValue(key)));
+    if (!intent.nulledKeys().isEmpty()) {
+      Set<byte[]> nulledKeys = KeyMap.createLookupSet();
+      nulledKeys.addAll(intent.nulledKeys());
+      for (Write write : request.writes()) {
+        if (write instanceof Write.PutRow(byte[] key, byte[] payload) && nulledKeys.contains(key)) {
+          pages.addReference(
+              DeletePage.NulledReference.compareRows(
+                  getTable(key),
+                  decodeRow(key, getOldValue(key)),
+                  decodeRow(key, RowCodec.createStoredValue(0, payload))));
+        }
+      }
+    }
+    pending.addDeletePages(
+        pages, Objects.requireNonNullElse(intent.cascadeId(), request.id()), intent.roleId());
+  }
+
+  private TableSchema getTable(byte[] key) {
+    return schema.getTable(Keys.getRelationId(key));
+  }
+
+  private byte[] getOldValue(byte[] key) {
+    return requireNonNull(pending.readRow(key), "a deleted row lacks a RowLive condition");
+  }
+
+  private Row decodeRow(byte[] key, byte[] storedValue) {
+    return getTable(key).getRowCodec().decodeRow(key, storedValue);
+  }
+
   private Evaluation deleteRows(
       List<byte[]> deletedKeys, RowDeleter.RangeAccess rangeAccess, CascadeWrites writes) {
     var cascade = CascadeAddress.forCommit(request.id(), request.participantIds());
     var deleter =
         new RowDeleter(leadership, cascades, schema.getVersion(), cascade, rangeAccess, writes);
     for (byte[] key : deletedKeys) {
-      TableSchema table = schema.getTable(Keys.getRelationId(key));
-      byte[] storedValue =
-          requireNonNull(writes.readRow(key), "DeleteRow without a RowLive condition");
-      deleter.deleteRow(
-          table, table.getRowCodec().decodeRow(key, storedValue), RowDeleter.NO_CREATOR, 0);
+      deleter.deleteRow(getTable(key), decodeRow(key, getOldValue(key)), RowDeleter.NO_CREATOR, 0);
       AbortReason refusal = reserveDerivedBytes(writes.getDerivedBytes());
       if (refusal != null) {
         writes.discardWrites();
@@ -70,7 +111,9 @@ record DeleteEvaluator(
     Evaluation evaluation =
         pending.getMutation().startsCascade() ? admitRoots() : new Evaluation.Accepted();
     if (evaluation instanceof Evaluation.Accepted) {
-      writes.finishMutation();
+      DeleteIntent intent = request.deleteIntent();
+      writes.finishMutation(
+          request.id(), intent == null ? DeletePage.UNKNOWN_ROLE_ID : intent.roleId());
     }
     return evaluation;
   }

@@ -14,6 +14,7 @@ import io.kindb.partition.leader.commit.Evaluation.Refused;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.DeleteIntent;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.RowLockMode;
@@ -95,7 +96,7 @@ final class PrepareEvaluator {
         : addWrites(request, cascadeSize, schema, pending);
   }
 
-  private static boolean tryReserveMemory(
+  private boolean tryReserveMemory(
       PartitionRequest.Prepare request, Schema schema, PendingMutation pending) {
     for (Write write : request.writes()) {
       if (write instanceof Write.PutRow put) {
@@ -104,6 +105,10 @@ final class PrepareEvaluator {
         RowCodec codec = schema.getTable(Keys.getRelationId(patch.key())).getRowCodec();
         pending.addWrittenBytes(
             codec.estimateUpdatedLength(requireNonNull(pending.readRow(patch.key()))));
+      } else if (leadership.retainsDeletes
+          && (write instanceof Write.DeleteRow || write instanceof Write.RemoveRow)) {
+        byte[] storedValue = pending.readRow(write.key());
+        pending.addWrittenBytes(storedValue == null ? 0 : storedValue.length);
       }
     }
     return pending.tryReserveMemory();
@@ -208,6 +213,11 @@ final class PrepareEvaluator {
             ? new Evaluation.Accepted()
             : new DeleteEvaluator(leadership, cascades, request, cascadeSize, schema, pending)
                 .addDeletes(deletedKeys);
+    DeleteIntent intent = request.deleteIntent();
+    if (evaluation instanceof Evaluation.Accepted && intent != null && leadership.retainsDeletes) {
+      new DeleteEvaluator(leadership, cascades, request, cascadeSize, schema, pending)
+          .retainMarkedRows(intent);
+    }
     if (evaluation instanceof Evaluation.Accepted && request.participantIds().length == 1) {
       patchedRows.forEach(put -> patcher.recordProposal(put, pending));
     }

@@ -10,11 +10,9 @@ import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.StorageReader;
-import io.kindb.storage.StorageSnapshot;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Answers the requests for a partition's {@link ChangeLog}. Worker threads read its entries. */
@@ -72,7 +70,8 @@ public final class ChangeLogHandler {
     if (endOffset < minOffset) {
       return Promise.of(PartitionResponse.DONE);
     }
-    return readSnapshot(
+    return leadership
+        .readSnapshot(
             storage -> {
               long start = hold.needsRows() ? findDecodingStart(storage, timestamp - 1) : timestamp;
               LogBlocks.Entry first = LogBlocks.findFirstEntry(storage, partitionId, start);
@@ -137,7 +136,7 @@ public final class ChangeLogHandler {
     if (log.getLastTimestamp() <= request.afterTimestamp()) {
       return Promise.of(new PartitionResponse.LogPage(log.getEndOffset(), List.of(), false));
     }
-    return readSnapshot(
+    return leadership.readSnapshot(
         storage -> {
           var collector = new EntryCollector(request.endTimestamp(), request.maxBytes());
           LogBlocks.visitEntries(
@@ -162,7 +161,7 @@ public final class ChangeLogHandler {
     if (log.getLastTimestamp() <= afterTimestamp) {
       return Promise.of(collector.finishPage());
     }
-    return readSnapshot(
+    return leadership.readSnapshot(
         storage -> {
           long start = findDecodingStart(storage, afterTimestamp);
           if (start < hold.timestamp()) {
@@ -177,18 +176,5 @@ public final class ChangeLogHandler {
   private long findDecodingStart(StorageReader storage, long timestamp) {
     LogBlocks.Entry first = LogBlocks.findFirstEntry(storage, partitionId, timestamp);
     return first == null ? timestamp : Math.min(timestamp, first.oldestVoteTimestamp() - 1);
-  }
-
-  /** Never completes after the leadership has ended, when storage may have been replaced. */
-  private <T> Promise<T> readSnapshot(Function<StorageReader, T> read) {
-    if (!leadership.isActive()) {
-      return new Promise<>();
-    }
-    StorageSnapshot snapshot = log.createSnapshot();
-    return leadership
-        .context
-        .loop()
-        .executeBlocking(() -> read.apply(snapshot))
-        .andFinally(snapshot::close);
   }
 }

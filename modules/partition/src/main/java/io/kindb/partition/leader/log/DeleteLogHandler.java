@@ -1,0 +1,208 @@
+package io.kindb.partition.leader.log;
+
+import io.kindb.partition.leader.Leadership;
+import io.kindb.partition.protocol.DeletePage;
+import io.kindb.partition.protocol.DeleteSummary;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.DeleteLog;
+import io.kindb.partition.state.Effect;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.ClusterVersion;
+import io.kindb.runtime.HybridClock;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.storage.StorageReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a partition's {@link DeleteLog} at its retention, and answers the requests for it. */
+public final class DeleteLogHandler {
+  private static final int BYTES_PER_SUMMARY = 64;
+
+  private final Leadership leadership;
+  private final DeleteLog log;
+  private final ClusterVersion version;
+  private final int partitionId;
+  private final LongSupplier retentionSeconds;
+  private final Supplier<Promise<Unit>> transactionBarrier;
+  private boolean isMovingStart;
+
+  /**
+   * @param retentionSeconds yields -1 while the setting is unknown
+   * @param transactionBarrier completes when every transaction that has voted so far has ended
+   */
+  public DeleteLogHandler(
+      Leadership leadership,
+      LongSupplier retentionSeconds,
+      Supplier<Promise<Unit>> transactionBarrier) {
+    this.leadership = leadership;
+    this.retentionSeconds = retentionSeconds;
+    this.transactionBarrier = transactionBarrier;
+    log = leadership.state.getDeleteLog();
+    version = leadership.context.runtime().getClusterVersion();
+    partitionId = leadership.getPartitionId();
+  }
+
+  /**
+   * Enables, trims or disables the log. This leader's clock has passed the id of every delete that
+   * has changed the partition, so a log that starts now lacks no page of a later one (U1).
+   */
+  public void applyRetention() {
+    long seconds = retentionSeconds.getAsLong();
+    if (isMovingStart || seconds < 0 || !leadership.hasFeature(ClusterFeature.UNDO)) {
+      return;
+    }
+    if (leadership.retainsDeletes != (seconds > 0)) {
+      leadership.retainsDeletes = seconds > 0;
+      moveStart(seconds > 0 ? leadership.nextTimestamp() : DeleteLog.DISABLED);
+    } else {
+      long start = log.findTrimmedStart(computeExpiryTimestamp(seconds));
+      if (start > 0) {
+        moveStart(start);
+      }
+    }
+  }
+
+  /** Hides the deletes that have expired since the last trim. */
+  public Promise<PartitionResponse> listDeletes(PartitionRequest.ListDeletes request) {
+    return awaitCommits()
+        .then(
+            _ -> {
+              long seconds = retentionSeconds.getAsLong();
+              long start =
+                  Math.max(
+                      log.getStartTimestamp(), seconds < 0 ? 0 : computeExpiryTimestamp(seconds));
+              return leadership.readSnapshot(storage -> summarizeDeletes(storage, start, request));
+            })
+        .then(leadership::confirmResponse);
+  }
+
+  public Promise<PartitionResponse> readPages(PartitionRequest.ReadDeletePages request) {
+    if (request.deleteId().timestamp() < log.getStartTimestamp()) {
+      return leadership.confirmResponse(new PartitionResponse.DeletePages(true, List.of(), false));
+    }
+    return leadership
+        .readSnapshot(storage -> selectPages(storage, request))
+        .then(leadership::confirmResponse);
+  }
+
+  private void moveStart(long timestamp) {
+    isMovingStart = true;
+    leadership.propose(new Effect.MoveDeleteLogStart(timestamp), () -> isMovingStart = false);
+  }
+
+  private long computeExpiryTimestamp(long seconds) {
+    long micros =
+        leadership.context.runtime().getWallClockMicros() - TimeUnit.SECONDS.toMicros(seconds);
+    return Math.max(0, micros) << HybridClock.LOGICAL_BITS;
+  }
+
+  /** An acknowledged transaction may still be prepared here. */
+  private Promise<Unit> awaitCommits() {
+    return transactionBarrier.get().then(_ -> leadership.awaitProposals());
+  }
+
+  private PartitionResponse summarizeDeletes(
+      StorageReader storage, long start, PartitionRequest.ListDeletes request) {
+    var summaries = new SummaryCollector(request.maxBytes());
+    byte[] startKey = DeleteLog.createStartKey(partitionId, start);
+    byte[] endKey = DeleteLog.createKey(partitionId, request.maxId(), Long.MAX_VALUE);
+    if (Bytes.ORDER.compare(startKey, endKey) < 0) {
+      storage.scan(
+          startKey,
+          endKey,
+          /* descending= */ true,
+          (key, value) -> summaries.addPage(DeleteLog.readPage(key, value)));
+    }
+    summaries.finishDelete();
+    return new PartitionResponse.Deletes(start, summaries.deletes, summaries.hasMore);
+  }
+
+  private PartitionResponse selectPages(
+      StorageReader storage, PartitionRequest.ReadDeletePages request) {
+    TransactionId id = request.deleteId();
+    byte[] endKey = DeleteLog.createKey(partitionId, id, Long.MAX_VALUE);
+    var pages = new ArrayList<DeletePage>();
+    long afterPageId = request.afterPageId();
+    int[] byteCount = {0};
+    do {
+      byteCount[0] = 0;
+      storage.scan(
+          DeleteLog.createKey(partitionId, id, afterPageId + 1),
+          endKey,
+          /* descending= */ false,
+          (key, value) -> {
+            DeletePage page = DeleteLog.readPage(key, value).decodePage(version);
+            if (page.hasChangeOf(request.tableIds())) {
+              pages.add(page);
+              byteCount[0] += value.length;
+            }
+            return byteCount[0] < request.maxBytes();
+          });
+      afterPageId = pages.isEmpty() ? afterPageId : pages.getLast().pageId();
+      pages.removeIf(
+          page ->
+              page.commitPageId() != 0
+                  && storage.get(DeleteLog.createKey(partitionId, id, page.commitPageId()))
+                      == null);
+    } while (pages.isEmpty() && byteCount[0] >= request.maxBytes());
+    return new PartitionResponse.DeletePages(false, pages, byteCount[0] >= request.maxBytes());
+  }
+
+  /** Receives pages in descending order, so a staged page precedes the one that validates it. */
+  private final class SummaryCollector {
+    final List<DeleteSummary> deletes = new ArrayList<>();
+    boolean hasMore;
+
+    private final List<DeleteSummary> parts = new ArrayList<>();
+    private final Map<Long, List<DeleteSummary>> stagedPartsByCommitPageId = new HashMap<>();
+    private @Nullable TransactionId deleteId;
+    private long remainingBytes;
+
+    SummaryCollector(int maxBytes) {
+      remainingBytes = maxBytes;
+    }
+
+    /** Returns false if the response is complete without {@code encoded}. */
+    boolean addPage(DeleteLog.EncodedPage encoded) {
+      if (!encoded.deleteId().equals(deleteId)) {
+        finishDelete();
+        deleteId = encoded.deleteId();
+        hasMore = remainingBytes <= 0 && !deletes.isEmpty();
+        if (hasMore) {
+          return false;
+        }
+      }
+      DeletePage page = encoded.decodePage(version);
+      DeleteSummary part = DeleteSummary.summarizePage(encoded.deleteId(), page);
+      if (page.commitPageId() != 0) {
+        stagedPartsByCommitPageId
+            .computeIfAbsent(page.commitPageId(), _ -> new ArrayList<>())
+            .add(part);
+      } else {
+        parts.add(part);
+        parts.addAll(stagedPartsByCommitPageId.getOrDefault(page.pageId(), List.of()));
+      }
+      remainingBytes -= BYTES_PER_SUMMARY;
+      page.roots().forEach(root -> remainingBytes -= root.primaryKeyValues().length);
+      return true;
+    }
+
+    void finishDelete() {
+      if (!parts.isEmpty()) {
+        deletes.add(DeleteSummary.mergeParts(parts));
+      }
+      parts.clear();
+      stagedPartsByCommitPageId.clear();
+    }
+  }
+}

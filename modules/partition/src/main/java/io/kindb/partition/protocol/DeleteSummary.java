@@ -1,0 +1,52 @@
+package io.kindb.partition.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * The sum of some pages of one delete.
+ *
+ * @param tableIds the tables of the deleted rows
+ */
+public record DeleteSummary(
+    TransactionId deleteId,
+    int roleId,
+    List<DeletePage.Root> roots,
+    SortedSet<Integer> tableIds,
+    long rowCount,
+    long referenceCount) {
+  public static DeleteSummary summarizePage(TransactionId deleteId, DeletePage page) {
+    var tableIds = new TreeSet<Integer>();
+    page.rows().forEach(row -> tableIds.add(row.tableId()));
+    return new DeleteSummary(
+        deleteId,
+        page.roleId(),
+        new ArrayList<>(page.roots()),
+        tableIds,
+        page.rows().size(),
+        page.references().size());
+  }
+
+  /** {@code parts} is not empty, and belongs to one delete. */
+  public static DeleteSummary mergeParts(List<DeleteSummary> parts) {
+    if (parts.size() == 1) {
+      return parts.getFirst();
+    }
+    var roots = new ArrayList<DeletePage.Root>();
+    var tableIds = new TreeSet<Integer>();
+    int roleId = 0;
+    long rowCount = 0;
+    long referenceCount = 0;
+    for (DeleteSummary part : parts) {
+      roots.addAll(part.roots);
+      tableIds.addAll(part.tableIds);
+      roleId = part.roots.isEmpty() ? roleId : part.roleId;
+      rowCount += part.rowCount;
+      referenceCount += part.referenceCount;
+    }
+    return new DeleteSummary(
+        parts.getFirst().deleteId, roleId, roots, tableIds, rowCount, referenceCount);
+  }
+}

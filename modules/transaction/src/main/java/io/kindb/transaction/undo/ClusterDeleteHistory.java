@@ -1,0 +1,95 @@
+package io.kindb.transaction.undo;
+
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.Gateway;
+import io.kindb.partition.protocol.DeleteSummary;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.Parallel;
+import io.kindb.runtime.Promise;
+import io.kindb.transaction.Cancellation;
+import io.kindb.transaction.Database;
+import io.kindb.transaction.constraint.ConstraintErrors;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Undoes a delete in passes: one for each level of its tables, and then one for its references. */
+public record ClusterDeleteHistory(
+    Gateway gateway, Database database, Function<ZoneId, ConstraintErrors> errorFactory)
+    implements DeleteHistory {
+  @Override
+  public Supplier<Promise<List<DeleteSummary>>> scanDeletes() {
+    return gateway.clusterVersion().isActive(ClusterFeature.UNDO)
+        ? new DeleteLister(gateway)::fetchDeletes
+        : () -> Promise.of(List.of());
+  }
+
+  @Override
+  public Promise<UndoReport> undoDelete(UndoRequest request) {
+    if (!gateway.clusterVersion().isActive(ClusterFeature.UNDO)) {
+      throw SqlException.createUnsupported("undo during a rolling upgrade");
+    }
+    var retries = new Retries(gateway.loop(), new Cancellation());
+    Promise<UndoReport> report =
+        RetainedDelete.openDelete(gateway, request.deleteId(), retries)
+            .then(
+                source ->
+                    runPasses(
+                        request, source.orElseThrow(() -> createExpiredError(request)), retries));
+    return gateway
+        .router()
+        .interruptOnCancel(report, request.cancellationCheck())
+        .andFinally(
+            () ->
+                retries
+                    .cancellation()
+                    .cancel(new SqlException(SqlState.QUERY_CANCELED, "the undo has ended")));
+  }
+
+  private Promise<UndoReport> runPasses(UndoRequest request, DeleteSource source, Retries retries) {
+    Schema schema = gateway.getLatestSchema();
+    var tableIds = new TreeSet<Integer>();
+    source.getSummaries().values().forEach(summary -> tableIds.addAll(summary.tableIds()));
+    if (tableIds.isEmpty()
+        || tableIds.stream()
+            .map(schema::findTable)
+            .anyMatch(
+                table ->
+                    table != null
+                        && table.getTable().namespace().databaseId() != request.databaseId())) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT,
+          "this database has no delete \"%s\"".formatted(DeleteIds.formatId(request.deleteId())));
+    }
+    var passes = new ArrayList<>(TableLevels.computeLevels(schema, tableIds));
+    passes.add(new TreeSet<>());
+    var runner =
+        new BatchRunner(
+            gateway, database, request, errorFactory.apply(request.timeZone()), retries);
+    MemoryReservation memory =
+        gateway.loop().getMemoryBudget().createReservation(MemoryClass.WRITE_BUFFERS);
+    return Parallel.forEach(
+            passes,
+            /* windowSize= */ 1,
+            level -> new UndoPass(gateway, source, runner, memory, level).undoChanges())
+        .andFinally(memory::close)
+        .map(_ -> runner.getReport());
+  }
+
+  private static SqlException createExpiredError(UndoRequest request) {
+    return new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the rows of delete \"%s\" are not retained"
+                .formatted(DeleteIds.formatId(request.deleteId())))
+        .withField(
+            SqlException.Field.DETAIL,
+            "It is older than the undo retention, or a disk has been full since.");
+  }
+}
