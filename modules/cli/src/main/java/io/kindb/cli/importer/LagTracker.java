@@ -16,6 +16,11 @@ final class LagTracker {
   /** A long backlog is sampled this many times for each doubling of its age, roughly. */
   private static final int BACKLOG_SAMPLE_DIVISOR = 100;
 
+  /** Reads the end of the source's WAL. */
+  interface WalEnd {
+    long readLsn() throws SQLException;
+  }
+
   private record Sample(long lsn, long nanos) {}
 
   private final ArrayDeque<Sample> unappliedSamples = new ArrayDeque<>();
@@ -28,10 +33,10 @@ final class LagTracker {
    * Records that all changes below {@code appliedLsn} are applied, and takes a sample if one is
    * due.
    */
-  void recordPosition(long appliedLsn, ImportSource source) throws SQLException {
+  void recordPosition(long appliedLsn, WalEnd walEnd) throws SQLException {
     long nowNanos = System.nanoTime();
     if (nowNanos - nextSampleNanos >= 0) {
-      addSample(new Sample(source.readFlushLsn(), nowNanos), appliedLsn);
+      addSample(new Sample(walEnd.readLsn(), nowNanos), appliedLsn);
     }
     removeSamples(appliedLsn);
   }

@@ -137,7 +137,7 @@ final class SourceFollower implements AutoCloseable {
     LogSequenceNumber storedLsn = LogSequenceNumber.valueOf(queue.getStoredPosition().lsn());
     stream.setAppliedLSN(storedLsn);
     stream.setFlushedLSN(storedLsn);
-    lag.recordPosition(queue.getAppliedLsn(), source);
+    lag.recordPosition(queue.getAppliedLsn(), source::readFlushLsn);
     source.checkSchemaIfDue();
   }
 
