@@ -1,18 +1,19 @@
 package io.kindb.cli;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.util.concurrent.FutureTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
 
 /** {@code kindb undo} on real nodes. The simulator's {@code UndoTest} covers what it restores. */
 @Timeout(300)
@@ -46,7 +47,9 @@ class UndoCommandTest {
   @Test
   void undoContinuesAfterTheLossOfItsNode() throws Exception {
     for (int start = 100; start < 40_100; start += 10_000) {
-      cluster.execute("INSERT INTO tasks SELECT %d + n, 1, 2 FROM generate_series(1, 10000) n".formatted(start));
+      cluster.execute(
+          "INSERT INTO tasks SELECT %d + n, 1, 2 FROM generate_series(1, 10000) n"
+              .formatted(start));
     }
     String countQuery = "SELECT count(*) FROM tasks WHERE project_id = 1 AND assignee_id = 2";
     cluster.execute("DELETE FROM projects WHERE id = 1");
@@ -80,12 +83,14 @@ class UndoCommandTest {
   @Test
   void onlyASuperuserUndoesAndASkippedReferenceFailsTheCommand() throws Exception {
     try (Connection writer =
-        DriverManager.getConnection("jdbc:postgresql://" + cluster.getAddress(1) + "/kindb", "writer", "secret")) {
+        DriverManager.getConnection(
+            "jdbc:postgresql://" + cluster.getAddress(1) + "/kindb", "writer", "secret")) {
       TestQueries.execute(writer, "DELETE FROM users WHERE id = 1");
       TestQueries.execute(writer, "UPDATE tasks SET assignee_id = 3 WHERE id = 2");
       String id = findDeleteId("key = '(1)' AND role_name = 'writer'");
       TestQueries.assertSqlState(writer, "TABLE kindb.deletes", "42501");
-      TestQueries.assertSqlState(writer, "SELECT kindb.undo_delete('%s', false)".formatted(id), "42501");
+      TestQueries.assertSqlState(
+          writer, "SELECT kindb.undo_delete('%s', false)".formatted(id), "42501");
 
       TestCluster.Result result = runUndo(0, id, "--apply");
       assertThat(result.exitStatus()).isOne();
@@ -116,18 +121,23 @@ class UndoCommandTest {
   }
 
   private static TestCluster.Result setRetention(String duration) {
-    return TestCluster.runCommand("configure", "--host", cluster.getAddress(0), "--undo-retention", duration);
+    return TestCluster.runCommand(
+        "configure", "--host", cluster.getAddress(0), "--undo-retention", duration);
   }
 
   private static TestCluster.Result runUndo(int nodeIndex, String id, String... options) {
     return TestCluster.runCommand(
-        Stream.concat(Stream.of("undo", "--host", cluster.getAddress(nodeIndex), "--delete", id), Stream.of(options))
+        Stream.concat(
+                Stream.of("undo", "--host", cluster.getAddress(nodeIndex), "--delete", id),
+                Stream.of(options))
             .toArray());
   }
 
   private static String findDeleteId(String condition) throws SQLException, IOException {
     try (Connection connection = cluster.connect(0)) {
-      return TestQueries.queryLines(connection, "SELECT delete_id FROM kindb.deletes WHERE " + condition).getFirst();
+      return TestQueries.queryLines(
+              connection, "SELECT delete_id FROM kindb.deletes WHERE " + condition)
+          .getFirst();
     }
   }
 }

@@ -58,8 +58,8 @@ public final class CascadeWrites {
   }
 
   /**
-   * Locks the row of a local step. Returns false if the row is already being removed or its range is
-   * closed, or if any owner, that of the mutation included, holds or awaits a lock on it.
+   * Locks the row of a local step. Returns false if the row is already being removed or its range
+   * is closed, or if any owner, that of the mutation included, holds or awaits a lock on it.
    */
   boolean tryLockRow(byte[] rowKey) {
     var lock = new RowLock(rowKey, LockMode.EXCLUSIVE);
