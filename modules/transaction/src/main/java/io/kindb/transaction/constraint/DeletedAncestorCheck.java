@@ -90,9 +90,10 @@ public final class DeletedAncestorCheck {
 
   /**
    * Fails with a {@link RetryException} if one of {@code rows} is pending deletion, or if a cascade
-   * that has ended may have removed it since it was read.
+   * that has ended may have removed it since it was read, which gives {@code changeReason}.
    */
-  public Promise<Unit> requireLiveAncestors(TableSchema table, List<Row> rows) {
+  public Promise<Unit> requireLiveAncestors(
+      TableSchema table, List<Row> rows, Reason changeReason) {
     AncestorGraph graph = createGraph();
     List<Node> parents =
         rows.stream().flatMap(row -> graph.addAncestors(table, row).stream()).toList();
@@ -102,7 +103,7 @@ public final class DeletedAncestorCheck {
             .map(row -> describeDuplicate(table, row))
             .toList();
     return loadGraph(graph)
-        .then(_ -> requireSameKeys(storedRows, Reason.WRITE_CONFLICT))
+        .then(_ -> requireSameKeys(storedRows, changeReason))
         .then(
             _ -> {
               RetryException retry = findAncestorDeletion(parents).retry;

@@ -149,7 +149,8 @@ final class ConflictFinder {
     }
     return holders.isEmpty()
         ? Promise.done()
-        : deletedAncestorCheck.requireLiveAncestors(table, holders);
+        : deletedAncestorCheck.requireLiveAncestors(
+            table, holders, RetryException.Reason.KEY_CONFLICT);
   }
 
   private @Nullable Row findHolder(byte[] key) {

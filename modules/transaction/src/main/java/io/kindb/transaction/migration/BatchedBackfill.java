@@ -275,7 +275,8 @@ final class BatchedBackfill implements ColumnBackfill {
                       ? new DeletedAncestorCheck(
                               batchState.createWriteScope(
                                   rows.getSchema(), settings.cancellation()))
-                          .requireLiveAncestors(published, current)
+                          .requireLiveAncestors(
+                              published, current, RetryException.Reason.WRITE_CONFLICT)
                       : Promise.done();
               return live.then(_ -> lockIfRequired(rows, published, current));
             })
