@@ -32,8 +32,3 @@ The second suggested that a late duplicate of an acquisition could revive a hold
 Of 80 fault seeds, 40 ran a backup and restored a cut on 1, 3 or 5 nodes, nearly always at a random change or just before it. All equalled the applied changes and passed the audit.
 
 Still missing: a metric and the status page, mutations of L2 to L4, real processes under the mix with kills, and every speed figure.
-
-## Undo, not built
-
-Undo must work without a backup, so it should not need a hold. Give each partition a relation of before-images, keyed by the delete's id and a timestamp, and written only by deletes and their steps.
-Ids are ordered by time, so retention is one range deletion, and an undo is one prefix scan for each partition. It also needs the role in a root's prepare, the delete's id in `SetNullTransaction`, and the subtree pages above.

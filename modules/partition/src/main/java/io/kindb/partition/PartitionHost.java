@@ -216,6 +216,12 @@ public final class PartitionHost implements StateMachine.Factory {
         states.stream().mapToLong(state -> state.getStaleEntries().getHeapBytes()).sum());
   }
 
+  public long sumDeleteLogBytes() {
+    return replicasById.values().stream()
+        .mapToLong(replica -> replica.getState().getDeleteLog().sumRetainedBytes())
+        .sum();
+  }
+
   /** Returns the requests that a fence has refused for their catalog version (I13). */
   public long getFenceRefusalCount() {
     return context.fenceRefusalCount().sum();

@@ -145,6 +145,10 @@ final class Metrics {
         "Age of the oldest of those cascades, or 0.",
         agesMillis.stream().reduce(0L, Math::max) / 1000.0);
     addGauge(
+        "kindb_undo_bytes",
+        "Deleted rows that this node's replicas retain for an undo, before compression.",
+        sumValues(loops, LoopStatistics::deleteLogBytes));
+    addGauge(
         "kindb_tombstones",
         "Deleted rows with unfinished descendants, in this node's replicas.",
         sumValues(loops, loop -> loop.backlog().tombstoneCount()));

@@ -7,6 +7,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.Write;
+import io.kindb.partition.state.DeleteLog;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Bytes;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -57,7 +58,7 @@ class LongKeyTest {
                 .allMatch(backlog -> backlog.staleEntryCount() + backlog.tombstoneCount() == 0));
     assertThat(connection.query("SELECT FROM links")).isEmpty();
     assertThat(cluster.listStoredRelationIds())
-        .allMatch(id -> id >= 0 && id < Catalog.INITIAL.nextId());
+        .allMatch(id -> id == DeleteLog.RELATION_ID || (id >= 0 && id < Catalog.INITIAL.nextId()));
   }
 
   @Test

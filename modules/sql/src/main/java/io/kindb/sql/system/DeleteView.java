@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Defines {@code kindb.deletes}, which has a row for each root of a delete that can be undone. */
 final class DeleteView {
-  private record RootRow(
+  record RootRow(
       DeleteSummary delete, Table table, DeletePage.Root root, @Nullable String roleName) {}
 
   static final RelationDefinition<RootRow> DEFINITION =
