@@ -37,12 +37,15 @@ record BaseBuilder(BackupContext context) {
 
   private static final long MIN_LOG_BYTES_PER_BASE = 1L << 30;
 
-  /** A new base lets old data expire, and bounds the log that a restore replays. */
+  /**
+   * A new base lets old data expire, and bounds the log that a restore replays. It needs every
+   * entry up to the chain's end, which is closed (L2) only once an interval has been archived.
+   */
   boolean isBaseDue() {
     BackupState.Chain chain = context.findChain();
     if (context.getPhase() != BackupState.Phase.RUNNING
         || chain == null
-        || chain.endTimestamp() == 0) {
+        || chain.endOffset() == BackupState.Chain.UNKNOWN_OFFSET) {
       return false;
     }
     List<ArchiveIndex.Base> bases = context.getState().index().bases();

@@ -162,6 +162,9 @@ public final class LocalCluster {
     }
     try (var client = new AdminClient(getNodes().getFirst().getAddress(), "")) {
       initializer.formCluster(client);
+    } catch (CommandException exception) {
+      nodes.forEach(LocalNode::checkRunning);
+      throw exception;
     }
     definition = definition.markInitialized();
     saveDefinition();

@@ -167,6 +167,10 @@ public final class LocalNode {
           "%s did not %s within %d s. %s",
           formatName(), description, START_TIMEOUT.toSeconds(), formatLogTail());
     }
+    checkRunning();
+  }
+
+  void checkRunning() {
     if (!isRunning() && !isRemoved()) {
       throw new CommandException("%s stopped while starting. %s", formatName(), formatLogTail());
     }

@@ -14,16 +14,21 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SimulatedObjectStore;
+import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.Simulation;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripts the faults of a backup's destination and clocks. {@code BackupRun} draws the others. */
 class PointInTimeRestoreTest {
@@ -82,6 +87,39 @@ class PointInTimeRestoreTest {
     restored.getSimulation().runFor(CATCH_UP_MILLIS);
 
     assertThat(queryNumber(restored.connect(0), "SELECT count(*) FROM tasks")).isZero();
+  }
+
+  /**
+   * The metadata group is fast, so the base can start while an earlier entry is still unapplied.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void firstBaseHasTheWritesThatWereInFlightAtItsStart(long seed) {
+    SimulatedCluster source = SimulatedCluster.start(seed, 5, 16);
+    source.connect(0).query("CREATE TABLE events (id bigint PRIMARY KEY)");
+    Set<Integer> voterIds =
+        IntStream.of(source.findClusterView(0).getReplicaNodeIds(0))
+            .boxed()
+            .collect(Collectors.toSet());
+    List<SimulatedNode> slowMachines =
+        IntStream.range(0, 5)
+            .filter(index -> !voterIds.contains(source.getNodeId(index)))
+            .mapToObj(source::getMachine)
+            .toList();
+    slowMachines.forEach(machine -> machine.setMaxBlockingLatencyMicros(100_000));
+    source.callBackup(new BackupRequest.Start(URL, DAY_SECONDS));
+    for (int id = 0; id < 1_000; id++) {
+      source.connect(id % 5).execute("INSERT INTO events VALUES (%d)".formatted(id));
+      source.getSimulation().runFor(1);
+    }
+    source.getSimulation().runFor(2 * CATCH_UP_MILLIS);
+
+    Archive sourceArchive = source.openArchive(URL);
+    SimulatedCluster restored = source.startEmptyNodes(1);
+    sendRestore(
+        restored, new PointSelector(sourceArchive, sourceArchive.readIndex()).selectPoint(null));
+    restored.waitUntilReady();
+    assertThat(queryNumber(restored.connect(0), "SELECT count(*) FROM events")).isEqualTo(1_000);
   }
 
   @Test
