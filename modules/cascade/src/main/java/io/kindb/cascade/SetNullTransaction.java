@@ -142,7 +142,11 @@ final class SetNullTransaction {
     request.addCondition(
         new Condition.RowLive(
             row.key(), LockMode.EXCLUSIVE, row.version(), Condition.ANY, RowLockMode.UPDATE));
-    SetNullWrites.computeWrites(edge, row, Row.generateStamp(gateway.loop().getRandom()))
+    SetNullWrites.computeWrites(
+            edge,
+            row,
+            Row.generateStamp(gateway.loop().getRandom()),
+            gateway.wallClockMicros().getAsLong())
         .writes()
         .forEach(request::addWrite);
     if (gateway.clusterVersion().isActive(ClusterFeature.UNDO)) {

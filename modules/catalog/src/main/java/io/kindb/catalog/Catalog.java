@@ -94,6 +94,7 @@ public record Catalog(
                       case Publication publication -> publication.databaseId() == databaseId;
                       case View view -> view.namespace().databaseId() == databaseId;
                       case Domain domain -> domain.databaseId() == databaseId;
+                      case Routine routine -> routine.namespace().databaseId() == databaseId;
                       case DatabaseLock lock -> lock.databaseId() == databaseId;
                       case Role _, DatabaseEntry _, CopyMark _ -> true;
                     })

@@ -2,7 +2,8 @@ package io.kindb.catalog;
 
 /** An element without stored keys. It needs no states, so one version adds, changes or drops it. */
 public sealed interface CatalogObject
-    permits Role,
+    permits Routine,
+        Role,
         EnumType,
         DatabaseEntry,
         NamespaceEntry,

@@ -132,6 +132,18 @@ public final class Edge {
     return values;
   }
 
+  /**
+   * As {@link #clearReference}, and runs the child's {@linkplain ActionTriggers timestamp
+   * triggers}.
+   */
+  public @Nullable Object[] applySetNull(@Nullable Object[] childValues, long wallClockMicros) {
+    @Nullable Object[] values = clearReference(childValues);
+    if (!child.getTable().triggers().isEmpty()) {
+      ActionTriggers.assignTimestamps(this, values, wallClockMicros);
+    }
+    return values;
+  }
+
   public boolean isPublic() {
     return foreignKey.state().compareTo(ForeignKey.State.PUBLIC_STRICT) >= 0;
   }

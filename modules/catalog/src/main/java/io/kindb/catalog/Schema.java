@@ -56,9 +56,11 @@ public final class Schema {
         .forEach(
             database ->
                 catalogsByDatabaseId.put(database.id(), catalog.selectDatabase(database.id())));
+    boolean hasTriggers = catalog.tables().stream().anyMatch(table -> !table.triggers().isEmpty());
     for (Table table : catalog.tables()) {
       var tableSchema = new TableSchema(table, partitionCount, compiler);
       tableSchema.checksNetEffect = netEffectTableIds.contains(table.id());
+      tableSchema.belongsToSchemaWithTriggers = hasTriggers;
       tablesById.put(table.id(), tableSchema);
       if (table.isVisible()) {
         publicTablesByName.put(new TableName(table.namespace(), table.name()), tableSchema);

@@ -46,6 +46,17 @@ public class SqlException extends RuntimeException implements OperationalFailure
         .withField(Field.TABLE, table.name());
   }
 
+  /** Removes {@code field} and returns this exception. */
+  public SqlException withoutField(Field field) {
+    fields.remove(field);
+    return this;
+  }
+
+  /** Returns the SQLSTATE that a client receives. */
+  public String getCode() {
+    return sqlState.getCode();
+  }
+
   public SqlState getSqlState() {
     return sqlState;
   }

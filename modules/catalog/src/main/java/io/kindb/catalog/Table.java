@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param state {@link ElementState#PUBLIC} if statements can name the table
  * @param customNamespace null for the default namespace
  * @param customStreamProperties null until logical replication needs them
+ * @param triggers in the order of their names, in which they fire
  */
 public record Table(
     int id,
@@ -24,7 +25,8 @@ public record Table(
     List<CheckConstraint> checks,
     ElementState state,
     @Since(3) @Nullable NamespaceKey customNamespace,
-    @Since(5) @Nullable StreamProperties customStreamProperties) {
+    @Since(5) @Nullable StreamProperties customStreamProperties,
+    @Since(5) List<Trigger> triggers) {
   /** With this prefix in a table's name, the operator accepts that its rows are incomplete. */
   public static final String INCOMPLETE_NAME_PREFIX = "incomplete_";
 
@@ -54,7 +56,8 @@ public record Table(
         checks,
         state,
         customNamespace,
-        null);
+        null,
+        List.of());
   }
 
   /** Creates a table of the default namespace. */
@@ -153,6 +156,7 @@ public record Table(
         checks,
         state,
         customNamespace,
-        properties);
+        properties,
+        triggers);
   }
 }

@@ -33,6 +33,7 @@ public final class TableSchema {
   boolean reachesBlockingEdge;
   boolean reachesChangingEdge;
   boolean checksNetEffect;
+  boolean belongsToSchemaWithTriggers;
 
   /** Computed on first use. Concurrent threads may each compute an equal one. */
   private volatile @Nullable KeySubtree keySubtree;
@@ -140,6 +141,11 @@ public final class TableSchema {
    */
   public boolean checksNetEffect() {
     return checksNetEffect;
+  }
+
+  /** Returns whether any table has a trigger. Most statements look no further. */
+  public boolean belongsToSchemaWithTriggers() {
+    return belongsToSchemaWithTriggers;
   }
 
   /** Returns whether a column is being added: it is written, but not yet visible. */

@@ -154,6 +154,29 @@ class DumpTest {
   }
 
   @Test
+  void restoresFunctionsAndTriggersWithoutFiringThem() throws Exception {
+    runSql(
+        """
+        CREATE SCHEMA app;
+        CREATE FUNCTION app.code(prefix text DEFAULT 'c') RETURNS text LANGUAGE sql SET search_path = '' AS $$ SELECT prefix || '$function$;' -- x $$;
+        CREATE TABLE t (id int PRIMARY KEY, code text DEFAULT app.code(), version int DEFAULT 0);
+        CREATE FUNCTION list_rows() RETURNS SETOF t LANGUAGE sql STABLE AS 'SELECT * FROM public.t';
+        CREATE VIEW v AS SELECT * FROM list_rows();
+        CREATE FUNCTION bump() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN
+          NEW.version := NEW.version + TG_ARGV[0]::int; -- A new line follows.
+          RETURN NEW; END $$;
+        CREATE TRIGGER a BEFORE INSERT OR UPDATE OF code ON t FOR EACH ROW WHEN (NEW.id > 0) EXECUTE FUNCTION bump(1);
+        CREATE TRIGGER b BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION bump(10);
+        ALTER TABLE t DISABLE TRIGGER b;
+        INSERT INTO t (id) VALUES (1)""");
+    assertSameAfterRestore(
+        "SELECT concat((SELECT v::text FROM v), (SELECT string_agg(pg_get_triggerdef(oid) || tgenabled::text, '' ORDER BY tgname) FROM pg_trigger))");
+    assertThat(queryValue("INSERT INTO t (id) VALUES (2) RETURNING code || version"))
+        .isEqualTo("c$function$;1");
+  }
+
+  @Test
   void restoresDatabaseWithoutPublicSchema() throws Exception {
     runSql("DROP SCHEMA public");
     assertSameAfterRestore("SELECT count(*) FROM pg_namespace WHERE nspname = 'public'");

@@ -11,6 +11,7 @@ import io.kindb.runtime.NodeRuntime;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 
 /**
  * The transaction services of one event loop.
@@ -21,6 +22,7 @@ public record Gateway(
     EventLoop loop,
     int loopCount,
     HybridClock clock,
+    LongSupplier wallClockMicros,
     ClusterVersion clusterVersion,
     Network network,
     ClusterView cluster,
@@ -39,6 +41,7 @@ public record Gateway(
         loop,
         runtime.getEventLoops().size(),
         runtime.getClock(),
+        runtime::getWallClockMicros,
         runtime.getClusterVersion(),
         runtime.getNetwork(),
         cluster,

@@ -158,7 +158,7 @@ record BackendWriter(OutputBuffer output) {
     ByteWriter message = output.beginMessage(type);
     writeField(message, 'S', severity);
     writeField(message, 'V', severity);
-    writeField(message, 'C', report.getSqlState().getCode());
+    writeField(message, 'C', report.getCode());
     writeField(message, 'M', String.valueOf(report.getMessage()));
     report.getFields().forEach((field, text) -> writeField(message, getFieldCode(field), text));
     message.writeByte(0);

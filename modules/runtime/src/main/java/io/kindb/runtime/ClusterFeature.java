@@ -77,6 +77,9 @@ public enum ClusterFeature {
   /** A snapshot's chunks may hold files of the store instead of keys and values. */
   SNAPSHOT_FILES(5),
 
+  /** The catalog has functions and triggers. */
+  ROUTINES(5),
+
   /** Images and snapshots list the terms of compacted entries, which reveal a divergence. */
   TERM_HISTORY(5),
 

@@ -6,6 +6,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt at a statement, under one catalog version and one snapshot.
@@ -25,6 +26,9 @@ public interface RowAccess {
   RowLocks getLocks();
 
   RowWrites getWrites();
+
+  /** Returns null unless the statement belongs to a transaction block. */
+  @Nullable NestedStatements findNestedStatements();
 
   /**
    * Returns whether the statement should call {@link RowLocks#lockRows} for the rows that it

@@ -95,6 +95,7 @@ final class SchemaReader {
   private final List<Long> incompleteTableOids;
   private final SequenceDefinitions sequences;
   private final List<String> viewCreations;
+  private final RoutineStatements routines;
   private final Map<ColumnId, String> defaultsByColumn;
   private final List<TableConstraint> constraints;
   private final SequencedMap<Long, DumpTable> tablesByOid = new LinkedHashMap<>();
@@ -133,6 +134,7 @@ final class SchemaReader {
         .stream()
         .sorted(Comparator.comparing(DumpTable::name))
         .forEach(table -> tablesByOid.put(table.oid(), table));
+    routines = RoutineStatements.readStatements(snapshot);
     viewCreations = ViewDefinitions.formatCreations(snapshot, columnsByOid);
   }
 
@@ -184,6 +186,7 @@ final class SchemaReader {
 
     statements.addAll(formatEnums());
     statements.addAll(formatDomains());
+    statements.addAll(routines.scalarFunctions());
     statements.addAll(sequences.formatCreations());
     Map<Long, List<TableConstraint>> constraintsByOid =
         constraints.stream()
@@ -198,6 +201,7 @@ final class SchemaReader {
         formatDefault(table, column, SchemaReader::usesOnlySequences).ifPresent(statements::add);
       }
     }
+    statements.addAll(routines.rowFunctions());
     statements.addAll(viewCreations);
     // KinDB cannot validate stored rows against a check that names a relation.
     statements.addAll(formatAdditions(check -> check.followsRelations() && check.validated()));
@@ -225,6 +229,7 @@ final class SchemaReader {
         formatDefault(table, column, SchemaReader::isSetLast).ifPresent(statements::add);
       }
     }
+    statements.addAll(routines.triggers());
 
     return statements;
   }

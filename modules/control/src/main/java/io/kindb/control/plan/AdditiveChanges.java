@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes the statements after which another session's write means what it meant before: every
- * table, column and sequence of the base keeps its name, its values and its default. Such a write
- * can be ordered after the block, so the block need not have read it.
+ * table, column and sequence of the base keeps its name, its values, its default and its triggers.
+ * Such a write can be ordered after the block, so the block need not have read it.
  */
 final class AdditiveChanges {
   private AdditiveChanges() {}
@@ -40,6 +40,7 @@ final class AdditiveChanges {
   private static boolean keepsTable(Table base, @Nullable Table target, SchemaChange change) {
     if (target == null
         || !target.hasSameName(base)
+        || !target.triggers().equals(base.triggers())
         || change.truncatedTableIds().contains(target.id())) {
       return false;
     }

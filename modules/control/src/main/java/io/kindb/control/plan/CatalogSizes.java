@@ -9,6 +9,7 @@ import io.kindb.catalog.EnumType;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.Role;
+import io.kindb.catalog.Routine;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.View;
 import java.nio.charset.StandardCharsets;
@@ -117,6 +118,11 @@ public final class CatalogSizes {
           ELEMENT_BYTES
               + estimateTextBytes(domain.defaultExpression())
               + sumSizes(domain.checks(), check -> estimateElementBytes(check.expression()));
+      case Routine routine ->
+          ELEMENT_BYTES
+              + estimateTextBytes(routine.body())
+              + sumSizes(routine.parameters(), parameter -> estimateElementBytes(parameter.name()))
+              + sumSizes(routine.calledNames(), name -> estimateTextBytes(name));
       case Role role -> ELEMENT_BYTES + estimateTextBytes(role.scramSecret());
       default -> ELEMENT_BYTES;
     };

@@ -49,7 +49,8 @@ final class Elements {
         checks,
         table.state(),
         table.namespace(),
-        table.customStreamProperties());
+        table.customStreamProperties(),
+        table.triggers());
   }
 
   static Table withColumns(Table table, List<Column> columns) {
@@ -71,7 +72,8 @@ final class Elements {
         table.checks(),
         state,
         table.namespace(),
-        table.customStreamProperties());
+        table.customStreamProperties(),
+        table.triggers());
   }
 
   static Table withState(Table table, ElementState state) {

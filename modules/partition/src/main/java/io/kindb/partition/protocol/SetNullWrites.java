@@ -17,9 +17,10 @@ public record SetNullWrites(List<Write> writes, DeletePage.NulledReference refer
    * Returns the writes that clear the reference of {@code row}. The step's sender removes its
    * entry.
    */
-  public static SetNullWrites computeWrites(Edge edge, Row row, long stamp) {
+  public static SetNullWrites computeWrites(Edge edge, Row row, long stamp, long wallClockMicros) {
     TableSchema table = edge.getChild();
-    Row updated = table.updateRowWithoutLimits(row, edge.clearReference(row.values()), stamp);
+    Row updated =
+        table.updateRowWithoutLimits(row, edge.applySetNull(row.values(), wallClockMicros), stamp);
     var writes = new ArrayList<Write>();
     writes.add(new Write.PutRow(row.key(), table.getRowCodec().encodePayloadWithoutLimit(updated)));
     for (IndexSchema index : table.getIndexes()) {

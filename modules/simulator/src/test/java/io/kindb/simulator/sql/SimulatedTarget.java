@@ -43,7 +43,7 @@ final class SimulatedTarget implements ScriptTarget {
       }
       return client.getOutcome();
     } catch (SqlException exception) {
-      return new Outcome.Failure(exception.getSqlState().getCode());
+      return new Outcome.Failure(exception.getCode());
     }
   }
 }

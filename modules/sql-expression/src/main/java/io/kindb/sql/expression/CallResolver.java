@@ -110,7 +110,9 @@ public final class CallResolver {
         : type;
   }
 
-  private Signature chooseOverload(String name, List<Signature> signatures, List<SqlType> types) {
+  /** Returns the one of {@code signatures} that suits {@code types} best, or throws. */
+  public static Signature chooseOverload(
+      String name, List<Signature> signatures, List<SqlType> types) {
     List<Signature> best =
         OverloadResolver.findBestOverloads(
             PostgresOverloads.addCompetitors(name, signatures), types, isOperator(name));

@@ -81,6 +81,10 @@ public final class FunctionRegistry {
         .values().stream().flatMap(List::stream).map(ScalarFunction::signature).toList();
   }
 
+  public boolean hasFunction(String name) {
+    return scalarFunctions.containsKey(name) || isAggregate(name) || isSetFunction(name);
+  }
+
   public boolean isAggregate(String name) {
     return aggregates.containsKey(name);
   }

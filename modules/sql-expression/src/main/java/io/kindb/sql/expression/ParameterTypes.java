@@ -127,7 +127,8 @@ public final class ParameterTypes {
 
   /** Returns whether {@code parameter} is a client's, and has no type yet. */
   boolean isUntyped(BoundParameter parameter) {
-    return types.get(parameter.index()) == SqlType.UNKNOWN
+    return parameter.type() == SqlType.UNKNOWN
+        && types.get(parameter.index()) == SqlType.UNKNOWN
         && !literalIndexes.get(parameter.index());
   }
 

@@ -138,7 +138,7 @@ public final class TypeCoercer {
   /** Gives an untyped expression the type {@code text}, as a select list does. */
   public BoundExpression resolveUnknown(BoundExpression expression) {
     BoundExpression current =
-        expression instanceof BoundParameter parameter
+        expression instanceof BoundParameter parameter && parameter.type() == SqlType.UNKNOWN
             ? parameterTypes.bindParameter(parameter.index() + 1)
             : expression;
     return current.type() == SqlType.UNKNOWN

@@ -27,6 +27,9 @@ public final class PostgresList {
   /** The settings' names in lower case. */
   public static final PostgresList SETTINGS = new PostgresList("settings.txt");
 
+  /** The names of error conditions, with their SQLSTATE codes. */
+  public static final PostgresList CONDITIONS = new PostgresList("conditions.txt");
+
   static final PostgresList TYPES = new PostgresList("types.txt");
 
   /** Abbreviations in upper case, each with its offset in seconds or its zone. */

@@ -41,4 +41,7 @@ public sealed interface AlterAction {
 
   /** {@code REPLICA IDENTITY FULL} or {@code DEFAULT}. */
   record SetReplicaIdentity(boolean isFull) implements AlterAction {}
+
+  /** ENABLE or DISABLE TRIGGER. {@code name} is null for USER. */
+  record SetTriggerState(@Nullable String name, boolean isEnabled) implements AlterAction {}
 }

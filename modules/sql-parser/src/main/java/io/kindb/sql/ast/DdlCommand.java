@@ -1,6 +1,5 @@
 package io.kindb.sql.ast;
 
-import io.kindb.catalog.SqlState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,9 +59,6 @@ public sealed interface DdlCommand {
     public record Owner(QualifiedName table, String columnName) {}
   }
 
-  /** {@code DROP FUNCTION}. There are no stored functions, so it finds none. */
-  record DropFunctions(List<QualifiedName> names, boolean ifExists) implements DdlCommand {}
-
   /** {@code CREATE SCHEMA [IF NOT EXISTS] name [AUTHORIZATION owner]}. */
   record CreateSchema(String name, boolean ifNotExists, @Nullable String owner)
       implements DdlCommand {}
@@ -118,12 +114,6 @@ public sealed interface DdlCommand {
 
   /** A statement such as COMMENT ON, which has no effect but {@code notice}. */
   record Skipped(String commandTag, String notice) implements DdlCommand {}
-
-  /**
-   * A DO block that runs {@code command}, and succeeds without effect if that raises {@code
-   * ignoredState}.
-   */
-  record Guarded(DdlCommand command, SqlState ignoredState) implements DdlCommand {}
 
   record Drop(RelationKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
       implements DdlCommand {}
@@ -241,4 +231,7 @@ public sealed interface DdlCommand {
     SEQUENCE,
     VIEW
   }
+
+  /** A statement on functions or triggers. */
+  record OfRoutine(RoutineCommand command) implements DdlCommand {}
 }

@@ -161,6 +161,11 @@ public sealed interface Expression {
         @Nullable WindowFrame<Expression> frame) {}
 
     /** Returns a call with no aggregate or window clauses. */
+    public FunctionCall withName(QualifiedName newName) {
+      return new FunctionCall(
+          newName, arguments, star, distinct, orderBy, withinGroup, filter, window);
+    }
+
     public static FunctionCall of(String name, List<Expression> arguments) {
       return new FunctionCall(
           QualifiedName.of(name), arguments, false, false, List.of(), false, null, null);

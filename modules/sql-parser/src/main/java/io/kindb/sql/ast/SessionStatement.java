@@ -87,4 +87,7 @@ public sealed interface SessionStatement extends Statement {
 
   /** {@code SET TRANSACTION SNAPSHOT name}. */
   record SetSnapshot(String name) implements SessionStatement {}
+
+  /** DO, with its PL/pgSQL code. */
+  record Do(String body) implements SessionStatement {}
 }

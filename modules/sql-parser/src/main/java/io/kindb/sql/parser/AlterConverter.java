@@ -224,6 +224,16 @@ final class AlterConverter {
       String columnName = node.readRule(RULE_identifier, SyntaxNode::readText);
       return node.readRule(RULE_column_action, action -> convertColumnAction(action, columnName));
     }
+    boolean enablesTrigger = node.acceptTokens(SQLParser.ENABLE, SQLParser.TRIGGER);
+    if (enablesTrigger || node.acceptTokens(SQLParser.DISABLE, SQLParser.TRIGGER)) {
+      if (node.peekToken() == SQLParser.ALL) {
+        throw node.createUnsupportedError(
+            enablesTrigger ? "ENABLE TRIGGER ALL" : "DISABLE TRIGGER ALL");
+      }
+      return new AlterAction.SetTriggerState(
+          node.acceptTokens(SQLParser.USER) ? null : NameConverter.readSimpleNames(node).getFirst(),
+          enablesTrigger);
+    }
     if (node.acceptTokens(SQLParser.REPLICA, SQLParser.IDENTITY)) {
       boolean isFull = node.acceptTokens(SQLParser.FULL);
       if (!isFull && !node.acceptTokens(SQLParser.DEFAULT)) {

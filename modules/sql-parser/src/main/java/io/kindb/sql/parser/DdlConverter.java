@@ -120,15 +120,14 @@ final class DdlConverter {
         RULE_drop_statements,
         statement -> {
           String keyword = statement.readText().toUpperCase(Locale.ROOT);
-          boolean isFunction = keyword.equals("FUNCTION");
-          RelationKind kind = isFunction ? RelationKind.TABLE : RelationKind.valueOf(keyword);
+          RelationKind kind = RelationKind.valueOf(keyword);
           boolean concurrently = statement.acceptTokens(CONCURRENTLY);
           Drop drop = statement.readNextRule(targets -> convertDropTargets(targets, kind));
           if (concurrently && (drop.cascade() || drop.names().size() > 1)) {
             throw statement.createUnsupportedError(
                 "DROP INDEX CONCURRENTLY with CASCADE or several indexes");
           }
-          return isFunction ? new DdlCommand.DropFunctions(drop.names(), drop.ifExists()) : drop;
+          return drop;
         });
   }
 

@@ -72,7 +72,7 @@ final class FunctionConverter {
   }
 
   private static Expression readNamedCall(SyntaxNode node) {
-    QualifiedName name = BuiltInExtensions.resolveFunction(NameConverter.readBuiltInName(node));
+    QualifiedName name = BuiltInExtensions.resolveFunction(NameConverter.readFunctionName(node));
     boolean distinct = QueryConverter.readQuantifier(node, DISTINCT);
     List<Expression> arguments =
         NamedArguments.orderArguments(

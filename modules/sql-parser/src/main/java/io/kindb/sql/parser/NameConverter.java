@@ -65,6 +65,12 @@ final class NameConverter {
     return "pg_catalog".equals(name.schema()) ? QualifiedName.of(name.name()) : name;
   }
 
+  /** Reads a name in any schema, and omits {@code pg_catalog}. */
+  static QualifiedName readFunctionName(SyntaxNode parent) {
+    QualifiedName name = parent.readNextRule(NameConverter::convertQualifiedName);
+    return "pg_catalog".equals(name.schema()) ? QualifiedName.of(name.name()) : name;
+  }
+
   /** Reads names that the grammar allows to be qualified and PostgreSQL does not. */
   static List<String> readSimpleNames(SyntaxNode parent) {
     return parent.readRules(

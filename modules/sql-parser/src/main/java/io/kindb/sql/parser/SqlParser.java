@@ -44,7 +44,10 @@ public final class SqlParser {
     List<Statement> statements = new ArrayList<>(1);
     while (scanner.skipToStatement()) {
       List<SqlToken> tokens = scanner.scanStatement();
-      Statement procedural = ProceduralConverter.convertStatement(tokens);
+      Statement procedural = ExtensionConverter.convertStatement(tokens);
+      if (procedural == null) {
+        procedural = RoutineConverter.convertStatement(tokens);
+      }
       if (procedural != null) {
         statements.add(procedural);
         continue;

@@ -76,7 +76,8 @@ final class Tokenizer {
       case ']' -> scanSymbol(RIGHT_BRACKET, "]");
       case ',' -> scanSymbol(COMMA, ",");
       case ';' -> scanSymbol(SEMI_COLON, ";");
-      case '.' -> scanSymbol(DOT, ".");
+      case '.' ->
+          cursor.startsWith("..") ? scanSymbol(SQLParser.DOUBLE_DOT, "..") : scanSymbol(DOT, ".");
       case ':' ->
           cursor.startsWith("::")
               ? scanSymbol(CAST_EXPRESSION, "::")
@@ -135,7 +136,7 @@ final class Tokenizer {
   private SqlToken scanNumber() {
     int type = SQLParser.Integer;
     cursor.skipWhile(Identifiers::isDigit);
-    if (cursor.acceptText(".")) {
+    if (!cursor.startsWith("..") && cursor.acceptText(".")) {
       type = SQLParser.Numeric;
       cursor.skipWhile(Identifiers::isDigit);
     }

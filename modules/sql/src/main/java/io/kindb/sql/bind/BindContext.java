@@ -82,6 +82,7 @@ public final class BindContext {
   private boolean usesTables;
   private int stackedOperatorCount;
   private int rebindingCount;
+  private final RoutineBindings routines = new RoutineBindings(this);
   private ViewExpansion views = new ViewExpansion(new HashMap<>(0));
   private @Nullable ResolvedNames resolvedNames;
 
@@ -245,6 +246,10 @@ public final class BindContext {
     return slots.addSlot(slot, type, typeModifier);
   }
 
+  public RoutineBindings getRoutines() {
+    return routines;
+  }
+
   SemiJoinKeys getSemiJoinKeys() {
     return semiJoinKeys;
   }
@@ -299,6 +304,7 @@ public final class BindContext {
     var context =
         new BindContext(functions, systemRelations, parameterTypes, nameScope, schemaSupplier);
     context.views = views.copyForReplanning();
+    context.routines.setVariables(routines.findVariables());
     items.forEach(item -> context.inlinedItems.add(item.getItem()));
     return context;
   }

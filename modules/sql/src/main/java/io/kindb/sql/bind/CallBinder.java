@@ -108,7 +108,19 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
       return replicationCall;
     }
     BoundExpression lockCall = AdvisoryLockBinder.bindCall(call, context, binder);
-    return lockCall != null ? lockCall : SequenceBinder.bindCall(call, context, binder);
+    BoundExpression builtInCall =
+        lockCall != null ? lockCall : SequenceBinder.bindCall(call, context, binder);
+    return builtInCall != null
+        ? builtInCall
+        : context
+            .getRoutines()
+            .bindCall(
+                call,
+                binder,
+                setCall -> {
+                  checkAllowed(Kind.SET_RETURNING);
+                  return calls.addSetCall(setCall);
+                });
   }
 
   /** An aggregate that reads only the columns of enclosing queries belongs to one of those. */

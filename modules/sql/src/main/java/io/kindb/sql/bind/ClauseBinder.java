@@ -145,6 +145,8 @@ final class ClauseBinder {
       case Expression.ColumnReference reference -> scope.resolveColumn(reference).value();
       case Expression.Star star when star.table() != null ->
           scope.resolveRow(star, star.table()).value();
+      case Expression.Parameter(int number) when scope.environment().variables() != null ->
+          scope.environment().variables().variables().findVariable(null, "$" + number);
       case Expression.FunctionCall call -> callBinder.bindCall(call, binder);
       case Expression.Cast cast -> bindDomainCast(cast);
       case Expression.Exists(Query query) ->

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param commonTables the visible WITH items, innermost last
  */
 record Environment(
-    BindContext context, @Nullable Correlation correlation, List<CommonTable> commonTables) {
+    BindContext context,
+    @Nullable Correlation correlation,
+    List<CommonTable> commonTables,
+    @Nullable VariableBinder variables) {
   /** An item of WITH RECURSIVE that has not been planned yet. Its name already hides a table's. */
   private record LaterItem(String name) implements CommonTable {
     @Override
@@ -32,7 +35,17 @@ record Environment(
   }
 
   static Environment createRoot(BindContext context) {
-    return new Environment(context, null, List.of());
+    return new Environment(context, null, List.of(), null);
+  }
+
+  /**
+   * As {@link #createRoot}, for a statement's own text, which can name the variables of its
+   * function.
+   */
+  static Environment createForStatement(BindContext context) {
+    Variables variables = context.getRoutines().findVariables();
+    return new Environment(
+        context, null, List.of(), variables == null ? null : new VariableBinder(variables));
   }
 
   /** Returns the environment of a FROM item that may read the columns of {@code scope}. */
@@ -43,7 +56,8 @@ record Environment(
   /** Returns the environment of a subquery in an expression of {@code clause}. */
   static Environment createNested(ClauseBinder clause) {
     Environment outer = clause.getScope().environment();
-    return new Environment(outer.context, new Correlation(clause), outer.commonTables);
+    return new Environment(
+        outer.context, new Correlation(clause), outer.commonTables, outer.variables);
   }
 
   /** Returns the values that the block reads from the enclosing row, once it has been planned. */
@@ -74,7 +88,10 @@ record Environment(
 
   Environment addCommonTable(CommonTable table) {
     return new Environment(
-        context, correlation, Stream.concat(commonTables.stream(), Stream.of(table)).toList());
+        context,
+        correlation,
+        Stream.concat(commonTables.stream(), Stream.of(table)).toList(),
+        variables);
   }
 
   @Nullable CommonTable findCommonTable(QualifiedName name) {

@@ -1,14 +1,15 @@
 package io.kindb.sql.bind;
 
 import io.kindb.catalog.Column;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.Trigger;
 import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ddl.TableColumn;
-import io.kindb.sql.execution.RowConstraints;
 import io.kindb.sql.execution.Upsert;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundColumn;
@@ -27,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,16 +70,17 @@ final class InsertBinder {
   BoundWrite planInsert() {
     LogicalPlan rows = planRows(insert.source());
     DmlStatement.OnConflict onConflict = insert.onConflict();
-    RowConstraints constraints = target.bindConstraints();
-    return new BoundWrite(
-        onConflict == null
-            ? new InsertNode(rows, constraints)
-            : new UpsertNode(
-                rows,
-                constraints,
-                new ArbiterResolver(target.getSchema(), scope).resolveArbiters(onConflict),
-                bindAction(onConflict)),
-        scope);
+    target.recordTriggers(Trigger.Event.INSERT);
+    if (onConflict == null) {
+      return new BoundWrite(new InsertNode(rows, target.bindConstraints()), scope);
+    }
+    List<Optional<IndexSchema>> arbiters =
+        new ArbiterResolver(target.getSchema(), scope).resolveArbiters(onConflict);
+    Upsert.Action action = bindAction(onConflict);
+    if (action != null) {
+      target.recordTriggers(Trigger.Event.UPDATE);
+    }
+    return new BoundWrite(new UpsertNode(rows, target.bindConstraints(), arbiters, action), scope);
   }
 
   /** In a plain VALUES list each value is assigned by itself, and may be DEFAULT. */

@@ -2,6 +2,7 @@ package io.kindb.sql.bind;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Trigger;
 import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.FromItem;
@@ -63,18 +64,22 @@ final class ModifyBinder {
   }
 
   BoundWrite planUpdate(List<DmlStatement.Assignment> assignments, boolean returnsRows) {
+    List<BoundExpression> newValues = target.bindAssignments(assignments, scope);
     var update =
         new UpdateNode(
             matchingRows,
             locker,
             target.bindConstraints(),
-            target.bindAssignments(assignments, scope),
-            returnsRows);
+            newValues,
+            target.recordTriggers(Trigger.Event.UPDATE) || returnsRows);
     return new BoundWrite(update, scope);
   }
 
   BoundWrite planDelete(boolean returnsRows) {
 
-    return new BoundWrite(new DeleteNode(matchingRows, locker, returnsRows), scope);
+    return new BoundWrite(
+        new DeleteNode(
+            matchingRows, locker, target.recordTriggers(Trigger.Event.DELETE) || returnsRows),
+        scope);
   }
 }

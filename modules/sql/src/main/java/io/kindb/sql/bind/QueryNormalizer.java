@@ -104,6 +104,10 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
           : new Expression.ColumnReference(null, getAlias(rowItem));
     }
     checkStorable(node);
+    QualifiedName functionName = names.functionNamesByCall.get(node);
+    if (functionName != null) {
+      return ((Expression.FunctionCall) node).withName(functionName);
+    }
     return node instanceof Expression.Cast cast ? mapCast(cast) : literalMapping.apply(node);
   }
 

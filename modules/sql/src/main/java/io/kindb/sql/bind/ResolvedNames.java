@@ -33,6 +33,9 @@ final class ResolvedNames {
   /** The keys of GROUP BY that name a result column, with its index. */
   final IdentityHashMap<Expression, Integer> outputIndexesByKey = new IdentityHashMap<>();
 
+  /** The calls of stored functions, with the functions' qualified names. */
+  final IdentityHashMap<Expression, QualifiedName> functionNamesByCall = new IdentityHashMap<>();
+
   final List<ColumnUse> joinedColumns = new ArrayList<>();
   private final IdentityHashMap<Scope.Relation, FromItem> itemsByRelation = new IdentityHashMap<>();
   private final IdentityHashMap<OutputColumn, FromItem> itemsByColumn = new IdentityHashMap<>();

@@ -151,7 +151,11 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   }
 
   private OutputColumn resolveColumnOrRow(Expression.ColumnReference reference) {
-    OutputColumn column = findColumn(reference);
+    VariableBinder variables = environment.variables();
+    OutputColumn column =
+        variables == null
+            ? findColumn(reference)
+            : variables.resolveReference(reference, () -> findColumn(reference));
     if (column != null) {
       return column;
     }
@@ -216,7 +220,15 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
       recordUses(relation.columns);
       return relation.bindRow();
     }
-    return environment.correlation() == null ? null : environment.correlation().findRow(name);
+    if (environment.correlation() != null) {
+      return environment.correlation().findRow(name);
+    }
+    BoundExpression variable = findRowVariable(name);
+    return variable == null ? null : OutputColumn.of(name.name(), variable);
+  }
+
+  private @Nullable BoundExpression findRowVariable(QualifiedName name) {
+    return environment.variables() == null ? null : environment.variables().findRow(name);
   }
 
   List<OutputColumn> expandStar(Expression.Star star) {
@@ -231,10 +243,14 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
     if (relation != null) {
       return recordUses(relation.columns);
     }
-    if (environment.correlation() == null) {
+    if (environment.correlation() != null) {
+      return environment.correlation().expandStar(star);
+    }
+    BoundExpression variable = findRowVariable(star.table());
+    if (variable == null) {
       throw createMissingRelationError(star.table());
     }
-    return environment.correlation().expandStar(star);
+    return VariableBinder.listFields(variable);
   }
 
   private List<OutputColumn> recordUses(List<OutputColumn> usedColumns) {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.Trigger;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.Expression;
@@ -17,6 +19,7 @@ import io.kindb.sql.ast.Statement;
 import io.kindb.sql.copy.CopyFormat;
 import io.kindb.sql.copy.CopyFormatBuilder;
 import io.kindb.sql.execution.CopyFrom;
+import io.kindb.sql.execution.RowConstraints;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.logical.Command;
@@ -33,7 +36,14 @@ public final class StatementBinder {
 
   public StatementBinder(BindContext context) {
     this.context = context;
-    root = Environment.createRoot(context);
+    root = Environment.createForStatement(context);
+  }
+
+  public RowConstraints bindConstraints(TableSchema table) {
+    return new TargetTable(
+            context,
+            new QualifiedName(table.getTable().namespace().schemaName(), table.getTable().name()))
+        .bindConstraints();
   }
 
   public BoundStatement planStatement(Statement statement) {
@@ -151,6 +161,7 @@ public final class StatementBinder {
                   column));
     }
 
+    target.recordTriggers(Trigger.Event.INSERT);
     var copyOperator =
         new CopyFrom(
             format,

@@ -7,6 +7,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.Trigger;
 import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
@@ -19,13 +20,13 @@ import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.parser.SqlParser;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** The table that a statement writes: its defaults, its constraints and the rules of assignment. */
 final class TargetTable {
@@ -33,6 +34,7 @@ final class TargetTable {
   private final TableSchema schema;
   private final Table table;
   private final Map<Integer, BoundExpression> defaultsByColumnId = new HashMap<>();
+  private final Set<Integer> assignedColumnIds = new HashSet<>();
 
   TargetTable(BindContext context, QualifiedName name) {
     this.context = context;
@@ -42,6 +44,14 @@ final class TargetTable {
 
   TableSchema getSchema() {
     return schema;
+  }
+
+  /**
+   * See {@link RoutineBindings#recordTriggers}. It follows {@link #bindAssignments}, as {@link
+   * #bindConstraints} does.
+   */
+  boolean recordTriggers(Trigger.Event event) {
+    return context.getRoutines().recordTriggers(schema, event, assignedColumnIds);
   }
 
   Column resolveColumn(String name) {
@@ -116,7 +126,6 @@ final class TargetTable {
       values.add(
           column.state() == ElementState.DROPPED ? bindDefault(column) : BoundColumn.of(column, 0));
     }
-    var assignedIds = new BitSet();
     var parameters = new AssignedParameters();
     for (DmlStatement.Assignment assignment : assignments) {
       List<Optional<BoundExpression>> row = bindRow(assignment.values(), binder);
@@ -125,7 +134,7 @@ final class TargetTable {
             SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
       }
       for (int index = 0; index < row.size(); index++) {
-        Column column = resolveAssignedColumn(assignment.columnNames().get(index), assignedIds);
+        Column column = resolveAssignedColumn(assignment.columnNames().get(index));
         if (row.size() == assignment.values().size() && row.get(index).isPresent()) {
           parameters.checkValue(
               column, assignment.values().get(index), row.get(index).orElseThrow());
@@ -140,7 +149,7 @@ final class TargetTable {
     // The write computes each generated column that is NULL.
     for (Column column : table.columns()) {
       if (column.generation() != null
-          && column.generation().listInputIds().stream().anyMatch(assignedIds::get)) {
+          && column.generation().listInputIds().stream().anyMatch(assignedColumnIds::contains)) {
         values.set(column.id(), bindDefault(column));
       }
     }
@@ -165,16 +174,15 @@ final class TargetTable {
     return row;
   }
 
-  private Column resolveAssignedColumn(String name, BitSet assignedIds) {
+  private Column resolveAssignedColumn(String name) {
     if (table.findColumn(name) == null) {
       throw TableColumn.createUndefinedError(table, name);
     }
     Column column = resolveColumn(name);
-    if (assignedIds.get(column.id())) {
+    if (!assignedColumnIds.add(column.id())) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + "\"");
     }
-    assignedIds.set(column.id());
     return column;
   }
 
@@ -213,7 +221,7 @@ final class TargetTable {
             .sorted(Comparator.comparing(CheckConstraint::name))
             .map(check -> new RowConstraints.Check(check, bindCheck(check)))
             .toList();
-    return new RowConstraints(schema, checks);
+    return new RowConstraints(schema, checks, Set.copyOf(assignedColumnIds));
   }
 
   /** The columns of a constraint may be rolled out with it, so they need not be visible yet. */

@@ -30,11 +30,11 @@ import io.kindb.sql.ast.DdlCommand.Truncate;
 import io.kindb.sql.ast.DdlCommand.TypeCommand;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.RoutineCommand;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.role.DatabaseAccess;
 import io.kindb.sql.role.Privileges;
-import io.kindb.sql.type.PostgresList;
 import io.kindb.transaction.Database;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
@@ -184,7 +184,6 @@ public final class DdlExecutor {
       case SetOwner setOwner -> "ALTER " + setOwner.kind();
       case SetSchemaOwner _ -> "ALTER SCHEMA";
       case DdlCommand.Skipped skipped -> skipped.commandTag();
-      case DdlCommand.Guarded _ -> "DO";
       case DdlCommand.DomainCommand.Create _ -> "CREATE DOMAIN";
       case DdlCommand.DomainCommand.Remove _ -> "DROP DOMAIN";
       case DdlCommand.DomainCommand _ -> "ALTER DOMAIN";
@@ -192,7 +191,7 @@ public final class DdlExecutor {
       case TypeCommand.DropTypes _ -> "DROP TYPE";
       case TypeCommand _ -> "ALTER TYPE";
       case Drop drop -> "DROP " + drop.kind();
-      case DdlCommand.DropFunctions _ -> "DROP FUNCTION";
+      case DdlCommand.OfRoutine(RoutineCommand routine) -> routine.getCommandTag();
       case Truncate _ -> "TRUNCATE TABLE";
       case DdlCommand.LockTable _ -> "LOCK TABLE";
       case RoleCommand role -> role.getCommandTag();
@@ -254,12 +253,9 @@ public final class DdlExecutor {
       case SetSchemaOwner setOwner -> namespaces.checkSchemaOwner(setOwner);
       case DdlCommand.Skipped skipped ->
           draft.addNotice(new SqlException(SqlState.SUCCESSFUL_COMPLETION, skipped.notice()));
-      case DdlCommand.Guarded guarded -> {
-        return bindGuarded(guarded, draft, context);
-      }
       case Drop drop -> new DropCommands(draft, drop.cascade()).dropRelations(drop);
-      case DdlCommand.DropFunctions drop ->
-          drop.names().forEach(name -> checkFunctionDrop(name, drop.ifExists(), draft));
+      case DdlCommand.OfRoutine(RoutineCommand routine) ->
+          new FunctionCommands(draft, functions, context).applyCommand(routine, roles);
       case TypeCommand type -> new EnumCommands(draft, expressions).applyCommand(type, roles);
       case DdlCommand.DomainCommand domain ->
           new DomainCommands(draft, expressions, roles).applyCommand(domain);
@@ -270,6 +266,7 @@ public final class DdlExecutor {
       SequenceReferences.lockDetachedTables(draft);
     }
     views.adaptViews();
+    RoutineDependents.adaptDependents(draft, command);
     SetNullRules.checkChange(draft.getBase(), draft.getClusterCatalog());
     ActionTargetRules.checkChange(draft.getBase(), draft.getClusterCatalog());
     if (PublicationCommands.usesReplication(draft.getClusterCatalog())) {
@@ -285,19 +282,6 @@ public final class DdlExecutor {
     draft.lockTableExclusively(draft.resolveTable(name).id());
   }
 
-  private SchemaChange bindGuarded(
-      DdlCommand.Guarded guarded, CatalogDraft draft, EvaluationContext context) {
-    SchemaChange emptyChange = draft.buildChange();
-    try {
-      return bindCommand(guarded.command(), draft, context);
-    } catch (SqlException exception) {
-      if (exception.getSqlState() != guarded.ignoredState()) {
-        throw exception;
-      }
-      return emptyChange;
-    }
-  }
-
   private static void checkPrivilege(DdlCommand command, Privileges privileges) {
     privileges.checkPrivilege(
         switch (command) {
@@ -306,18 +290,6 @@ public final class DdlExecutor {
           default -> Role.Privilege.OWN_SCHEMA;
         },
         getCommandTag(command));
-  }
-
-  private static void checkFunctionDrop(QualifiedName name, boolean ifExists, CatalogDraft draft) {
-    if (PostgresList.FUNCTIONS.containsName(name.name())
-        && (name.schema() == null || name.schema().equals("pg_catalog"))) {
-      throw SqlException.createUnsupported("DROP FUNCTION with the name of a built-in function");
-    }
-    draft.skipMissingObject(
-        name,
-        ifExists,
-        new SqlException(
-            SqlState.UNDEFINED_FUNCTION, "function %s does not exist".formatted(name)));
   }
 
   private static void checkOwner(SetOwner command, CatalogDraft draft, RoleCommands roles) {

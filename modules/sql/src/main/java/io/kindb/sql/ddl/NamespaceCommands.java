@@ -8,6 +8,7 @@ import io.kindb.catalog.EnumType;
 import io.kindb.catalog.NamespaceEntry;
 import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Publication;
+import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.View;
@@ -67,6 +68,7 @@ record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, Role
             NamespaceEntry.class,
             DatabaseLock.class,
             Publication.class,
+            Routine.class,
             View.class,
             Domain.class)
         .flatMap(contents::streamObjects)

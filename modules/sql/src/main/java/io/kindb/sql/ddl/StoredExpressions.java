@@ -2,6 +2,7 @@ package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.EnumType;
+import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -134,18 +135,33 @@ public final class StoredExpressions {
   }
 
   String formatDefault(Column column, Expression expression) {
-    checkStorable(draft, expression, List.of(column));
+    checkNodes(draft, expression, List.of(column));
     bindDefault(column, expression, ParameterTypes.createEmpty());
     return formatText(
         StringLiterals.convertToUtc(
             RegclassConstants.qualifyNames(draft, context.getDatabaseName(), expression),
             context.getTimeZone(),
             createDefaultProbe(column)),
-        node -> SequenceReferences.normalizeCall(draft, node));
+        node -> qualifyCall(SequenceReferences.normalizeCall(draft, node)));
   }
 
-  /** Throws 0A000 if {@code expression} names an enum type that none of {@code columns} has. */
+  /**
+   * Throws 0A000 if {@code expression} calls a stored function, or names an enum type that none of
+   * {@code columns} has.
+   */
   static void checkStorable(CatalogDraft draft, Expression expression, List<Column> columns) {
+    for (Expression node : streamNodes(expression).toList()) {
+      if (node instanceof Expression.FunctionCall call
+          && draft.getBase().findObject(Routine.class, call.name().name()).isPresent()) {
+        throw SqlException.createUnsupported(
+            "the stored function %s in a constraint, an index, a generated column or USING"
+                .formatted(call.name()));
+      }
+    }
+    checkNodes(draft, expression, columns);
+  }
+
+  private static void checkNodes(CatalogDraft draft, Expression expression, List<Column> columns) {
     for (Expression node : streamNodes(expression).toList()) {
       ExpressionAdditions.checkNode(draft, node);
       if (node instanceof Expression.Cast cast
@@ -192,6 +208,14 @@ public final class StoredExpressions {
 
   private @Nullable BoundExpression bindStoredDefault(Column column) {
     String text = column.findEffectiveDefault();
+    if (text != null
+        && streamNodes(SqlParser.parseExpression(text))
+            .anyMatch(node -> findRoutine(node) != null)) {
+      throw SqlException.createUnsupported("adding a column whose default calls a stored function")
+          .withField(
+              SqlException.Field.HINT,
+              "Add the column, set its default, and then update the existing rows.");
+    }
     return text == null
         ? null
         : bindDefault(column, SqlParser.parseExpression(text), ParameterTypes.createEmpty());
@@ -214,7 +238,40 @@ public final class StoredExpressions {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot use column reference in DEFAULT expression");
     }
-    return SequenceReferences.isNextValueCall(node) ? NEXT_VALUE : null;
+    if (SequenceReferences.isNextValueCall(node)) {
+      return NEXT_VALUE;
+    }
+    RoutineResolver.Match match = findRoutine(node);
+    if (match != null && match.routine().returnsSet()) {
+      throw SqlException.createUnsupported("a set-returning function in DEFAULT");
+    }
+    return match == null ? null : new BoundSlot(1, match.resultType(), -1);
+  }
+
+  private RoutineResolver.@Nullable Match findRoutine(Expression node) {
+    BindingScope scope = this::bindDefaultNode;
+    return node instanceof Expression.FunctionCall call
+        ? createResolver(draft, functions)
+            .findCall(
+                call,
+                new ExpressionBinder(
+                    functions,
+                    ParameterTypes.createEmpty(),
+                    scope.withEnumTypes(draft::getEnumTypes)))
+        : null;
+  }
+
+  private static RoutineResolver createResolver(CatalogDraft draft, FunctionRegistry functions) {
+    return new RoutineResolver(functions, draft::getCatalog, draft.getScope());
+  }
+
+  /** Gives a call of a stored function its schema, so that no search path changes it. */
+  private Expression qualifyCall(Expression node) {
+    RoutineResolver.Match match = findRoutine(node);
+    return match != null && node instanceof Expression.FunctionCall call
+        ? call.withName(
+            CatalogRelation.qualifyName(match.routine().namespace(), match.routine().name()))
+        : node;
   }
 
   /** Also finds a column that is not public yet, because its CHECK is validated before it is. */

@@ -5,7 +5,9 @@ import io.kindb.catalog.Column;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.Trigger;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -14,6 +16,7 @@ final class TableBuilder {
   final List<Column> columns;
   final List<Index> indexes;
   final List<CheckConstraint> checks;
+  final List<Trigger> triggers;
   String name;
 
   /** Empty while the key is the hidden column. */
@@ -27,6 +30,7 @@ final class TableBuilder {
     columns = new ArrayList<>(table.columns());
     indexes = new ArrayList<>(table.indexes());
     checks = new ArrayList<>(table.checks());
+    triggers = new ArrayList<>(table.triggers());
     name = table.name();
     primaryKeyName = table.primaryKeyName();
     primaryKeyColumnIds = table.primaryKeyColumnIds();
@@ -73,6 +77,7 @@ final class TableBuilder {
         List.copyOf(checks),
         original.state(),
         original.namespace(),
-        original.customStreamProperties());
+        original.customStreamProperties(),
+        triggers.stream().sorted(Comparator.comparing(Trigger::name)).toList());
   }
 }

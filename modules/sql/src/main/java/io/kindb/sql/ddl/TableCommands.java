@@ -149,6 +149,7 @@ final class TableCommands {
       case ValidateConstraint validate ->
           new ConstraintCommands(draft, expressions, tableId).validateConstraint(validate.name());
       case RenameConstraint rename -> new RenameCommands(draft).renameConstraint(tableId, rename);
+      case AlterAction.SetTriggerState change -> TriggerCommands.setState(draft, tableId, change);
       case AlterAction.SetReplicaIdentity(boolean isFull) ->
           PublicationCommands.setReplicaIdentity(draft, draft.getTable(tableId), isFull);
       case SetStorageParameters change ->
@@ -196,6 +197,7 @@ final class TableCommands {
           RenameColumn _,
           RenameConstraint _,
           AlterAction.SetReplicaIdentity _,
+          AlterAction.SetTriggerState _,
           SetStorageParameters _ ->
           Pass.OTHER;
     };

@@ -1,5 +1,7 @@
 package io.kindb.sql.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Column;
 import io.kindb.catalog.DatabaseLock;
 import io.kindb.catalog.SqlException;
@@ -16,6 +18,8 @@ import io.kindb.sql.type.TypeCodec;
 import io.kindb.transaction.RowWrites;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -74,10 +78,14 @@ public record CopyFrom(
 
   /** The rows count as older than the NOT VALID checks, as they are in their source. */
   private Promise<RowSource> beginBulkCopy(Frame frame, String chunkId) {
+    if (!constraints.table().getTable().triggers().isEmpty()) {
+      throw SqlException.createUnsupported("a bulk COPY into a table with triggers");
+    }
     var validated =
         new RowConstraints(
             constraints.table(),
-            constraints.checks().stream().filter(check -> check.constraint().validated()).toList());
+            constraints.checks().stream().filter(check -> check.constraint().validated()).toList(),
+            Set.of());
     StatementExecution execution = frame.getExecution();
     return execution
         .getServices()
@@ -104,7 +112,7 @@ public record CopyFrom(
   }
 
   private RowSource beginCopy(Frame frame, Supplier<Promise<Unit>> capacityWait, RowSink sink) {
-    CopyInput input = frame.getExecution().getInvocation().copyInput();
+    CopyInput input = requireNonNull(frame.getExecution().getInvocation().copyInput());
     input.beginCopyIn(columns.size(), format.binary());
     var decoder = RowDecoder.create(format, constraints.table().getTable().name(), columns);
     boolean limitsRowSize = !"on".equals(frame.findSetting(OVERSIZED_ROWS_SETTING));
@@ -116,14 +124,37 @@ public record CopyFrom(
             limitsRowSize || format.binary()
                 ? fieldValues
                 : IntStream.range(0, columns.size()).mapToObj(this::bindDumpedField).toList());
+    RowTriggers triggers = RowTriggers.findForWrites(frame, constraints);
     return lines.mapBatches(
         batch ->
             capacityWait
                 .get()
                 .then(
                     _ ->
-                        frame.evaluateRows(
-                            batch, line -> insertLine(frame, decoder, line, sink, limitsRowSize))));
+                        triggers == null
+                            ? frame.evaluateRows(
+                                batch,
+                                line -> insertLine(frame, decoder, line, sink, limitsRowSize))
+                            : RowTriggers.writeRows(
+                                batch,
+                                line ->
+                                    insertWithTriggers(frame, triggers, line)
+                                        .recover(
+                                            failure ->
+                                                Promise.failed(
+                                                    failure instanceof SqlException error
+                                                        ? decoder.addLineContext(
+                                                            error,
+                                                            (RowDecoder.Line) line[columns.size()])
+                                                        : failure)))));
+  }
+
+  private Promise<Optional<@Nullable Object[]>> insertWithTriggers(
+      Frame frame, RowTriggers triggers, @Nullable Object[] line) {
+    return Promise.start(
+            () ->
+                frame.<@Nullable Object[]>evaluateOnce(_ -> frame.evaluateAll(columnValues, line)))
+        .then(values -> triggers.insertRow(constraints, values));
   }
 
   private BoundExpression bindDumpedField(int index) {

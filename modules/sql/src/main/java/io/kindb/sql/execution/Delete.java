@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,21 @@ public record Delete(Operator input, RowLocker locker, TableSchema table) implem
                     RowSource.ofBatch(
                         locker.lockRows(frame, rows, RowLockMode.DELETE, WaitPolicy.WAIT)))
             : input.openMeasured(frame, NO_LIMIT);
+    RowTriggers triggers = RowTriggers.findForDeletes(frame, table);
+    if (triggers != null) {
+      return source.mapBatches(
+          batch ->
+              RowTriggers.writeRows(
+                  batch,
+                  row -> {
+                    var handle = (Row) requireNonNull(row[handleIndex]);
+                    return frame.getExecution().isWrittenByOtherPart(handle)
+                        ? Promise.of(Optional.empty())
+                        : triggers
+                            .deleteRow(handle)
+                            .map(isDeleted -> isDeleted ? Optional.of(row) : Optional.empty());
+                  }));
+    }
     return source.mapBatches(
         batch -> {
           var deletedRows = new ArrayList<@Nullable Object[]>(batch.size());

@@ -90,6 +90,7 @@ public record Effects(List<Slot> calls, List<Integer> lockingClauseIndexes) {
    */
   static boolean isSerialCall(Slot slot) {
     return slot instanceof AdvisoryLockCall
+        || slot instanceof RoutineCall
         || slot instanceof SleepCall
         || slot instanceof SignalCall
         || slot instanceof ReplicationCall

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.control.BlockRequiredException;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.expression.BoundExpression;
@@ -12,6 +13,7 @@ import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.CandidateCache;
 import io.kindb.sql.expression.LongCall;
 import io.kindb.sql.role.Privileges;
+import io.kindb.transaction.NestedStatements;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.RowLocks;
 import io.kindb.transaction.RowReads;
@@ -119,7 +121,7 @@ public final class Frame extends FrameMemory {
     releaseAllMemory();
   }
 
-  StatementExecution getExecution() {
+  public StatementExecution getExecution() {
     return execution;
   }
 
@@ -134,9 +136,18 @@ public final class Frame extends FrameMemory {
     execution.setInputs(getInputs().refreshSettings());
   }
 
-  RowAccess getRowAccess() {
+  public RowAccess getRowAccess() {
     execution.checkRunning();
     return execution.getInvocation().rows();
+  }
+
+  /** Outside a transaction block, ends the statement so that it runs again in one. */
+  public NestedStatements getNestedStatements() {
+    NestedStatements nested = getRowAccess().findNestedStatements();
+    if (nested == null) {
+      throw new BlockRequiredException();
+    }
+    return nested;
   }
 
   RowReads getRowReads() {

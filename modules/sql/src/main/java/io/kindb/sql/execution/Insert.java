@@ -5,6 +5,13 @@ public record Insert(Operator input, RowConstraints constraints) implements Oper
   @Override
   public RowSource open(Frame frame, long rowLimit) {
 
+    RowTriggers triggers = RowTriggers.findForWrites(frame, constraints);
+    if (triggers != null) {
+      return input
+          .openMeasured(frame, NO_LIMIT)
+          .mapBatches(
+              batch -> RowTriggers.writeRows(batch, row -> triggers.insertRow(constraints, row)));
+    }
     return constraints
         .validateRows(frame, input.openMeasured(frame, NO_LIMIT))
         .mapRows(

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * One attempt at a statement, as its session presents it.
  *
  * @param backfill null unless the statement is an UPDATE that is a column backfill
+ * @param copyInput null in a function
+ * @param routines null if the plan uses none
  * @param parameters a value for each parameter of the plan
  */
 public record Invocation(
@@ -17,4 +19,5 @@ public record Invocation(
     @Nullable ColumnBackfill backfill,
     @Nullable Object[] parameters,
     Cancellation cancellation,
-    CopyInput copyInput) {}
+    @Nullable CopyInput copyInput,
+    @Nullable RoutineRunner routines) {}

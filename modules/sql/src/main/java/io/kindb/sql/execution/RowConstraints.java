@@ -9,10 +9,16 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.transaction.RowErrors;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The NOT NULL and CHECK constraints that writers of {@code table} enforce. */
-public record RowConstraints(TableSchema table, List<Check> checks) {
+/**
+ * The NOT NULL and CHECK constraints that writers of {@code table} enforce.
+ *
+ * @param assignedColumnIds the columns that the statement's SET names, which select its triggers
+ */
+public record RowConstraints(
+    TableSchema table, List<Check> checks, Set<Integer> assignedColumnIds) {
 
   /** A CHECK constraint, bound to the table's columns. */
   public record Check(CheckConstraint constraint, BoundExpression condition) {}
@@ -45,6 +51,15 @@ public record RowConstraints(TableSchema table, List<Check> checks) {
       }
     }
     return values;
+  }
+
+  /** As {@link #validateRow}, for a row whose triggers may have changed any value. */
+  @Nullable Object[] validateTriggeredRow(Frame frame, @Nullable Object[] values) {
+    @Nullable Object[] inputs = values.clone();
+    table.getTable().columns().stream()
+        .filter(column -> column.generation() != null)
+        .forEach(column -> inputs[column.id()] = null);
+    return validateRow(frame, inputs);
   }
 
   private @Nullable Object evaluateCheck(Check check, @Nullable Object[] values, Frame frame) {

@@ -51,6 +51,7 @@ public final class StatementExecution {
   private Runnable lockListener = () -> {};
   private long iterationWork;
   private @Nullable Promise<Unit> nextIteration;
+  private @Nullable StatementRoutines routines;
   private boolean closed;
 
   public StatementExecution(ExecutionServices services, Invocation invocation, List<Slot> slots) {
@@ -167,6 +168,20 @@ public final class StatementExecution {
     }
   }
 
+  StatementRoutines getRoutines() {
+    if (routines == null) {
+      routines = new StatementRoutines(this);
+    }
+    return routines;
+  }
+
+  /**
+   * Fires the triggers that follow the statement's writes. The plan must have been read to its end.
+   */
+  public Promise<Unit> finishWrites() {
+    return routines == null ? Promise.done() : routines.finishWrites();
+  }
+
   ExecutionServices getServices() {
     return services;
   }
@@ -250,7 +265,7 @@ public final class StatementExecution {
   }
 
   /** Counts {@code rowCount} rows of work, and completes when the statement may do more. */
-  Promise<Unit> recordProgress(int rowCount) {
+  public Promise<Unit> recordProgress(int rowCount) {
     checkRunning();
     recordWork((rowCount + 1L) * WORK_PER_ROW);
     return isIterationExhausted() ? awaitNextIteration() : Promise.done();

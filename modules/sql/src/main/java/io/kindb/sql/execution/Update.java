@@ -1,5 +1,7 @@
 package io.kindb.sql.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Row;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
@@ -9,8 +11,11 @@ import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.WaitPolicy;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +36,7 @@ public record Update(
           .mergeBatches(frame, ColumnBackfill.ROUND_ROW_COUNT)
           .mapBatches(batch -> backfillRows(frame, backfill, batch));
     }
+    RowTriggers triggers = RowTriggers.findForWrites(frame, constraints);
     if (frame.getRowAccess().locksWrites()) {
       return TargetRows.open(
           frame,
@@ -39,13 +45,38 @@ public record Update(
           RowLockMode.UPDATE,
           rows ->
               RowWindow.splitForCalls(frame, newValues, RowSource.ofBatch(refreshRows(frame, rows)))
-                  .mapBatches(batch -> lockAndUpdate(frame, batch)));
+                  .mapBatches(batch -> lockAndUpdate(frame, triggers, batch)));
     }
     RowSource source =
         RowWindow.splitForCalls(frame, newValues, input.openMeasured(frame, NO_LIMIT));
     return source.mapBatches(
-        batch ->
-            frame.evaluateRows(batch, row -> updateRow(frame, row, computeValues(frame, row))));
+        batch -> updateRows(frame, triggers, batch, row -> computeValues(frame, triggers, row)));
+  }
+
+  private Promise<List<@Nullable Object[]>> updateRows(
+      Frame frame,
+      @Nullable RowTriggers triggers,
+      List<@Nullable Object[]> rows,
+      UnaryOperator<@Nullable Object[]> computation) {
+    if (triggers == null) {
+      return frame.evaluateRows(rows, row -> updateRow(frame, row, computation.apply(row)));
+    }
+    return RowTriggers.writeRows(
+        rows,
+        row -> {
+          var handle = (Row) requireNonNull(row[newValues.size()]);
+          return frame.getExecution().isWrittenByOtherPart(handle)
+              ? Promise.of(Optional.empty())
+              : frame
+                  .<@Nullable Object[]>evaluateRows(
+                      Collections.singletonList(row), computation::apply)
+                  .then(values -> triggers.updateRow(constraints, handle, values.getFirst()))
+                  .map(
+                      result ->
+                          result.map(
+                              values ->
+                                  new ColumnRange(0, values.length).mergeRow(row, values, 0)));
+        });
   }
 
   /**
@@ -63,25 +94,26 @@ public record Update(
    * changes.
    */
   private Promise<List<@Nullable Object[]>> lockAndUpdate(
-      Frame frame, List<@Nullable Object[]> batch) {
+      Frame frame, @Nullable RowTriggers triggers, List<@Nullable Object[]> batch) {
     var valuesByRow = new IdentityHashMap<@Nullable Object[], @Nullable Object[]>();
     return frame
         .evaluateRows(
             batch,
             row -> {
-              @Nullable Object[] values = computeValues(frame, row);
+              @Nullable Object[] values = computeValues(frame, triggers, row);
               valuesByRow.put(row, values);
               return RowToLock.forUpdate(constraints.table(), (Row) row[values.length], values);
             })
         .then(targets -> locker.lockTargets(frame, batch, targets, WaitPolicy.WAIT))
         .then(
             rows ->
-                frame.evaluateRows(
+                updateRows(
+                    frame,
+                    triggers,
                     rows,
                     row -> {
                       @Nullable Object[] values = valuesByRow.get(row);
-                      return updateRow(
-                          frame, row, values != null ? values : computeValues(frame, row));
+                      return values != null ? values : computeValues(frame, triggers, row);
                     }));
   }
 
@@ -89,7 +121,7 @@ public record Update(
       Frame frame, ColumnBackfill backfill, List<@Nullable Object[]> batch) {
     List<Row> rows = batch.stream().map(row -> (Row) row[newValues.size()]).toList();
     return frame
-        .<@Nullable Object[]>evaluateRows(batch, row -> computeValues(frame, row))
+        .<@Nullable Object[]>evaluateRows(batch, row -> computeValues(frame, null, row))
         .then(
             values ->
                 backfill
@@ -112,7 +144,7 @@ public record Update(
     if (declined.isEmpty()) {
       return Promise.of(output);
     }
-    return lockAndUpdate(frame, declined.stream().mapToObj(batch::get).toList())
+    return lockAndUpdate(frame, null, declined.stream().mapToObj(batch::get).toList())
         .map(
             updated -> {
               output.addAll(updated);
@@ -120,8 +152,11 @@ public record Update(
             });
   }
 
-  private @Nullable Object[] computeValues(Frame frame, @Nullable Object[] row) {
-    return constraints.validateRow(frame, frame.evaluateAll(newValues, row));
+  /** With {@code triggers}, the values are validated only after those have changed them. */
+  private @Nullable Object[] computeValues(
+      Frame frame, @Nullable RowTriggers triggers, @Nullable Object[] row) {
+    @Nullable Object[] values = frame.evaluateAll(newValues, row);
+    return triggers == null ? constraints.validateRow(frame, values) : values;
   }
 
   private @Nullable Object @Nullable [] updateRow(

@@ -46,18 +46,46 @@ public record Upsert(
   public RowSource open(Frame frame, long rowLimit) {
 
     var freeKeys = new ArrayList<ConflictToLock.FreeKey>();
+    RowTriggers triggers = RowTriggers.findForWrites(frame, constraints);
+    if (triggers != null) {
+      return input
+          .openMeasured(frame, NO_LIMIT)
+          .mapBatches(
+              batch ->
+                  RowTriggers.writeRows(
+                      batch,
+                      row ->
+                          triggers
+                              .prepareInsert(constraints, row)
+                              .then(
+                                  proposed ->
+                                      proposed.isEmpty()
+                                          ? Promise.of(proposed)
+                                          : applyBatch(
+                                                  frame,
+                                                  triggers,
+                                                  Collections.singletonList(proposed.orElseThrow()),
+                                                  freeKeys)
+                                              .map(written -> written.stream().findFirst()))));
+    }
     RowSource source = constraints.validateRows(frame, input.openMeasured(frame, NO_LIMIT));
     return RowWindow.splitForCalls(
             frame, action == null ? List.of() : action.listExpressions(), source)
-        .mapBatches(batch -> applyBatch(frame, batch, freeKeys));
+        .mapBatches(batch -> applyBatch(frame, null, batch, freeKeys));
   }
 
   private Promise<List<@Nullable Object[]>> applyBatch(
-      Frame frame, List<@Nullable Object[]> batch, List<ConflictToLock.FreeKey> freeKeys) {
+      Frame frame,
+      @Nullable RowTriggers triggers,
+      List<@Nullable Object[]> batch,
+      List<ConflictToLock.FreeKey> freeKeys) {
     var written = new ArrayList<@Nullable Object[]>();
     return findConflicts(frame, batch)
         .then(conflicts -> lockConflicts(frame, conflicts, batch, freeKeys))
-        .then(_ -> Batches.forEachSerially(batch, proposed -> applyRow(frame, proposed, written)))
+        .then(
+            _ ->
+                Batches.forEachSerially(
+                    batch, proposed -> applyRow(frame, triggers, proposed, written)))
         .map(_ -> written);
   }
 
@@ -101,7 +129,7 @@ public record Upsert(
       if (existing == null) {
         arbiters.forEach(
             arbiter -> freeKeys.add(new ConflictToLock.FreeKey(arbiter.orElse(null), proposed)));
-      } else {
+      } else if (!frame.getRowWrites().isWrittenByStatement(existing)) {
         targets.add(
             new ConflictToLock(
                 List.copyOf(freeKeys), new RowToLock(constraints.table(), existing, mode)));
@@ -131,7 +159,10 @@ public record Upsert(
   }
 
   private Promise<Unit> applyRow(
-      Frame frame, @Nullable Object[] proposed, List<@Nullable Object[]> written) {
+      Frame frame,
+      @Nullable RowTriggers triggers,
+      @Nullable Object[] proposed,
+      List<@Nullable Object[]> written) {
     return findConflicts(frame, Collections.singletonList(proposed))
         .then(
             conflictsByArbiter -> {
@@ -139,16 +170,17 @@ public record Upsert(
               if (existing != null) {
                 return action == null
                     ? Promise.done()
-                    : updateRow(frame, action, existing, proposed, written);
+                    : updateRow(frame, triggers, action, existing, proposed, written);
               }
               frame.getRowWrites().insertRow(constraints.table(), proposed);
-              written.add(proposed);
+              written.add(triggers == null ? proposed : triggers.recordInsert(proposed));
               return Promise.done();
             });
   }
 
   private Promise<Unit> updateRow(
       Frame frame,
+      @Nullable RowTriggers triggers,
       Action update,
       Row existing,
       @Nullable Object[] proposed,
@@ -170,8 +202,14 @@ public record Upsert(
                 update.condition.isSatisfied(row, frame)
                     ? frame.evaluateAll(update.newValues, row)
                     : null)
-        .map(
+        .then(
             updatedRows -> {
+              if (triggers != null) {
+                return RowTriggers.writeRows(
+                        updatedRows, values -> triggers.updateRow(constraints, existing, values))
+                    .map(written::addAll)
+                    .map(_ -> Unit.VALUE);
+              }
               for (@Nullable Object[] values : updatedRows) {
                 frame
                     .getRowWrites()
@@ -179,7 +217,7 @@ public record Upsert(
                         constraints.table(), existing, constraints.validateRow(frame, values));
                 written.add(values);
               }
-              return Unit.VALUE;
+              return Promise.done();
             });
   }
 

@@ -13,6 +13,7 @@ import io.kindb.sql.execution.LockRows;
 import io.kindb.sql.execution.Modifications;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
+import io.kindb.sql.execution.RoutineUse;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.execution.Values;
 import io.kindb.sql.logical.Command;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param usesTables whether the statement names a stored table
  * @param changesSettings whether the statement calls {@code set_config}
  * @param tables the stored tables that are no system relations
+ * @param routines null if the statement calls no stored function and fires no trigger
  * @param statistics null if other statistics would give the same plan
  */
 public record Plan(
@@ -56,7 +58,8 @@ public record Plan(
     List<TableSchema> tables,
     int lockingClauseCount,
     UnlockedReads unlockedReads,
-    @Nullable StatisticsView statistics) {
+    @Nullable StatisticsView statistics,
+    @Nullable RoutineUse routines) {
   /**
    * Returns whether rows are locked, and only by subqueries that can wait for a client's demand.
    */
@@ -74,6 +77,7 @@ public record Plan(
     Operator input = root instanceof Project project ? project.input() : root;
     return command == Command.SELECT
         && copyFormat == null
+        && !needsBlock()
         && !(input instanceof Values values && values.rows().size() == 1)
         && (hasSideEffects() || changesSettings);
   }
@@ -94,7 +98,31 @@ public record Plan(
         || (root instanceof CombinedWrites writes && writes.updatesOrDeletes());
   }
 
+  /** See {@link RoutineUse#needsBlock}. */
+  public boolean needsBlock() {
+    return routines != null && routines.needsBlock();
+  }
+
   public TableAccess describeAccess() {
+    return routines == null ? describeOwnAccess() : describeNestedAccess();
+  }
+
+  /**
+   * As {@link #describeAccess}, for a statement whose writes must be buffered, so that it is no
+   * backfill.
+   */
+  public TableAccess describeNestedAccess() {
+    TableAccess access = describeOwnAccess();
+    TableAccess.Modification change = access.modification();
+    return change == null
+        ? access
+        : new TableAccess(
+            access.listReachableTableIds().stream().map(requireNonNull(schema)::getTable).toList(),
+            new TableAccess.Modification(
+                TableAccess.Kind.COMBINED, change.table(), change.isAssigned()));
+  }
+
+  private TableAccess describeOwnAccess() {
     boolean accessesRows =
         switch (command) {
           case EXPLAIN, EXPLAIN_WRITE_PLAN, VACUUM, ANALYZE -> root instanceof ExplainAnalyze;

@@ -195,6 +195,9 @@ final class PlanBuilder {
         context.listTables(),
         context.getLockingClauseCount(),
         context.getUnlockedReads(),
-        needsStatistics ? statistics : null);
+        needsStatistics ? statistics : null,
+        command == Command.EXPLAIN_WRITE_PLAN
+            ? null
+            : context.getRoutines().findUse(bound.command().isWrite()));
   }
 }

@@ -4,11 +4,15 @@ import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.bind.BindContext;
+import io.kindb.sql.bind.StatementBinder;
+import io.kindb.sql.bind.Variables;
 import io.kindb.sql.bind.WithItem;
+import io.kindb.sql.execution.RowConstraints;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.optimize.OptimizerOptions;
@@ -50,8 +54,33 @@ public final class Planner {
       ParameterTypes parameterTypes,
       NameScope scope,
       Supplier<Schema> schemaSupplier) {
+    return planStatement(
+        statement,
+        new BindContext(functions, systemRelations, parameterTypes, scope, schemaSupplier));
+  }
+
+  /** Plans a statement of a function, which can name {@code variables}. */
+  public Plan planStatement(
+      Statement statement, Variables variables, NameScope scope, Supplier<Schema> schemaSupplier) {
     var context =
-        new BindContext(functions, systemRelations, parameterTypes, scope, schemaSupplier);
+        new BindContext(
+            functions, systemRelations, ParameterTypes.createEmpty(), scope, schemaSupplier);
+    context.getRoutines().setVariables(variables);
+    return planStatement(statement, context);
+  }
+
+  public RowConstraints bindConstraints(TableSchema table, NameScope scope, Schema schema) {
+    return new StatementBinder(
+            new BindContext(
+                functions, systemRelations, ParameterTypes.createEmpty(), scope, () -> schema))
+        .bindConstraints(table);
+  }
+
+  public FunctionRegistry getFunctions() {
+    return functions;
+  }
+
+  private Plan planStatement(Statement statement, BindContext context) {
     var builder = new PlanBuilder(context, statement, collector, options);
     return context.getWithItems().isEmpty()
         ? builder.buildPlan()

@@ -155,6 +155,7 @@ final class InsertGroup {
     TableSchema table = insert.constraints().table();
     return table.getParentEdges().stream()
             .noneMatch(edge -> edge.getParent().getId() == table.getId())
-        && plan.slots().isEmpty();
+        && plan.slots().isEmpty()
+        && plan.routines() == null;
   }
 }

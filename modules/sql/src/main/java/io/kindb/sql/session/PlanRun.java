@@ -7,6 +7,7 @@ import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.control.BlockRequiredException;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
@@ -133,6 +134,9 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     finished = statement;
     finished.onComplete(
         (_, failure) -> {
+          if (!(failure instanceof BlockRequiredException)) {
+            state.getRoutines().sendNotices();
+          }
           if (failure != null && !result.isDone()) {
             // A client repeats the statement after 40001, and would then hold each lock twice.
             checkpoint.releaseAdvisoryLocks(
@@ -182,19 +186,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   Promise<Unit> runPlan(RowAccess rows, @Nullable ColumnBackfill backfill) {
     ResolvedPlan resolved = getResolver().resolvePlan(state.getNameScope(), rows::getSchema);
     Plan plan = resolved.cached.plan();
-    state.checkReadable(plan);
-    if (plan.command() == Command.EXPLAIN_WRITE_PLAN) {
-      state.checkWritePrivilege(plan.command().getOperationName());
-    }
-    if (plan.command().isWrite()) {
-      state.checkWritable(plan.command().getOperationName());
-
-    } else if (!plan.hasSideEffects()) {
-      rows.getReads().allowUncertainScans();
-    }
-    if (plan.updatesOrDeletes()) {
-      rows.getReads().beginModification(plan.unlockedReads());
-    }
+    Promise<Unit> begun = beginPlan(state, plan, rows);
     cachedPlan = resolved.cached;
     hasSideEffects = plan.hasSideEffects();
     buffer = new ArrayList<>();
@@ -202,10 +194,42 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     rowCount = 0;
     var invocation =
         new Invocation(
-            state, rows, backfill, resolved.parameters, interruption.getCancellation(), this);
+            state,
+            rows,
+            backfill,
+            resolved.parameters,
+            interruption.getCancellation(),
+            this,
+            plan.routines() == null
+                ? null
+                : new RoutineCalls(
+                    state.getRoutines(), interruption.getCancellation(), 0, plan.needsBlock()));
     return plan.hasIrreversibleEffects()
-        ? preventRetries(plan, rows).then(_ -> executePlan(plan, invocation))
+        ? begun.then(_ -> executePlan(plan, invocation))
         : executePlan(plan, invocation);
+  }
+
+  /**
+   * Checks that the session may run {@code plan}, and tells the attempt what kind of statement it
+   * is.
+   */
+  static Promise<Unit> beginPlan(SessionState state, Plan plan, RowAccess rows) {
+    state.checkReadable(plan);
+    if (plan.command() == Command.EXPLAIN_WRITE_PLAN) {
+      state.checkWritePrivilege(plan.command().getOperationName());
+    }
+    if (plan.command().isWrite()) {
+      state.checkWritable(plan.command().getOperationName());
+    } else if (!plan.hasSideEffects()) {
+      rows.getReads().allowUncertainScans();
+    }
+    if (plan.needsBlock() && rows.findNestedStatements() == null) {
+      throw new BlockRequiredException();
+    }
+    if (plan.updatesOrDeletes()) {
+      rows.getReads().beginModification(plan.unlockedReads());
+    }
+    return plan.hasIrreversibleEffects() ? preventRetries(plan, rows) : Promise.done();
   }
 
   /**
@@ -226,7 +250,8 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     boolean hasRowLimit =
         getResolver().getRequestedRowCount() != Operator.NO_LIMIT
             && !state.getBlock().isAutocommit()
-            && plan.copyFormat() == null;
+            && plan.copyFormat() == null
+            && !plan.needsBlock();
     LockRows locking = hasRowLimit ? LockRows.findOutermost(plan.root()) : null;
     execution.setLocksSubqueriesOnDemand(hasRowLimit && plan.canLockSubqueriesOnDemand());
     boolean callsOnDemand =
@@ -246,7 +271,9 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
       execution.setDemand(
           locking, readsMore -> awaitDemand(plan, execution, invocation.rows(), readsMore));
     }
-    return Promise.start(() -> readRows(plan, execution, invocation.rows(), readsOnDemand))
+    Promise<Unit> read =
+        Promise.start(() -> readRows(plan, execution, invocation.rows(), readsOnDemand));
+    return (plan.routines() == null ? read : read.then(_ -> execution.finishWrites()))
         .andFinally(execution::close);
   }
 
@@ -290,7 +317,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     bufferedBytes += batchBytes;
     ResultRowLimit.checkRows(
         services.loop().getMemoryBudget(), batch, batchBytes, plan.columns().size());
-    if (plan.command().isWrite()) {
+    if (plan.command().isWrite() || plan.needsBlock()) {
       batch.forEach(execution.getRootFrame()::reserveRow);
       checkRowValues(plan.columns(), batch);
       return Promise.done();

@@ -47,6 +47,7 @@ final class SessionBlock {
       int schemaMarker,
       SessionSettings.State settings,
       String readOnly,
+      DeferredTriggers.State triggers,
       long cumulativeBytes) {}
 
   private final Database database;
@@ -54,6 +55,7 @@ final class SessionBlock {
   private final SessionMemory memory;
   private final SessionLocks advisoryLocks;
   private final List<Savepoint> savepoints = new ArrayList<>();
+  private final DeferredTriggers deferredTriggers = new DeferredTriggers();
   private Mode mode = Mode.NONE;
   private @Nullable Transaction transaction;
   private @Nullable String isolation;
@@ -85,6 +87,10 @@ final class SessionBlock {
 
   boolean isAutocommit() {
     return mode == Mode.NONE;
+  }
+
+  DeferredTriggers getDeferredTriggers() {
+    return deferredTriggers;
   }
 
   boolean hasTransaction() {
@@ -309,12 +315,18 @@ final class SessionBlock {
     hasFixedModes = false;
 
     truncateSavepoints(0);
+    deferredTriggers.clear();
     settings.endTransaction(committed);
     advisoryLocks.endTransaction();
   }
 
   void createSavepoint(String name) {
     checkExplicit("SAVEPOINT");
+    addSavepoint(name);
+  }
+
+  /** Returns the savepoint's index. The block may be implicit. */
+  int addSavepoint(String name) {
     if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -338,7 +350,9 @@ final class SessionBlock {
             schemaMarker,
             savedSettings,
             getReadOnly(),
+            deferredTriggers.getState(),
             cumulativeBytes));
+    return savepoints.size() - 1;
   }
 
   private long getSavepointBytes() {
@@ -352,7 +366,14 @@ final class SessionBlock {
 
   void releaseSavepoint(String name) {
     checkExplicit("RELEASE SAVEPOINT");
-    int index = findSavepoint(name);
+    releaseSavepoint(findSavepoint(name));
+  }
+
+  /** Has no effect if the block has ended. */
+  void releaseSavepoint(int index) {
+    if (index >= savepoints.size()) {
+      return;
+    }
     // As in PostgreSQL, READ ONLY ends with the savepoint in which it was set.
     readOnly = savepoints.get(index).readOnly;
     truncateSavepoints(index);
@@ -373,14 +394,19 @@ final class SessionBlock {
       String name, StatementSettings statementSettings, LongConsumer portalCloser) {
     checkExplicit("ROLLBACK TO SAVEPOINT");
     int index = findSavepoint(name);
+    portalCloser.accept(savepoints.get(index).number);
+    mode = Mode.EXPLICIT;
+    return rollbackToSavepoint(index, statementSettings);
+  }
+
+  Promise<Unit> rollbackToSavepoint(int index, StatementSettings statementSettings) {
     Savepoint savepoint = savepoints.get(index);
-    portalCloser.accept(savepoint.number);
     addReversal(getTransaction().rollbackToSavepoint(savepoint.writeMarker));
     addReversal(getTransaction().awaitLockReleases());
     truncateSavepoints(index + 1);
     settings.rollbackToSavepoint(savepoint.settings);
     readOnly = savepoint.readOnly;
-    mode = Mode.EXPLICIT;
+    deferredTriggers.restoreState(savepoint.triggers);
     return stagedChanges == null
         ? Promise.done()
         : stagedChanges.rollbackToSavepoint(savepoint.schemaMarker, statementSettings);

@@ -17,6 +17,7 @@ final class SessionCheckpoint {
   }
 
   void beginAttempt() {
+    state.getRoutines().discardNotices();
     if (settings == null) {
       settings = state.getSettings().getState();
       state.getSequenceValues().createCheckpoint();

@@ -55,6 +55,7 @@ final class SessionCommands {
     return switch (statement) {
       case SessionStatement.Begin begin ->
           complete(begin.commandTag(), () -> beginBlock(begin.modes()));
+      case SessionStatement.Do _ -> throw new AssertionError("DO is not a command of the session");
       case SessionStatement.Commit _ -> commitBlock(interruption);
       case SessionStatement.Rollback _ -> complete("ROLLBACK", this::rollbackBlock);
       case SessionStatement.Savepoint(String name) ->
@@ -71,12 +72,22 @@ final class SessionCommands {
       case SessionStatement.SetTransaction set -> complete("SET", () -> setTransaction(set));
       case SessionStatement.SetSnapshot(String name) ->
           state.getReplication().importSnapshot(name).map(_ -> StatementResult.ofTag("SET"));
-      case SessionStatement.SetParameter set -> complete("SET", () -> setParameter(set));
+      case SessionStatement.SetParameter set ->
+          complete(
+              "SET",
+              () -> {
+                if (set.local()) {
+                  warnIfAutocommit("SET LOCAL");
+                }
+                setParameter(state, set);
+              });
       case SessionStatement.ResetParameter reset ->
           complete("RESET", () -> resetParameter(reset.name()));
       case SessionStatement.ShowParameter show -> Promise.of(showParameter(show));
       case SessionStatement.SetConstraints set ->
-          setConstraints(set, interruption.getCancellation());
+          setConstraints(set, interruption.getCancellation())
+              .then(
+                  result -> setTriggerTiming(set, interruption.getCancellation()).map(_ -> result));
       case SessionStatement.Fetch fetch -> state.getCursors().fetchRows(fetch, interruption);
       case SessionStatement.CloseCursor(String name) ->
           name == null
@@ -93,6 +104,13 @@ final class SessionCommands {
    * A failure to hold the rows of a cursor ends the transaction, as any failure of a commit does.
    */
   Promise<Unit> commitTransaction(Interruption interruption) {
+    if (block.getDeferredTriggers().hasPending()) {
+      return state
+          .getRoutines()
+          .fireDeferredTriggers(interruption.getCancellation())
+          .recover(this::failCommit)
+          .then(_ -> commitTransaction(interruption));
+    }
     SessionCursors cursors = state.getCursors();
     if (cursors.isEmpty()) {
       return block.commit(() -> state.createStatementSettings(interruption.getCancellation()));
@@ -102,6 +120,17 @@ final class SessionCommands {
             interruption,
             () -> block.commit(() -> state.createStatementSettings(interruption.getCancellation())))
         .recover(this::failCommit);
+  }
+
+  private Promise<Unit> setTriggerTiming(
+      SessionStatement.SetConstraints statement, Cancellation cancellation) {
+    if (block.isAutocommit() || !statement.names().isEmpty()) {
+      return Promise.done();
+    }
+    block.getDeferredTriggers().setAllDeferred(statement.deferred());
+    return statement.deferred()
+        ? Promise.done()
+        : state.getRoutines().fireDeferredTriggers(cancellation);
   }
 
   /** Ends the transaction, whichever step of its commit has failed. */
@@ -177,10 +206,7 @@ final class SessionCommands {
     }
   }
 
-  private void setParameter(SessionStatement.SetParameter statement) {
-    if (statement.local()) {
-      warnIfAutocommit("SET LOCAL");
-    }
+  static void setParameter(SessionState state, SessionStatement.SetParameter statement) {
     if (statement.values().isEmpty()) {
       state.changeSetting(statement.name(), null, statement.local());
     } else {

@@ -51,6 +51,7 @@ final class SessionState implements SessionContext {
   private final SessionSequences sequenceValues = new SessionSequences();
 
   private final SessionCursors cursors = new SessionCursors();
+  private final SessionRoutines routines;
   private NameScope nameScope = NameScope.DEFAULT;
 
   /** The value of {@code search_path} that {@link #nameScope} was computed from. */
@@ -73,6 +74,7 @@ final class SessionState implements SessionContext {
     this.processId = processId;
     this.client = client;
     this.engine = engine;
+    routines = new SessionRoutines(engine, this);
     var parameters = new LinkedHashMap<>(startupParameters);
     isReplicationConnection = parameters.remove(SessionFactory.REPLICATION_PARAMETER) != null;
     directory = engine.getDirectory();
@@ -138,6 +140,10 @@ final class SessionState implements SessionContext {
   @Override
   public List<Statement.DeclareCursor> listCursors() {
     return cursors.listDeclarations();
+  }
+
+  SessionRoutines getRoutines() {
+    return routines;
   }
 
   SessionBlock getBlock() {

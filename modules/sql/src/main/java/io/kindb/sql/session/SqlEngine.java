@@ -25,6 +25,7 @@ import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.plan.Planner;
 import io.kindb.sql.role.Privileges;
+import io.kindb.sql.routine.Programs;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementSettings;
@@ -45,6 +46,7 @@ public final class SqlEngine implements SessionFactory {
   private final SchemaRegistry schemas;
   private final StatementCache cache;
   private final Planner planner;
+  private final Programs programs;
   private final SharedStatements sharedStatements = new SharedStatements();
   private final IdleStatements idleStatements;
   private final DdlExecutor ddlExecutor;
@@ -75,6 +77,7 @@ public final class SqlEngine implements SessionFactory {
     this.directory = directory;
     this.schemas = schemas;
     this.planner = planner;
+    programs = new Programs(planner.getFunctions());
     this.ddlExecutor = ddlExecutor;
     cache = new StatementCache(services.loop(), loopCount, planner, schemas);
     idleStatements = new IdleStatements(services.loop().getMemoryBudget());
@@ -200,6 +203,10 @@ public final class SqlEngine implements SessionFactory {
 
   SessionDirectory getDirectory() {
     return directory;
+  }
+
+  Programs getPrograms() {
+    return programs;
   }
 
   SchemaRegistry getSchemas() {

@@ -18,6 +18,7 @@ import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.plan.Plan;
 import io.kindb.transaction.StatementSettings;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Starts each statement of a session in the component that executes its kind. */
 final class StatementDispatcher {
@@ -56,17 +57,21 @@ final class StatementDispatcher {
             ? Promise.done()
             : interruption.interruptOnCancel(locks::confirmLocks);
     Promise<ResultSender> started =
-        confirmed.then(_ -> dispatchStatement(statement, resolver, interruption));
+        confirmed
+            .then(_ -> dispatchStatement(statement, resolver, interruption))
+            .map(result -> new ResultSender(state, result));
     return statement instanceof SessionStatement.Commit
         ? started.recover(commands::failCommit)
         : started;
   }
 
-  private Promise<ResultSender> dispatchStatement(
+  private Promise<StatementResult> dispatchStatement(
       Statement statement, PlanRun.PlanResolver resolver, Interruption interruption) {
     interruption.getCancellation().throwIfCancelled();
     Promise<StatementResult> result =
         switch (statement) {
+          case SessionStatement.Do(String body) ->
+              runInBlock(interruption, () -> runAnonymousBlock(body, resolver, interruption));
           case SessionStatement command -> commands.execute(command, interruption);
           case DdlStatement ddl ->
               holdOpenResults(interruption)
@@ -78,12 +83,34 @@ final class StatementDispatcher {
                   .declareCursor(cursor, engine.getServices(), state, resolver, interruption);
           default -> {
             Promise<StatementResult> earlierResult = insertGroup.pollResult();
-            yield earlierResult != null
-                ? earlierResult
-                : new PlanRun(engine.getServices(), state, interruption, resolver).start();
+            yield earlierResult != null ? earlierResult : runPlan(resolver, interruption);
           }
         };
-    return result.map(started -> new ResultSender(state, started));
+    return result;
+  }
+
+  private Promise<StatementResult> runPlan(
+      PlanRun.PlanResolver resolver, Interruption interruption) {
+    return new PlanRun(engine.getServices(), state, interruption, resolver)
+        .start()
+        .recover(
+            failure ->
+                failure instanceof BlockRequiredException && block.isAutocommit()
+                    ? runInBlock(interruption, () -> runPlan(resolver, interruption))
+                    : Promise.failed(failure));
+  }
+
+  private Promise<StatementResult> runAnonymousBlock(
+      String body, PlanRun.PlanResolver resolver, Interruption interruption) {
+    block.recordQuery();
+    var host =
+        new AnonymousBlockHost(
+            state.getRoutines(),
+            interruption,
+            statement -> dispatchStatement(statement, resolver, interruption));
+    return Promise.start(() -> engine.getPrograms().runAnonymousBlock(body, host))
+        .andFinally(host::close)
+        .map(_ -> StatementResult.ofTag("DO"));
   }
 
   private Promise<Unit> holdOpenResults(Interruption interruption) {
@@ -169,8 +196,18 @@ final class StatementDispatcher {
 
   private Promise<StatementResult> executeInOwnBlock(
       DdlStatement statement, Interruption interruption) {
+    return runInBlock(interruption, () -> executeDdl(statement, interruption));
+  }
+
+  /** Runs {@code statement} in the open block, or else in one of its own. */
+  private Promise<StatementResult> runInBlock(
+      Interruption interruption, Supplier<Promise<StatementResult>> statement) {
+    if (!block.isAutocommit()) {
+      return statement.get();
+    }
     block.beginImplicit();
-    return executeDdl(statement, interruption)
+    return statement
+        .get()
         .then(result -> commands.commitTransaction(interruption).map(_ -> result));
   }
 

@@ -41,6 +41,7 @@ public final class CatalogFunctions {
     PublicationCatalogs.register(registry);
     RoleCatalogs.register(registry);
     FunctionCatalogs.register(registry);
+    TriggerCatalogs.register(registry);
     ViewCatalogs.register(registry);
     registerDefinitions(registry);
     registerProperties(registry);
@@ -99,9 +100,7 @@ public final class CatalogFunctions {
         arguments -> arguments.getInt(0) == ServerCatalogs.UTF8_ENCODING ? "UTF8" : "");
   }
 
-  /**
-   * Clients call these for comments, triggers, partitioned tables and others, which cannot exist.
-   */
+  /** Clients call these for comments, partitioned tables and others, which cannot exist. */
   private static void registerAbsentFeatures(FunctionRegistry registry) {
     for (Signature signature :
         List.of(
@@ -109,10 +108,8 @@ public final class CatalogFunctions {
             Signature.of("obj_description", TEXT, OID, NAME),
             Signature.of("shobj_description", TEXT, OID, NAME),
             Signature.of("col_description", TEXT, OID, INTEGER),
-            Signature.of("pg_get_functiondef", TEXT, OID),
             Signature.of("pg_get_partkeydef", TEXT, OID),
             Signature.of("oidvectortypes", TEXT, OIDVECTOR),
-            Signature.of("pg_get_triggerdef", TEXT, OID, BOOLEAN),
             Signature.of("pg_get_statisticsobjdef_columns", TEXT, OID))) {
       registry.addImmutable(signature, _ -> null);
     }

@@ -15,15 +15,13 @@ final class EmptyCatalogs {
           "pg_description objoid classoid objsubid:int4 description:text",
           "pg_extension oid extname:name extowner extnamespace extrelocatable:bool extversion:text",
           "pg_inherits inhrelid inhparent inhseqno:int4 inhdetachpending:bool",
-          "pg_language oid lanname:name",
           "pg_matviews schemaname:name matviewname:name definition:text",
           "pg_partitioned_table partrelid partstrat:char",
           "pg_policies schemaname:name tablename:name policyname:name permissive:text roles:_name cmd:text qual:text with_check:text",
           "pg_policy oid polname:name polrelid polcmd:char polpermissive:bool polroles:_oid polqual:text polwithcheck:text",
           "pg_publication_namespace oid pnpubid pnnspid",
           "pg_range rngtypid rngsubtype rngmultitypid",
-          "pg_statistic_ext oid stxrelid stxname:name stxnamespace stxstattarget:int4 stxkind:_char",
-          "pg_trigger oid tgrelid tgparentid tgname:name tgenabled:char tgisinternal:bool tgconstraint");
+          "pg_statistic_ext oid stxrelid stxname:name stxnamespace stxstattarget:int4 stxkind:_char");
 
   private EmptyCatalogs() {}
 

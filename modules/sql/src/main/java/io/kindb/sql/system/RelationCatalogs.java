@@ -72,7 +72,13 @@ final class RelationCatalogs {
                 row.entry().userRelation() instanceof CatalogRelation.OfTable(Table table)
                     ? table.checks().size()
                     : 0)
-        .addColumn("relhastriggers", BOOLEAN, ClassRow::hasForeignKeys)
+        .addColumn(
+            "relhastriggers",
+            BOOLEAN,
+            row ->
+                row.hasForeignKeys
+                    || (row.entry.userRelation() instanceof CatalogRelation.OfTable(Table table)
+                        && !table.triggers().isEmpty()))
         .addConstants(
             BOOLEAN,
             false,

@@ -24,6 +24,7 @@ public final class SystemRelations {
               RoleCatalogs.defineRelations(),
               TypeCatalogs.defineRelations(),
               FunctionCatalogs.defineRelations(),
+              TriggerCatalogs.defineRelations(),
               StatisticsViews.defineRelations(),
               PublicationCatalogs.defineRelations(),
               EmptyCatalogs.defineRelations(),

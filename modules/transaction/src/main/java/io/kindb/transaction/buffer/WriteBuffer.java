@@ -36,6 +36,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,12 +71,18 @@ public final class WriteBuffer {
   private long decodedBytes;
   private long searchedEntryBytes;
   private int statementCount;
+  private final LongSupplier wallClockMicros;
   private int statementNumber;
   private long modificationCount;
 
   public WriteBuffer(Gateway gateway) {
+    wallClockMicros = gateway.wallClockMicros();
     loop = gateway.loop();
     transactionSize = new TransactionSize(loop, gateway.cluster()::getMinMemoryBudgetBytes);
+  }
+
+  public long getWallClockMicros() {
+    return wallClockMicros.getAsLong();
   }
 
   public EventLoop getLoop() {

@@ -380,7 +380,7 @@ public final class WriteApplier {
     } else if (deletingEdge == null) {
       values =
           action.newParent == null
-              ? edge.clearReference(values)
+              ? edge.applySetNull(values, buffer.getWallClockMicros())
               : getUpdateActions().computeValues(edge, action.oldParent, action.newParent, values);
     }
     boolean onlySetsNull =

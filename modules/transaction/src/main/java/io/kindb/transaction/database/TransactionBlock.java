@@ -18,6 +18,7 @@ import io.kindb.transaction.constraint.ConstraintChecker;
 import io.kindb.transaction.constraint.ConstraintTiming;
 import io.kindb.transaction.execution.CompletionMode;
 import io.kindb.transaction.execution.LoopResources;
+import io.kindb.transaction.execution.NestingBlock;
 import io.kindb.transaction.execution.StatementRun;
 import io.kindb.transaction.execution.TransactionState;
 import io.kindb.transaction.migration.Migration;
@@ -25,7 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A transaction of several statements. */
-final class TransactionBlock implements Transaction {
+final class TransactionBlock implements Transaction, NestingBlock {
   private record Savepoint(int bufferSize, long lockMark, ConstraintTiming timing) {}
 
   private final TransactionState state;
@@ -37,6 +38,7 @@ final class TransactionBlock implements Transaction {
     this.resources = resources;
     state = new TransactionState(resources, isolationLevel);
     migration = new Migration(state);
+    state.setNestingBlock(this);
     resources.openBlocks().addBlock(state);
   }
 
@@ -46,6 +48,18 @@ final class TransactionBlock implements Transaction {
         ? Promise.start(() -> migration.prepareStatement(body, settings))
             .then(prepared -> runStatement(settings, prepared))
         : runStatement(settings, body);
+  }
+
+  @Override
+  public <T> Promise<T> executeNested(StatementSettings settings, StatementBody<T> body) {
+    return Promise.start(
+            () ->
+                state.getTransactionSchema().isStaging()
+                    ? migration.prepareStatement(body, settings)
+                    : Promise.of(body))
+        .then(
+            prepared ->
+                new StatementRun<>(state, CompletionMode.IN_BLOCK, settings, prepared).execute());
   }
 
   private <T> Promise<T> runStatement(StatementSettings settings, StatementBody<T> body) {

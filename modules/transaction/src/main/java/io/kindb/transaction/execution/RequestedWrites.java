@@ -10,6 +10,7 @@ import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.Edges;
 import io.kindb.transaction.constraint.InsertPlan;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,6 +41,12 @@ final class RequestedWrites {
   private int insertCount;
   private int blindDeleteCount;
 
+  /** The number of the first writes that are in the buffer, for a nested statement. */
+  private int bufferedCount;
+
+  private int classifiedCount;
+  private Set<TableSchema> unbufferedTables = Set.of();
+
   RequestedWrites(WriteBuffer buffer, InsertPlanner planner) {
     this.buffer = buffer;
     this.planner = planner;
@@ -53,6 +60,30 @@ final class RequestedWrites {
   List<RowWrite> getWrites() {
     discardInsertPlan();
     return writes;
+  }
+
+  List<RowWrite> listUnbufferedWrites() {
+    return bufferedCount == 0 && classifiedCount == 0
+        ? getWrites()
+        : List.copyOf(writes.subList(bufferedCount, writes.size()));
+  }
+
+  Set<TableSchema> getUnbufferedTables() {
+    for (; classifiedCount < getWrites().size(); classifiedCount++) {
+      if (unbufferedTables.isEmpty()) {
+        unbufferedTables = new HashSet<>();
+      }
+      unbufferedTables.add(writes.get(classifiedCount).table());
+    }
+    return unbufferedTables;
+  }
+
+  /** Keeps the writes so far only for lookups. */
+  void markBuffered() {
+    bufferedCount = classifiedCount = getWrites().size();
+    unbufferedTables = Set.of();
+    byteCount = 0;
+    decodedBytes = 0;
   }
 
   void addWrite(RowWrite write) {
@@ -69,7 +100,7 @@ final class RequestedWrites {
     }
     writeCount++;
     if (insertPlan == null) {
-      buffer.checkCapacity(writeCount, byteCount, decodedBytes);
+      buffer.checkCapacity(writeCount - bufferedCount, byteCount, decodedBytes);
     } else {
       buffer.checkCapacity(writeCount, byteCount, insertPlan.getRequest());
     }

@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The commit checks unique keys and references under the new version anyway. So the transaction
  * fails, with SQLSTATE 40001, only if a table or column that it wrote is gone or has lost its name
  * to another, if such a table has a new {@link CopyMark epoch}, if one of its rows violates a new
- * NOT NULL or CHECK constraint, or if a referential action that it relied on has changed.
+ * NOT NULL or CHECK constraint, if it has missed a new trigger, or if a referential action that it
+ * relied on has changed.
  */
 final class SchemaAdoption {
   private static final Codec<Table> TABLE_CODEC = RecordCodec.create(Table.class);
@@ -63,6 +64,7 @@ final class SchemaAdoption {
             .map(previous::getTable)
             .toList();
     for (TableSchema table : writtenTables) {
+      checkMissedTriggers(table, scope.schema());
       if (!isSameDefinition(table, getSuccessor(table, previous, scope))) {
         alteredTables.add(table);
       }
@@ -74,6 +76,7 @@ final class SchemaAdoption {
           "a foreign key was changed during a transaction that deletes rows");
     }
     for (Edge edge : edges) {
+      checkMissedTriggers(edge.getChild(), scope.schema());
       if (edge.getDeleteBehavior().changesChildren()
           && hasNewEpoch(edge.getChild(), previous, scope.schema())) {
         throw createAlteredError(edge.getChild());
@@ -82,6 +85,29 @@ final class SchemaAdoption {
     alteredTables.forEach(table -> checkWrittenColumns(scope, table));
     alteredTables.forEach(table -> convertRows(scope, table));
     writtenTables.forEach(table -> checkMissedActions(scope, table));
+  }
+
+  /**
+   * Throws if {@code table} has a trigger in {@code schema} that the buffered writes have not
+   * fired.
+   */
+  private static void checkMissedTriggers(TableSchema table, Schema schema) {
+    TableSchema successor = schema.findTable(table.getId());
+    if (successor != null
+        && successor.getTable().triggers().stream()
+            .anyMatch(
+                trigger ->
+                    trigger.isEnabled()
+                        && table.getTable().triggers().stream()
+                            .noneMatch(
+                                earlier ->
+                                    earlier.isEnabled()
+                                        && earlier.id() == trigger.id()
+                                        && earlier
+                                            .timestampColumnIds()
+                                            .equals(trigger.timestampColumnIds())))) {
+      throw createAlteredError(table);
+    }
   }
 
   /** Throws if a key change or an expanded delete of {@code table} has missed a new action. */

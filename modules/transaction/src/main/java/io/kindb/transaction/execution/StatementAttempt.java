@@ -1,5 +1,6 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -8,6 +9,7 @@ import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.NestedStatements;
 import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementSettings;
 import java.util.function.Function;
@@ -30,6 +32,7 @@ final class StatementAttempt implements RowAccess {
   private final KeyReader keys;
   private @Nullable StatementLocks locks;
   private @Nullable StatementWrites writes;
+  private @Nullable StatementNesting nesting;
   private @Nullable Promise<Unit> confirmation;
   private @Nullable LatestSchemaRequests latestSchemaRequests;
   private boolean lockWaitsEnded;
@@ -76,6 +79,27 @@ final class StatementAttempt implements RowAccess {
       writes = new StatementWrites(this);
     }
     return writes;
+  }
+
+  @Override
+  public @Nullable NestedStatements findNestedStatements() {
+    NestingBlock block = state.findNestingBlock();
+    if (nesting == null && block != null) {
+      nesting = new StatementNesting(this, block);
+    }
+    return nesting;
+  }
+
+  /** See {@link StatementNesting#checkUnchanged}. */
+  void checkUnchanged(Row row) {
+    if (nesting != null) {
+      nesting.checkUnchanged(row);
+    }
+  }
+
+  /** See {@link StatementNesting#undoChanges}. */
+  boolean undoNestedChanges() {
+    return nesting != null && nesting.undoChanges();
   }
 
   @Override

@@ -52,7 +52,12 @@ final class StatementLocks implements RowLocks {
   }
 
   private Promise<List<@Nullable Row>> lockValidatedRows(List<RowToLock> rows, WaitPolicy policy) {
-    rows.forEach(row -> state.checkLockable(row.table()));
+    for (RowToLock row : rows) {
+      state.checkLockable(row.table());
+      if (!row.mode().isReadLock()) {
+        attempt.checkUnchanged(row.row());
+      }
+    }
     List<RowToLock> targets =
         attempt.sharesPatchLock()
             ? rows.stream()
@@ -180,6 +185,7 @@ final class StatementLocks implements RowLocks {
   @Override
   public Promise<Unit> lockConflicts(List<ConflictToLock> conflicts) {
     List<RowToLock> rows = conflicts.stream().map(ConflictToLock::row).toList();
+    rows.forEach(row -> attempt.checkUnchanged(row.row()));
     Snapshot repeatable = state.getRepeatableSnapshot();
     long maxVersion = repeatable == null ? Long.MAX_VALUE : repeatable.getTimestamp();
     ConflictFinder finder = attempt.getWrites().getConflictFinder();

@@ -107,7 +107,9 @@ public final class StatementRun<T> {
   }
 
   private Promise<Boolean> failAttempt(Schema schema, RuntimeException failure) {
-    return endAttempt(schema, () -> confirmError(schema, failure));
+    return endAttempt(
+        schema,
+        () -> confirmError(schema, failure instanceof StatementFailure own ? own.error : failure));
   }
 
   private Promise<Boolean> endAttempt(Schema schema, Supplier<Promise<Unit>> confirmation) {
@@ -255,6 +257,10 @@ public final class StatementRun<T> {
       writeAttempt.finish();
       // Its commit conditions are not retained during the wait for the next attempt.
       writeAttempt = null;
+    }
+    // The body's result includes the changes of its nested statements.
+    if (statementAttempt != null && statementAttempt.undoNestedChanges()) {
+      result = null;
     }
     Promise<Unit> retried =
         failure instanceof RetryException retry

@@ -24,6 +24,7 @@ import io.kindb.transaction.constraint.InsertPlan;
 import io.kindb.transaction.constraint.WriteScope;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -94,8 +95,36 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
     if (writes.hasBlindDeletes()) {
       return new WriteSet.BlindDeletes(writes.getWrites());
     }
+    return createBufferedSet();
+  }
+
+  private WriteSet.Buffered createBufferedSet() {
     return new WriteSet.Buffered(
-        writes.getWrites(), conflictFinder == null ? _ -> false : conflictFinder::wasAbsent);
+        writes.listUnbufferedWrites(),
+        conflictFinder == null ? _ -> false : conflictFinder::wasAbsent);
+  }
+
+  boolean hasUnbufferedWrites() {
+    return !writes.getUnbufferedTables().isEmpty();
+  }
+
+  /**
+   * Returns the writes since the last call, which the caller buffers before the body has finished.
+   */
+  WriteSet.Buffered takeUnbufferedWrites() {
+    WriteSet.Buffered taken = createBufferedSet();
+    writes.markBuffered();
+    return taken;
+  }
+
+  /** Returns whether an unbuffered write is to one of {@code tableIds}, or to a parent of one. */
+  boolean concernsTables(Set<Integer> tableIds) {
+    return writes.getUnbufferedTables().stream()
+        .anyMatch(
+            table ->
+                tableIds.contains(table.getId())
+                    || table.getChildEdges().stream()
+                        .anyMatch(edge -> tableIds.contains(edge.getChild().getId())));
   }
 
   @Override
@@ -161,6 +190,7 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
 
   @Override
   public void updateRow(TableSchema table, Row row, @Nullable Object[] values) {
+    attempt.checkUnchanged(row);
     writes.addWrite(RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom()));
   }
 
@@ -174,6 +204,7 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
 
   @Override
   public void deleteRow(TableSchema table, Row row) {
+    attempt.checkUnchanged(row);
     writes.addWrite(new RowWrite.Delete(table, row));
   }
 
@@ -265,7 +296,7 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
             state.getErrors(),
             attempt.settings.cancellation());
     List<RowWrite> moved =
-        SchemaAdoption.moveStatementWrites(writeSchema, writes.getWrites(), scope);
+        SchemaAdoption.moveStatementWrites(writeSchema, writes.listUnbufferedWrites(), scope);
     writes = new RequestedWrites(state.getBuffer(), _ -> null);
     moved.forEach(writes::addWrite);
     writeSchema = newSchema;

@@ -80,6 +80,7 @@ public final class TransactionState {
 
   private boolean usedConflictLookup;
   private boolean closed;
+  private @Nullable NestingBlock nestingBlock;
 
   public TransactionState(LoopResources resources, IsolationLevel isolationLevel) {
     this.resources = resources;
@@ -95,6 +96,24 @@ public final class TransactionState {
     }
     repeatableSnapshot =
         isolationLevel == IsolationLevel.REPEATABLE_READ ? new Snapshot(gateway, true) : null;
+  }
+
+  public void setNestingBlock(NestingBlock block) {
+    nestingBlock = block;
+  }
+
+  @Nullable NestingBlock findNestingBlock() {
+    return nestingBlock;
+  }
+
+  /** Returns an action that undoes the later changes, and lets a failure release their locks. */
+  Runnable createCheckpoint() {
+    int bufferSize = expander.getStableSize();
+    long earlierLockMark = retainedLockMark;
+    return () -> {
+      expander.truncateBuffer(bufferSize);
+      retainedLockMark = earlierLockMark;
+    };
   }
 
   /** Begins a transaction that writes on behalf of this block, under {@code schema}. */

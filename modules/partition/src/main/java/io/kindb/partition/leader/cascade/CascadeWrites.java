@@ -158,7 +158,9 @@ public final class CascadeWrites {
    */
   boolean tryClearReference(Edge edge, Row row) {
     long stamp = Row.generateStamp(leadership.context.loop().getRandom());
-    var setNullWrites = SetNullWrites.computeWrites(edge, row, stamp);
+    var setNullWrites =
+        SetNullWrites.computeWrites(
+            edge, row, stamp, leadership.context.runtime().getWallClockMicros());
     setNullWrites.writes().forEach(write -> keyBytes += write.key().length);
     for (Write write : setNullWrites.writes()) {
       if (!(write instanceof Write.RemoveEntry) && !leadership.isLocal(write.key())) {

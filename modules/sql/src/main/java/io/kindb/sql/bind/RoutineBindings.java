@@ -1,0 +1,150 @@
+package io.kindb.sql.bind;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.ActionTriggers;
+import io.kindb.catalog.Routine;
+import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.Trigger;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ddl.RoutineResolver;
+import io.kindb.sql.ddl.RoutineTypes;
+import io.kindb.sql.execution.RoutineCall;
+import io.kindb.sql.execution.RoutineUse;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSetCall;
+import io.kindb.sql.expression.CastContext;
+import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.expression.SetFunction;
+import io.kindb.sql.expression.Signature;
+import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the calls of stored functions in one statement, and records what they and its triggers may
+ * do.
+ */
+public final class RoutineBindings {
+  private final BindContext context;
+  private @Nullable Variables variables;
+  private boolean isUsed;
+  private boolean firesLateTriggers;
+  private Routine.Access access = Routine.Access.NONE;
+
+  /** The access of the volatile functions, whose statements have snapshots of their own. */
+  private Routine.Access volatileAccess = Routine.Access.NONE;
+
+  RoutineBindings(BindContext context) {
+    this.context = context;
+  }
+
+  public void setVariables(@Nullable Variables variables) {
+    this.variables = variables;
+  }
+
+  @Nullable Variables findVariables() {
+    return variables;
+  }
+
+  /** Returns null if the statement uses no function or trigger. */
+  public @Nullable RoutineUse findUse(boolean isWrite) {
+    return isUsed
+        ? new RoutineUse(
+            access,
+            firesLateTriggers
+                || volatileAccess == Routine.Access.EFFECTS
+                || (isWrite && volatileAccess == Routine.Access.READS))
+        : null;
+  }
+
+  /** Binds {@code call}, or returns null if no stored function has its name. */
+  @Nullable BoundExpression bindCall(
+      Expression.FunctionCall call,
+      ExpressionBinder binder,
+      Function<BoundSetCall, BoundExpression> setCallConsumer) {
+    var resolver =
+        new RoutineResolver(context.getFunctions(), context::getCatalog, context.getNameScope());
+    RoutineResolver.Match match = resolver.findCall(call, binder);
+    if (match == null) {
+      return null;
+    }
+    CallBinder.checkNoAggregateClause(call);
+    Routine routine = match.routine();
+    context.updateResolvedNames(
+        names ->
+            names.functionNamesByCall.put(
+                call, new QualifiedName(routine.namespace().schemaName(), routine.name())));
+    var arguments = new ArrayList<>(match.arguments());
+    // A default names no column or variable of the caller.
+    var defaults =
+        new ClauseBinder(Scope.createEmpty(Environment.createRoot(context)), "DEFAULT expressions");
+    for (Routine.Parameter parameter :
+        routine.listInputs().subList(arguments.size(), routine.listInputs().size())) {
+      arguments.add(
+          context
+              .getCoercer()
+              .coerce(
+                  defaults.bindExpression(
+                      SqlParser.parseExpression(requireNonNull(parameter.defaultExpression()))),
+                  RoutineTypes.getType(parameter.typeOid(), context::getCatalog),
+                  CastContext.ASSIGNMENT));
+    }
+    recordRoutine(routine);
+    SqlType type = match.resultType();
+    var slot = new RoutineCall(routine, arguments, type);
+    if (!routine.returnsSet()) {
+      return context.addSlot(slot, type, -1);
+    }
+    var elements =
+        new SetFunction(
+            Signature.of(routine.name(), type),
+            values -> ((List<?>) values.getValue(0)).iterator());
+    return setCallConsumer.apply(
+        new BoundSetCall(elements, List.of(context.addSlot(slot, SqlType.ANY_ARRAY, -1)), type));
+  }
+
+  /**
+   * Records the triggers that {@code event} and its referential actions may fire, and returns
+   * whether there can be any.
+   */
+  boolean recordTriggers(TableSchema table, Trigger.Event event, Set<Integer> assignedColumnIds) {
+    if (!table.belongsToSchemaWithTriggers()) {
+      return false;
+    }
+    List<Trigger> triggers =
+        table.getTable().triggers().stream()
+            .filter(trigger -> trigger.firesOn(event, assignedColumnIds::contains))
+            .toList();
+    for (Trigger trigger : triggers) {
+      recordRoutine(Routine.getRoutine(context.getCatalog(), trigger.routineId()));
+      firesLateTriggers |= !trigger.isBefore();
+    }
+    Set<Integer> columnIds = event == Trigger.Event.DELETE ? null : assignedColumnIds;
+    boolean hasActions =
+        !ActionTriggers.listTriggeredTableIds(table, columnIds, /* usesUtc= */ false).isEmpty();
+    // The other actions depend on the session's time zone, and ask for a block when they run.
+    firesLateTriggers |=
+        hasActions
+            && !ActionTriggers.listTriggeredTableIds(table, columnIds, /* usesUtc= */ true)
+                .isEmpty();
+    isUsed |= hasActions;
+    return hasActions || !triggers.isEmpty();
+  }
+
+  private void recordRoutine(Routine routine) {
+    Routine.Access routineAccess = routine.computeAccess(context.getCatalog());
+    isUsed = true;
+    access = access.combine(routineAccess);
+    if (routine.isVolatile()) {
+      volatileAccess = volatileAccess.combine(routineAccess);
+    } else if (routineAccess != Routine.Access.NONE) {
+      context.recordUnlockedRead(List.of());
+    }
+  }
+}

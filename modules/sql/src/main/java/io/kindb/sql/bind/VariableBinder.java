@@ -1,0 +1,75 @@
+package io.kindb.sql.bind;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.Procedure;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.RowValues;
+import io.kindb.sql.type.SqlType;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the names in a statement of a function that stand for {@link Variables}. */
+record VariableBinder(Variables variables) {
+  /** Returns what {@code reference} means, given the result of {@code columnFinder}, or null. */
+  @Nullable OutputColumn resolveReference(
+      Expression.ColumnReference reference, Supplier<@Nullable OutputColumn> columnFinder) {
+    OutputColumn column =
+        variables.getConflict() == Procedure.Conflict.USE_VARIABLE ? null : columnFinder.get();
+    if (column != null && variables.getConflict() == Procedure.Conflict.USE_COLUMN) {
+      return column;
+    }
+    BoundExpression variable = findValue(reference, /* requiresField= */ column == null);
+    if (variable == null) {
+      return column != null ? column : columnFinder.get();
+    }
+    if (column != null) {
+      throw new SqlException(
+              SqlState.AMBIGUOUS_COLUMN,
+              "column reference \"%s\" is ambiguous".formatted(reference.name()))
+          .withField(
+              SqlException.Field.DETAIL,
+              "It could refer to either a PL/pgSQL variable or a table column.");
+    }
+    return OutputColumn.of(reference.name(), variable);
+  }
+
+  private @Nullable BoundExpression findValue(
+      Expression.ColumnReference reference, boolean requiresField) {
+    QualifiedName qualifier = reference.table();
+    if (qualifier == null) {
+      return variables.findVariable(null, reference.name());
+    }
+    BoundExpression row = findRow(qualifier);
+    if (row == null) {
+      return qualifier.schema() == null
+          ? variables.findVariable(qualifier.name(), reference.name())
+          : null;
+    }
+    OutputColumn field = Scope.findUniqueColumn(listFields(row), reference.name());
+    if (field == null && requiresField) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN,
+          "record \"%s\" has no field \"%s\"".formatted(qualifier.name(), reference.name()));
+    }
+    return field == null ? null : field.value();
+  }
+
+  /** Returns the variable {@code name} if it holds a row. */
+  @Nullable BoundExpression findRow(QualifiedName name) {
+    BoundExpression variable = variables.findVariable(name.schema(), name.name());
+    return variable != null && variable.type().isRow() ? variable : null;
+  }
+
+  static List<OutputColumn> listFields(BoundExpression row) {
+    List<SqlType.Field> fields = row.type().getFields();
+    return IntStream.range(0, fields.size())
+        .mapToObj(
+            index -> OutputColumn.of(fields.get(index).name(), RowValues.selectField(row, index)))
+        .toList();
+  }
+}

@@ -1,0 +1,207 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.Routine;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.Trigger;
+import io.kindb.catalog.View;
+import io.kindb.sql.ast.AlterAction;
+import io.kindb.sql.ast.DdlCommand;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.RoutineCommand;
+import io.kindb.sql.parser.RoutineText;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adapts functions, triggers and their callers to what one command has changed. Each that has lost
+ * a dependency is dropped under CASCADE, and otherwise fails the command.
+ */
+final class RoutineDependents {
+  private final CatalogDraft draft;
+  private final Catalog base;
+  private final boolean cascade;
+
+  private RoutineDependents(CatalogDraft draft, boolean cascade) {
+    this.draft = draft;
+    this.cascade = cascade;
+    base = draft.getBase().selectDatabase(draft.getScope().databaseId());
+  }
+
+  static void adaptDependents(CatalogDraft draft, DdlCommand command) {
+    if (draft.getBase().streamObjects(Routine.class).findAny().isEmpty()) {
+      return;
+    }
+    var dependents = new RoutineDependents(draft, cascades(command));
+    Catalog catalog = draft.getCatalog();
+    catalog
+        .streamObjects(Routine.class)
+        .forEach(routine -> dependents.adaptRoutine(routine, catalog));
+    Map<Integer, Routine> routinesById =
+        draft
+            .getCatalog()
+            .streamObjects(Routine.class)
+            .collect(Collectors.toMap(Routine::id, Function.identity()));
+    dependents
+        .base
+        .streamObjects(Routine.class)
+        .forEach(old -> dependents.adaptCallers(old, routinesById.get(old.id())));
+    for (Table old : dependents.base.tables()) {
+      Table table = draft.findTable(old.id());
+      if (table != null && !table.triggers().isEmpty()) {
+        dependents.adaptTriggers(old, table, routinesById);
+      }
+    }
+  }
+
+  private static boolean cascades(DdlCommand command) {
+    return switch (command) {
+      case DdlCommand.Drop drop -> drop.cascade();
+      case DdlCommand.DropSchemas drop -> drop.cascade();
+      case DdlCommand.TypeCommand.DropTypes drop -> drop.cascade();
+      case DdlCommand.OfRoutine(RoutineCommand.DropFunctions drop) -> drop.cascade();
+      case DdlCommand.AlterTable alter ->
+          alter.actions().stream()
+              .anyMatch(action -> action instanceof AlterAction.DropColumn drop && drop.cascade());
+      default -> false;
+    };
+  }
+
+  private void adaptRoutine(Routine routine, Catalog catalog) {
+    Table oldTable =
+        routine.returnTableName().isEmpty()
+            ? null
+            : RoutineTypes.findTable(
+                base,
+                draft.getScope(),
+                CatalogRelation.qualifyName(routine.namespace(), routine.returnTableName()));
+    Table table = oldTable == null ? null : draft.findTable(oldTable.id());
+    boolean hasTypes =
+        Stream.concat(
+                routine.parameters().stream().map(Routine.Parameter::typeOid),
+                Stream.of(routine.returnTypeOid()))
+            .allMatch(
+                oid ->
+                    oid == Routine.TRIGGER_TYPE_OID
+                        || SqlType.findByOid(oid, catalog::listEnumTypes) != null);
+    if (!hasTypes
+        || !catalog.hasNamespace(routine.namespace())
+        || (oldTable != null && table == null)) {
+      reportDependent("function " + RoutineTypes.formatSignature(routine, base));
+      draft.removeObject(routine.id());
+    } else if (table != null) {
+      draft.putObject(routine.withNames(routine.name(), table.name()));
+    }
+  }
+
+  /** Defaults and views name a function by its schema and name, which its overloads share. */
+  private void adaptCallers(Routine old, @Nullable Routine routine) {
+    if (routine != null && routine.name().equals(old.name())) {
+      return;
+    }
+    Catalog catalog = draft.getCatalog();
+    boolean isCertain =
+        routine == null
+            && catalog
+                .streamObjects(Routine.class)
+                .noneMatch(other -> other.name().equals(old.name()));
+    Predicate<@Nullable String> callsRoutine =
+        text -> {
+          boolean calls =
+              text != null && RoutineText.scanText(text).calledNames().contains(old.name());
+          if (calls && !isCertain) {
+            throw SqlException.createUnsupported(
+                "renaming the function %s, or dropping one of several, while a default or a view names it"
+                    .formatted(old.name()));
+          }
+          return calls;
+        };
+    for (Table table : catalog.tables()) {
+      for (Column column : table.columns()) {
+        if (callsRoutine.test(column.defaultExpression())) {
+          reportDependent(
+              "default value for column %s of table %s".formatted(column.name(), table.name()));
+          draft.editColumn(table.id(), column.id(), builder -> builder.defaultExpression = null);
+        }
+      }
+    }
+    List<QualifiedName> viewNames =
+        catalog
+            .streamObjects(View.class)
+            .filter(view -> callsRoutine.test(view.definition()))
+            .map(view -> CatalogRelation.qualifyName(view.namespace(), view.name()))
+            .toList();
+    if (!viewNames.isEmpty()) {
+      viewNames.forEach(name -> reportDependent("view " + name.name()));
+      new DropCommands(draft, cascade)
+          .dropRelations(
+              new DdlCommand.Drop(DdlCommand.RelationKind.VIEW, viewNames, false, cascade));
+    }
+  }
+
+  private void adaptTriggers(Table old, Table table, Map<Integer, Routine> routinesById) {
+    var adapted = new ArrayList<Trigger>();
+    for (Trigger trigger : table.triggers()) {
+      var usedIds = new ArrayList<>(trigger.columnIds());
+      String condition =
+          trigger.condition() == null
+              ? null
+              : RoutineText.renameColumns(
+                  trigger.condition(),
+                  name -> {
+                    usedIds.add(ColumnCommands.resolveColumn(old, name).id());
+                    return table.columns().get(usedIds.getLast()).name();
+                  });
+      Routine routine = routinesById.get(trigger.routineId());
+      if (routine == null
+          || !usedIds.stream().allMatch(id -> table.columns().get(id).isVisible())) {
+        reportDependent("trigger %s on table %s".formatted(trigger.name(), table.name()));
+      } else if (usedIds.stream()
+          .anyMatch(id -> isRetyped(old.columns().get(id), table.columns().get(id)))) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "cannot alter type of a column used in the definition of trigger " + trigger.name());
+      } else {
+        adapted.add(
+            trigger.withExpressions(
+                condition, TriggerCommands.listTimestampColumnIds(table, trigger, routine)));
+      }
+    }
+    if (!adapted.equals(table.triggers())) {
+      draft.editTable(
+          table.id(),
+          builder -> {
+            builder.triggers.clear();
+            builder.triggers.addAll(adapted);
+          });
+    }
+  }
+
+  /** An enum's labels are part of its columns' types, but their change leaves the OID. */
+  private static boolean isRetyped(Column old, Column column) {
+    return SqlType.of(old.type()).getOid() != SqlType.of(column.type()).getOid();
+  }
+
+  private void reportDependent(String description) {
+    if (!cascade) {
+      throw new SqlException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "cannot drop desired object(s) because other objects depend on them")
+          .withField(SqlException.Field.DETAIL, description + " depends on a dropped object")
+          .withField(
+              SqlException.Field.HINT, "Use DROP ... CASCADE to drop the dependent objects too.");
+    }
+    draft.addNotice(
+        new SqlException(SqlState.SUCCESSFUL_COMPLETION, "drop cascades to " + description));
+  }
+}

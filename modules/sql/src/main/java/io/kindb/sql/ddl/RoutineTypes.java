@@ -1,0 +1,120 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.NameScope;
+import io.kindb.catalog.NamespaceKey;
+import io.kindb.catalog.Routine;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.TypeName;
+import io.kindb.sql.parser.Identifiers;
+import io.kindb.sql.type.ModifiedType;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCategory;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the types of the parameters, results and variables of functions. */
+public final class RoutineTypes {
+  private RoutineTypes() {}
+
+  public static SqlType getType(int typeOid, Supplier<Catalog> catalog) {
+    return SqlType.fromOid(typeOid, () -> catalog.get().listEnumTypes());
+  }
+
+  public static ModifiedType resolveType(TypeName name, Supplier<Catalog> catalog) {
+    if (UserTypes.findDomain(catalog, name) != null) {
+      throw SqlException.createUnsupported("the domain " + name.name() + " in a function");
+    }
+    ModifiedType type = ModifiedType.resolve(name, () -> catalog.get().listEnumTypes());
+    if (type.type().getCategory() == TypeCategory.PSEUDO
+        && type.type() != SqlType.VOID
+        && type.type() != SqlType.RECORD) {
+      throw SqlException.createUnsupported("the type " + name.name() + " in a function");
+    }
+    return type;
+  }
+
+  /** Returns the table whose row type {@code name} is, or null. */
+  public static @Nullable Table findRowTable(
+      TypeName name, Supplier<Catalog> catalog, NameScope scope) {
+    if (name.array() || ModifiedType.isTypeName(name.name())) {
+      return null;
+    }
+    // The parser omits the schema public from the name of a type.
+    Table table = findTable(catalog.get(), scope, QualifiedName.of(name.name()));
+    return table != null
+        ? table
+        : findTable(catalog.get(), scope, new QualifiedName(NamespaceKey.PUBLIC_NAME, name.name()));
+  }
+
+  public static Table resolveTable(Catalog catalog, NameScope scope, QualifiedName name) {
+    Table table = findTable(catalog, scope, name);
+    if (table == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
+    }
+    return table;
+  }
+
+  static @Nullable Table findTable(Catalog catalog, NameScope scope, QualifiedName name) {
+    return CatalogRelation.findRelation(catalog, scope, name)
+            instanceof CatalogRelation.OfTable(Table table)
+        ? table
+        : null;
+  }
+
+  public static SqlType createRowType(Table table) {
+    return SqlType.ofRow(
+        table.columns().stream()
+            .filter(Column::isVisible)
+            .map(column -> new SqlType.Field(column.name(), SqlType.of(column.type())))
+            .toList());
+  }
+
+  /** Returns the type of the function's value, or of each of its rows. */
+  static SqlType getResultType(Routine routine, Catalog catalog, NameScope scope) {
+    if (routine.returnTypeOid() == Routine.TRIGGER_TYPE_OID) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers");
+    }
+    if (!routine.returnTableName().isEmpty()) {
+      return createRowType(
+          resolveTable(
+              catalog,
+              scope,
+              CatalogRelation.qualifyName(routine.namespace(), routine.returnTableName())));
+    }
+    List<Routine.Parameter> outputs = routine.listOutputs();
+    if (outputs.size() > 1) {
+      return SqlType.ofRow(
+          IntStream.range(0, outputs.size())
+              .mapToObj(
+                  index ->
+                      new SqlType.Field(
+                          outputs.get(index).name().isEmpty()
+                              ? "column" + (index + 1)
+                              : outputs.get(index).name(),
+                          getType(outputs.get(index).typeOid(), () -> catalog)))
+              .toList());
+    }
+    if (routine.returnTypeOid() == SqlType.RECORD.getOid()) {
+      throw SqlException.createUnsupported(
+          "a call of a function that returns record without output parameters");
+    }
+    return getType(routine.returnTypeOid(), () -> catalog);
+  }
+
+  /** Returns the name with the types of the input parameters, as errors give it. */
+  public static String formatSignature(Routine routine, Catalog catalog) {
+    return routine.listInputTypeOids().stream()
+        .map(oid -> getType(oid, () -> catalog).getSqlName())
+        .collect(Collectors.joining(",", Identifiers.quoteIdentifier(routine.name()) + "(", ")"));
+  }
+}

@@ -1,0 +1,244 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.ActionTriggers;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.ReferentialAction;
+import io.kindb.catalog.Routine;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.Trigger;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.sql.ast.AlterAction;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.RoutineCommand;
+import io.kindb.sql.expression.BindingScope;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.parser.RoutineText;
+import io.kindb.sql.parser.SqlParser;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the statements on triggers. */
+record TriggerCommands(CatalogDraft draft, FunctionRegistry functions, RoutineResolver resolver) {
+  private static final int MAX_TRIGGER_COUNT = 100;
+
+  void createTrigger(RoutineCommand.CreateTrigger create) {
+    draft.checkFeature(ClusterFeature.ROUTINES, "CREATE TRIGGER");
+    Table table = draft.resolveTable(create.table());
+    RoutineCommand.Firing firing = create.firing();
+    List<Trigger.Event> events =
+        firing.events().stream()
+            .map(event -> Trigger.Event.valueOf(event.toUpperCase(Locale.ROOT)))
+            .sorted()
+            .toList();
+    if (firing.condition() != null) {
+      checkCondition(functions, table, firing.condition(), events);
+    }
+    Routine routine = resolveFunction(create.function());
+    Trigger existing = findTrigger(table, create.name());
+    if (existing != null && !create.replaces()) {
+      throw createDuplicateError(table, create.name());
+    }
+    if (existing == null && table.triggers().size() == MAX_TRIGGER_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a table can have at most %d triggers".formatted(MAX_TRIGGER_COUNT));
+    }
+    var bound =
+        new Trigger(
+            draft.allocateId(),
+            create.name(),
+            selectTiming(firing),
+            events,
+            firing.columnNames().stream()
+                .map(name -> ColumnCommands.resolveColumn(table, name).id())
+                .toList(),
+            firing.condition(),
+            routine.id(),
+            create.arguments(),
+            true,
+            List.of());
+    Trigger trigger =
+        bound.withExpressions(bound.condition(), listTimestampColumnIds(table, bound, routine));
+    draft.editTable(
+        table.id(),
+        builder -> {
+          builder.triggers.remove(existing);
+          builder.triggers.add(trigger);
+        });
+    if (draft.getForeignKeys().stream()
+        .anyMatch(
+            key ->
+                key.childTableId() == table.id()
+                    && movesActionIntoTransaction(key, table, trigger))) {
+      draft.addNotice(
+          new SqlException(
+              SqlState.SUCCESSFUL_COMPLETION,
+              "a delete that cascades to trigger \"%s\" runs its cascade inside its transaction, within the size limit of a transaction"
+                  .formatted(trigger.name())));
+    }
+  }
+
+  private static boolean movesActionIntoTransaction(ForeignKey key, Table table, Trigger trigger) {
+    return key.onDelete() == ReferentialAction.CASCADE
+        ? trigger.firesOn(Trigger.Event.DELETE, _ -> true)
+        : key.onDelete() == ReferentialAction.SET_NULL
+            && trigger.firesOn(Trigger.Event.UPDATE, key.nulledColumnIds()::contains)
+            && !ActionTriggers.canRunInStep(table, trigger, /* usesUtc= */ true);
+  }
+
+  private static Trigger.Timing selectTiming(RoutineCommand.Firing firing) {
+    if (!firing.isConstraint()) {
+      return firing.isBefore() ? Trigger.Timing.BEFORE : Trigger.Timing.AFTER;
+    }
+    if (!firing.isDeferrable()) {
+      return Trigger.Timing.NOT_DEFERRABLE;
+    }
+    return firing.isInitiallyDeferred()
+        ? Trigger.Timing.INITIALLY_DEFERRED
+        : Trigger.Timing.INITIALLY_IMMEDIATE;
+  }
+
+  /** Returns the value of {@link Trigger#timestampColumnIds}. */
+  static List<Integer> listTimestampColumnIds(Table table, Trigger trigger, Routine routine) {
+    List<String> names =
+        trigger.isBefore()
+                && (trigger.condition() == null
+                    || RoutineText.holdsForEveryChange(trigger.condition()))
+            ? RoutineText.listTimestampColumns(routine.body())
+            : List.of();
+    return names.stream().allMatch(name -> table.findColumn(name) != null)
+        ? names.stream().map(name -> ColumnCommands.resolveColumn(table, name).id()).toList()
+        : List.of();
+  }
+
+  static void checkCondition(
+      FunctionRegistry functions, Table table, String condition, List<Trigger.Event> events) {
+    BoundExpression row = new BoundColumn(0, RoutineTypes.createRowType(table), -1);
+    BindingScope scope =
+        node -> {
+          String name =
+              switch (node) {
+                case Expression.ColumnReference(QualifiedName qualifier, String column) ->
+                    qualifier == null ? column : qualifier.name();
+                case Expression.Star(QualifiedName qualifier) when qualifier != null ->
+                    qualifier.name();
+                default -> "";
+              };
+          if (!name.matches("old|new")) {
+            return null;
+          }
+          if (events.contains(name.equals("old") ? Trigger.Event.INSERT : Trigger.Event.DELETE)) {
+            throw new SqlException(
+                SqlState.INVALID_OBJECT_DEFINITION,
+                "the trigger's WHEN condition cannot reference %s values"
+                    .formatted(name.toUpperCase(Locale.ROOT)));
+          }
+          return node instanceof Expression.ColumnReference reference && reference.table() != null
+              ? BoundColumn.of(ColumnCommands.resolveColumn(table, reference.name()), 0)
+              : row;
+        };
+    new ExpressionBinder(
+            functions,
+            ParameterTypes.createEmpty(),
+            scope.withEnumTypes(() -> Column.listEnumTypes(table.columns())))
+        .bindCondition(SqlParser.parseExpression(condition), "WHEN");
+  }
+
+  private Routine resolveFunction(QualifiedName name) {
+    if (name.name().matches("suppress_redundant_updates_trigger|tsvector_update_trigger.*")) {
+      throw SqlException.createUnsupported("the trigger function " + name.name());
+    }
+    Routine routine =
+        resolver.listCandidates(name).stream()
+            .filter(candidate -> candidate.listInputs().isEmpty())
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.UNDEFINED_FUNCTION,
+                        "function %s() does not exist".formatted(name)));
+    if (routine.returnTypeOid() != Routine.TRIGGER_TYPE_OID) {
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION,
+          "function %s must return type trigger".formatted(name));
+    }
+    return routine;
+  }
+
+  void dropTrigger(RoutineCommand.DropTrigger drop) {
+    CatalogRelation relation = draft.resolveRelation(drop.table(), drop.ifExists());
+    if (relation == null) {
+      return;
+    }
+    Table table = CatalogDraft.requireTable(relation);
+    Trigger trigger = findTrigger(table, drop.name());
+    if (trigger == null) {
+      draft.skipOrThrow(drop.ifExists(), createUndefinedError(table, drop.name()));
+    } else {
+      draft.editTable(table.id(), builder -> builder.triggers.remove(trigger));
+    }
+  }
+
+  void renameTrigger(RoutineCommand.RenameTrigger rename) {
+    Table table = draft.resolveTable(rename.table());
+    if (findTrigger(table, rename.name()) != null && findTrigger(table, rename.newName()) != null) {
+      throw createDuplicateError(table, rename.newName());
+    }
+    editTriggers(
+        draft,
+        table,
+        rename.name(),
+        trigger -> trigger.withState(rename.newName(), trigger.isEnabled()));
+  }
+
+  static void setState(CatalogDraft draft, int tableId, AlterAction.SetTriggerState change) {
+    editTriggers(
+        draft,
+        draft.getTable(tableId),
+        change.name(),
+        trigger -> trigger.withState(trigger.name(), change.isEnabled()));
+  }
+
+  /** Edits all the triggers if {@code name} is null. */
+  private static void editTriggers(
+      CatalogDraft draft, Table table, @Nullable String name, UnaryOperator<Trigger> edit) {
+    if (name != null && findTrigger(table, name) == null) {
+      throw createUndefinedError(table, name);
+    }
+    draft.editTable(
+        table.id(),
+        builder ->
+            builder.triggers.replaceAll(
+                trigger ->
+                    name == null || trigger.name().equals(name) ? edit.apply(trigger) : trigger));
+  }
+
+  private static @Nullable Trigger findTrigger(Table table, String name) {
+    return table.triggers().stream()
+        .filter(trigger -> trigger.name().equals(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static SqlException createUndefinedError(Table table, String name) {
+    return new SqlException(
+        SqlState.UNDEFINED_OBJECT,
+        "trigger \"%s\" for table \"%s\" does not exist".formatted(name, table.name()));
+  }
+
+  private static SqlException createDuplicateError(Table table, String name) {
+    return new SqlException(
+        SqlState.DUPLICATE_OBJECT,
+        "trigger \"%s\" for relation \"%s\" already exists".formatted(name, table.name()));
+  }
+}

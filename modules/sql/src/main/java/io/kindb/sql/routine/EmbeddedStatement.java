@@ -1,0 +1,112 @@
+package io.kindb.sql.routine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.NameScope;
+import io.kindb.catalog.Schema;
+import io.kindb.sql.ast.Procedure;
+import io.kindb.sql.ast.Statement;
+import io.kindb.sql.bind.Variables;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundParameter;
+import io.kindb.sql.parser.ProcedureParser;
+import io.kindb.sql.plan.Plan;
+import io.kindb.sql.plan.Planner;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One statement of a function, with its plans. It belongs to one event loop. */
+public final class EmbeddedStatement {
+  /** A trigger function has other variables for each of its tables. */
+  private static final int MAX_PLAN_COUNT = 32;
+
+  /**
+   * A name that the binder has looked up, with the type that it had, or null if it was no variable.
+   */
+  private record Lookup(@Nullable String label, String name, @Nullable SqlType type) {}
+
+  private record Variant(NameScope scope, Plan plan, List<Lookup> lookups) {}
+
+  /** A plan with the values of its parameters. */
+  public record BoundPlan(Plan plan, @Nullable Object[] parameters) {}
+
+  private final Statement statement;
+  private final List<Variant> variants = new ArrayList<>(1);
+
+  EmbeddedStatement(Statement statement) {
+    this.statement = statement;
+  }
+
+  static List<EmbeddedStatement> parseStatements(String sql) {
+    return ProcedureParser.parseStatements(sql).stream().map(EmbeddedStatement::new).toList();
+  }
+
+  public Statement getStatement() {
+    return statement;
+  }
+
+  public BoundPlan bindPlan(
+      Planner planner, NameScope scope, Supplier<Schema> schemaSupplier, VariableScope variables) {
+    for (Variant variant : variants) {
+      @Nullable Object[] parameters =
+          variant.scope.equals(scope) ? readParameters(variant, variables) : null;
+      if (parameters != null) {
+        if (variant.plan.isValid(schemaSupplier)) {
+          return new BoundPlan(variant.plan, parameters);
+        }
+        variants.remove(variant);
+        break;
+      }
+    }
+    var lookups = new ArrayList<Lookup>();
+    var variant =
+        new Variant(
+            scope,
+            planner.planStatement(
+                statement, recordLookups(variables, lookups), scope, schemaSupplier),
+            lookups);
+    if (variants.size() == MAX_PLAN_COUNT) {
+      variants.removeFirst();
+    }
+    variants.add(variant);
+    return new BoundPlan(variant.plan, requireNonNull(readParameters(variant, variables)));
+  }
+
+  private static Variables recordLookups(VariableScope variables, List<Lookup> lookups) {
+    return new Variables() {
+      @Override
+      public @Nullable BoundExpression findVariable(@Nullable String label, String name) {
+        Variable variable = variables.findVariable(label, name);
+        SqlType type = variable == null ? null : variable.getType();
+        var lookup = new Lookup(label, name, type);
+        if (!lookups.contains(lookup)) {
+          lookups.add(lookup);
+        }
+        return type == null ? null : new BoundParameter(lookups.indexOf(lookup), type);
+      }
+
+      @Override
+      public Procedure.Conflict getConflict() {
+        return variables.getConflict();
+      }
+    };
+  }
+
+  /** Returns null if a variable has another type than {@code variant} assumes. */
+  private static @Nullable Object @Nullable [] readParameters(
+      Variant variant, VariableScope variables) {
+    @Nullable Object[] parameters = new Object[variant.lookups.size()];
+    for (int index = 0; index < parameters.length; index++) {
+      Lookup lookup = variant.lookups.get(index);
+      Variable variable = variables.findVariable(lookup.label, lookup.name);
+      if ((variable == null ? null : variable.getType()) != lookup.type) {
+        return null;
+      }
+      parameters[index] = variable == null ? null : variable.getValue();
+    }
+    return parameters;
+  }
+}

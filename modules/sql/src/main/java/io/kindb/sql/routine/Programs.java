@@ -1,0 +1,174 @@
+package io.kindb.sql.routine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.Routine;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.Trigger;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.ddl.RoutineTypes;
+import io.kindb.sql.execution.RoutineCall;
+import io.kindb.sql.execution.RoutineRunner;
+import io.kindb.sql.expression.BindingScope;
+import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Starts functions, triggers and DO blocks. It belongs to one event loop. */
+public final class Programs {
+  private final ProgramCache cache = new ProgramCache();
+  private final FunctionRegistry functions;
+
+  public Programs(FunctionRegistry functions) {
+    this.functions = functions;
+  }
+
+  public Promise<Unit> runAnonymousBlock(String body, StatementHost host) {
+    Program program = new Program(body, /* isSql= */ false);
+    Evaluator evaluator = createEvaluator(program, host);
+    return new Interpreter(evaluator, new FunctionResult(evaluator, null, false, List.of()))
+        .runProgram(
+            program.getBody().block(), new VariableScope(null, program.getBody().conflict()))
+        .map(_ -> Unit.VALUE);
+  }
+
+  /** See {@link RoutineRunner#callFunction}. */
+  public Promise<Optional<Object>> callFunction(
+      RoutineCall call, @Nullable Object[] arguments, StatementHost host) {
+    Routine routine = call.routine();
+    Program program = cache.getProgram(routine);
+    var scope = new VariableScope(routine.name(), program.getBody().conflict());
+    var outputs = new ArrayList<Variable>();
+    int inputCount = 0;
+    for (int index = 0; index < routine.parameters().size(); index++) {
+      Routine.Parameter parameter = routine.parameters().get(index);
+      if (parameter.isInput() || !routine.isSql()) {
+        SqlType type = RoutineTypes.getType(parameter.typeOid(), host.getContext()::getCatalog);
+        Variable variable =
+            scope.addVariable(
+                Variable.create(
+                    parameter.name(), type, parameter.isInput() ? arguments[inputCount++] : null));
+        scope.addAlias("$" + (routine.isSql() ? inputCount : index + 1), variable);
+        if (parameter.mode() != Routine.Mode.IN) {
+          outputs.add(variable);
+        }
+      }
+    }
+    Evaluator evaluator = createEvaluator(program, host);
+    Variable holder =
+        call.resultType() == SqlType.VOID
+            ? null
+            : Variable.create(routine.name(), call.resultType(), null);
+    var result = new FunctionResult(evaluator, holder, routine.returnsSet(), outputs);
+    if (!routine.isSql()) {
+      return new Interpreter(evaluator, result)
+          .runProgram(program.getBody().block(), scope)
+          .map(result::finishProgram);
+    }
+    return evaluator
+        .runAll(
+            program.getBody().statements().stream().map(program::getStatement).toList(),
+            scope,
+            holder == null ? 0 : routine.returnsSet() ? Long.MAX_VALUE : 1)
+        .map(
+            rows -> {
+              result.addRows(rows, SqlState.INVALID_FUNCTION_DEFINITION);
+              return result.getResult();
+            });
+  }
+
+  /** See {@link RoutineRunner#fireTrigger}. */
+  public Promise<Optional<@Nullable Object[]>> fireTrigger(
+      RoutineRunner.Firing firing, Routine routine, StatementHost host) {
+    Table table = firing.table().getTable();
+    Trigger trigger = firing.trigger();
+    Program program = cache.getProgram(routine);
+    var scope = new VariableScope(routine.name(), program.getBody().conflict());
+    scope.addVariable(Variable.createRow("old", table, firing.oldValues()));
+    Variable holder =
+        scope.addVariable(Variable.createRow("new", table, firing.newValues())).copyType("result");
+    @Nullable Object[] values =
+        requireNonNull(firing.newValues() != null ? firing.newValues() : firing.oldValues());
+    return testCondition(trigger, scope, host)
+        .then(
+            holds -> {
+              if (!holds) {
+                return Promise.of(Optional.of(values));
+              }
+              addTriggerVariables(firing, scope);
+              Evaluator evaluator = createEvaluator(program, host);
+              var result = new FunctionResult(evaluator, holder, false, List.of());
+              return new Interpreter(evaluator, result)
+                  .runProgram(program.getBody().block(), scope)
+                  .map(
+                      hasReturned ->
+                          result
+                              .finishProgram(hasReturned)
+                              .map(fields -> mergeFields(table, values, (Object[]) fields)));
+            });
+  }
+
+  private Promise<Boolean> testCondition(Trigger trigger, VariableScope scope, StatementHost host) {
+    if (trigger.condition() == null) {
+      return Promise.of(true);
+    }
+    Program condition = cache.getCondition(trigger);
+    return createEvaluator(condition, host)
+        .testCondition(condition.getBody().statements().getFirst(), scope);
+  }
+
+  private static void addTriggerVariables(RoutineRunner.Firing firing, VariableScope scope) {
+    Table table = firing.table().getTable();
+    Trigger trigger = firing.trigger();
+    scope.addVariable(Variable.create("tg_name", SqlType.NAME, trigger.name()));
+    scope.addVariable(
+        Variable.create("tg_when", SqlType.TEXT, trigger.isBefore() ? "BEFORE" : "AFTER"));
+    scope.addVariable(Variable.create("tg_level", SqlType.TEXT, "ROW"));
+    scope.addVariable(Variable.create("tg_op", SqlType.TEXT, firing.event().name()));
+    scope.addVariable(Variable.create("tg_relid", SqlType.OID, (long) table.id()));
+    scope.addAlias(
+        "tg_relname",
+        scope.addVariable(Variable.create("tg_table_name", SqlType.NAME, table.name())));
+    scope.addVariable(
+        Variable.create("tg_table_schema", SqlType.NAME, table.namespace().schemaName()));
+    scope.addVariable(
+        Variable.create("tg_nargs", SqlType.INTEGER, (long) trigger.arguments().size()));
+    scope.addVariable(
+        Variable.create(
+            "tg_argv",
+            SqlType.TEXT_ARRAY.withZeroLowerBound(),
+            trigger.arguments().isEmpty() ? null : trigger.arguments()));
+  }
+
+  /**
+   * Returns {@code values}, which are indexed by column id, with the visible columns from {@code
+   * fields}.
+   */
+  private static @Nullable Object[] mergeFields(
+      Table table, @Nullable Object[] values, @Nullable Object[] fields) {
+    @Nullable Object[] merged = values.clone();
+    int fieldIndex = 0;
+    for (Column column : table.columns()) {
+      if (column.isVisible()) {
+        merged[column.id()] = fields[fieldIndex++];
+      }
+    }
+    return merged;
+  }
+
+  private Evaluator createEvaluator(Program program, StatementHost host) {
+    return new Evaluator(
+        program,
+        host,
+        new ExpressionBinder(functions, ParameterTypes.createEmpty(), BindingScope.EMPTY)
+            .getCoercer());
+  }
+}

@@ -1,0 +1,2 @@
+/** The interpreter of stored functions, triggers and DO blocks. */
+package io.kindb.sql.routine;

@@ -1,0 +1,136 @@
+package io.kindb.sql.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.ast.DdlStatement;
+import io.kindb.sql.ast.SessionStatement;
+import io.kindb.sql.ast.Statement;
+import io.kindb.sql.execution.SessionEvaluation;
+import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.routine.EmbeddedStatement;
+import io.kindb.sql.routine.VariableScope;
+import io.kindb.transaction.NestedStatements;
+import io.kindb.transaction.RowAccess;
+import io.kindb.transaction.StatementBody;
+import io.kindb.transaction.TableAccess;
+import java.util.function.Function;
+
+/**
+ * Runs the statements of a DO block as statements of the session's transaction block, so they can
+ * be DDL.
+ */
+final class AnonymousBlockHost extends RoutineHost {
+  private static final int STATEMENTS_PER_TURN = 256;
+
+  private final SessionState state;
+  private final SessionBlock block;
+  private final Interruption interruption;
+  private final Function<Statement, Promise<StatementResult>> dispatcher;
+  private long statementCount;
+
+  /** {@code dispatcher} runs a statement that has no plan. */
+  AnonymousBlockHost(
+      SessionRoutines session,
+      Interruption interruption,
+      Function<Statement, Promise<StatementResult>> dispatcher) {
+    super(session);
+    state = session.state;
+    block = state.getBlock();
+    this.interruption = interruption;
+    this.dispatcher = dispatcher;
+  }
+
+  @Override
+  public Promise<Result> runStatement(
+      EmbeddedStatement embedded, VariableScope variables, long maxRowCount) {
+    Statement statement = embedded.getStatement();
+    String command = StatementProperties.of(statement).nontransactionalCommand();
+    if (command != null) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, command + " cannot be executed from a function");
+    }
+    if (statement instanceof DdlStatement
+        || statement instanceof SessionStatement.SetParameter
+        || statement instanceof SessionStatement.ResetParameter
+        || statement instanceof SessionStatement.SetConstraints) {
+      return dispatcher.apply(statement).map(_ -> Result.EMPTY);
+    }
+    var checkpoint = new SessionCheckpoint(state);
+    StatementBody<Result> body =
+        session.createBody(embedded, variables, maxRowCount, interruption.getCancellation(), 0);
+    return block
+        .executeStatement(
+            state.createStatementSettings(interruption.getCancellation()),
+            new StatementBody<Result>() {
+              @Override
+              public TableAccess describeAccess(Schema schema) {
+                return body.describeAccess(schema);
+              }
+
+              @Override
+              public Promise<Result> run(RowAccess rows) {
+                checkpoint.beginAttempt();
+                return body.run(rows);
+              }
+            })
+        .andFinally(session::sendNotices);
+  }
+
+  @Override
+  public Promise<NestedStatements.Savepoint> createSavepoint() {
+    int index = block.addSavepoint("");
+    return Promise.of(
+        new NestedStatements.Savepoint() {
+          @Override
+          public Promise<Unit> rollback() {
+            return block
+                .rollbackToSavepoint(
+                    index, state.createStatementSettings(interruption.getCancellation()))
+                .then(_ -> block.awaitReversal());
+          }
+
+          @Override
+          public void release() {
+            block.releaseSavepoint(index);
+          }
+        });
+  }
+
+  @Override
+  public EvaluationContext getContext() {
+    return new SessionEvaluation(session.engine.getServices(), state) {
+      @Override
+      public Catalog getCatalog() {
+        Schema staged = block.findStagedSchema();
+        return (staged != null
+                ? staged
+                : requireNonNull(session.engine.getSchemas().findLatestSchema()))
+            .getCatalog(getNameScope().databaseId());
+      }
+    };
+  }
+
+  @Override
+  public void sendNotice(boolean isWarning, SqlException notice) {
+    session.holdNotice(isWarning, notice);
+    session.sendNotices();
+  }
+
+  @Override
+  public Promise<Unit> recordProgress() {
+    interruption.getCancellation().throwIfCancelled();
+    if (++statementCount % STATEMENTS_PER_TURN != 0) {
+      return Promise.done();
+    }
+    var resumed = new Promise<Unit>();
+    session.engine.getServices().loop().executeNextIteration(() -> resumed.complete(Unit.VALUE));
+    return resumed.then(
+        _ -> interruption.interruptOnCancel(() -> state.getClient().awaitWritable()));
+  }
+}

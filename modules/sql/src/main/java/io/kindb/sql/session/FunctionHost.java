@@ -1,0 +1,126 @@
+package io.kindb.sql.session;
+
+import io.kindb.catalog.Routine;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.ast.SessionStatement;
+import io.kindb.sql.execution.Frame;
+import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.plan.Plan;
+import io.kindb.sql.routine.EmbeddedStatement;
+import io.kindb.sql.routine.VariableScope;
+import io.kindb.transaction.NestedStatements;
+import io.kindb.transaction.RowAccess;
+import io.kindb.transaction.TableAccess;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Runs the statements of one call of a function or trigger.
+ *
+ * <p>A query shares the caller's snapshot if the function is not volatile, or if nothing in the
+ * caller's statement writes or locks. Any other statement is nested, and sees all earlier writes.
+ */
+final class FunctionHost extends RoutineHost {
+  /** A statement costs about as much as this many rows. */
+  private static final int ROWS_PER_STATEMENT = 4;
+
+  private final RoutineCalls caller;
+  private final Frame frame;
+  private final boolean isVolatile;
+
+  FunctionHost(RoutineCalls caller, Frame frame, boolean isVolatile) {
+    super(caller.session);
+    this.caller = caller;
+    this.frame = frame;
+    this.isVolatile = isVolatile;
+  }
+
+  @Override
+  public Promise<Result> runStatement(
+      EmbeddedStatement statement, VariableScope variables, long maxRowCount) {
+    RowAccess rows = frame.getRowAccess();
+    if (statement.getStatement() instanceof SessionStatement.SetParameter set) {
+      SessionCommands.setParameter(session.state, set);
+      return Promise.of(Result.EMPTY);
+    }
+    EmbeddedStatement.BoundPlan bound = session.bindPlan(statement, variables, rows::getSchema);
+    Plan plan = bound.plan();
+    if (plan.command().isWrite() && !isVolatile) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          plan.command().getOperationName() + " is not allowed in a non-volatile function");
+    }
+    if (!needsOwnSnapshot(plan, rows)) {
+      session.state.checkReadable(plan);
+      return session.runPlan(bound, rows, maxRowCount, caller.cancellation, caller.depth + 1);
+    }
+    NestedStatements nested = frame.getNestedStatements();
+    TableAccess access =
+        plan.routines() == null || plan.routines().access() == Routine.Access.NONE
+            ? plan.describeAccess()
+            : new TableAccess(List.copyOf(rows.getSchema().getTables()), null);
+    return (plan.hasIrreversibleEffects() ? rows.disableRetry() : Promise.done())
+        .then(
+            _ ->
+                nested.executeStatement(
+                    session.createBody(
+                        statement, variables, maxRowCount, caller.cancellation, caller.depth + 1),
+                    access));
+  }
+
+  private boolean needsOwnSnapshot(Plan plan, RowAccess rows) {
+    if (plan.command().isWrite() || plan.needsBlock()) {
+      return true;
+    }
+    boolean readsTables =
+        !plan.tables().isEmpty()
+            || (plan.routines() != null && plan.routines().access() != Routine.Access.NONE);
+    NestedStatements nested = rows.findNestedStatements();
+    // In a block that changes the schema, each access to a table may have to lock it first.
+    return readsTables
+        && ((isVolatile && (caller.needsBlock || (nested != null && nested.hasRunStatement())))
+            || (isVolatile && session.state.getBlock().findStagedSchema() != null));
+  }
+
+  /** Without a block, nothing has been written that a rollback could undo. */
+  @Override
+  public Promise<NestedStatements.Savepoint> createSavepoint() {
+    SessionSettings.State settings = session.state.getSettings().getState();
+    Promise<Optional<NestedStatements.Savepoint>> created =
+        caller.needsBlock && isVolatile
+            ? frame.getNestedStatements().createSavepoint().map(Optional::of)
+            : Promise.of(Optional.empty());
+    return created.map(
+        savepoint ->
+            new NestedStatements.Savepoint() {
+              @Override
+              public Promise<Unit> rollback() {
+                session.state.getSettings().rollbackToSavepoint(settings);
+                return savepoint.map(NestedStatements.Savepoint::rollback).orElse(Promise.done());
+              }
+
+              @Override
+              public void release() {
+                savepoint.ifPresent(NestedStatements.Savepoint::release);
+              }
+            });
+  }
+
+  @Override
+  public EvaluationContext getContext() {
+    return frame;
+  }
+
+  @Override
+  public void sendNotice(boolean isWarning, SqlException notice) {
+    session.holdNotice(isWarning, notice);
+  }
+
+  @Override
+  public Promise<Unit> recordProgress() {
+    return frame.getExecution().recordProgress(ROWS_PER_STATEMENT);
+  }
+}
