@@ -26,4 +26,12 @@ These options were compared by reasoning, not built.
 | Self-references | Sorted in memory | Repeated passes, which are quadratic in a chain's length. Inserting with NULL and updating: not possible for NOT NULL, and a crash would leave a wrong tree |
 | A table that is gone | Skipped and reported | Refusing the whole undo, as the first design said: one dropped side table would lose the workspace |
 
+## Through the archive
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Source | The pages in the archived entries, which a held log always has | Before-images of all writes, which the backup does not otherwise need. Restoring a second cluster, which takes an hour |
+| Completeness | Pages regardless of the retention, and the end of the root tombstones | Pages only while the delete log is enabled: the archive does not show that a partition was disabled before the scanned interval |
+| Where the pages wait | A temporary file on the calling node | Loading them into the partitions again, which U1 forbids below the start timestamp |
+
 A wrong guess: that a reference id includes the row's creation stamp. It does not if every indexed column has a stamp of its own, so the NULL column's stamp cannot be kept whole.

@@ -65,6 +65,7 @@ class ArchitectureTest {
           "io.kindb.backup.archive",
           "io.kindb.backup.protocol",
           "io.kindb.backup.restore",
+          "io.kindb.backup.undo",
           "io.kindb.backup.upload",
           "io.kindb.sql..",
           "io.kindb.server");

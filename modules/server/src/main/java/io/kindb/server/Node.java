@@ -2,8 +2,11 @@ package io.kindb.server;
 
 import io.kindb.backup.BackupNode;
 import io.kindb.backup.restore.RestoredStore;
+import io.kindb.backup.undo.BackupDeleteArchive;
 import io.kindb.cascade.CascadeDriver;
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.control.node.ControlNode;
 import io.kindb.control.node.DecommissionProgress;
 import io.kindb.control.stream.ReplicationSlots;
@@ -25,11 +28,13 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ddl.BoundIndex;
 import io.kindb.sql.session.SessionFactory;
+import io.kindb.sql.spill.SpillDirectory;
 import io.kindb.storage.Storage;
 import io.kindb.transaction.database.ClusterDatabase;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,7 +107,15 @@ public final class Node implements AutoCloseable {
       gateways.add(gateway);
       partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));
       partitionHosts.getLast().setLeaderLocator(gateway.router()::findBatchNodeId);
-      engines.add(sql.createEngine(gateway));
+      engines.add(
+          sql.createEngine(
+              gateway,
+              new BackupDeleteArchive(
+                  gateway,
+                  () -> fetchBackupUrl(loop),
+                  options.objectStores(),
+                  runtime.getDisk(),
+                  SpillDirectory.NAME)));
     }
     control.setOperationRateGetter(
         id -> partitionHosts.get(id % partitionHosts.size()).getOperationsPerSecond(id));
@@ -135,6 +148,20 @@ public final class Node implements AutoCloseable {
               }
             });
     return ready;
+  }
+
+  private Promise<Optional<String>> fetchBackupUrl(EventLoop loop) {
+    return LoopCalls.callLoop(loop, controlLoop, backup::fetchStatus)
+        .map(
+            status ->
+                Optional.ofNullable(
+                    status
+                        .orElseThrow(
+                            () ->
+                                new SqlException(
+                                    SqlState.SERIALIZATION_FAILURE,
+                                    "the backup's location is unknown while the metadata group has no leader"))
+                        .url()));
   }
 
   public Promise<Exit> getExit() {

@@ -40,6 +40,7 @@ import io.kindb.transaction.audit.ClusterAuditor;
 import io.kindb.transaction.database.ClusterDatabase;
 import io.kindb.transaction.execution.NodeResources;
 import io.kindb.transaction.undo.ClusterDeleteHistory;
+import io.kindb.transaction.undo.DeleteArchive;
 import java.util.stream.Collectors;
 
 /** Builds each loop's SQL engine, on the resources that all loops of a node share. */
@@ -75,7 +76,7 @@ final class SqlLayer {
     return rowEvaluator;
   }
 
-  LoopEngine createEngine(Gateway gateway) {
+  LoopEngine createEngine(Gateway gateway, DeleteArchive deleteArchive) {
     EventLoop loop = gateway.loop();
     int loopCount = runtime.getEventLoops().size();
     var database = new ClusterDatabase(gateway, resources);
@@ -115,7 +116,7 @@ final class SqlLayer {
             collector,
             new SizeEstimator(gateway)::estimateSizes,
             slots::listSlots,
-            new ClusterDeleteHistory(gateway, database, resources::createErrors),
+            new ClusterDeleteHistory(gateway, database, deleteArchive, resources::createErrors),
             SqlEngine.listSettingNames());
     SchemaChanger schemaChanger = control.getSchemaChanger(gateway, rowEvaluator);
     if (loop.getIndex() == 0) {

@@ -31,9 +31,14 @@ public record ArchiveIndex(long clusterId, int partitionCount, long timestamp, L
 
   /** Returns the restorable ranges, oldest first. There are several after a stop or a gap. */
   public List<RestorableRange> listRanges() {
-    var rangesByChainId = new LinkedHashMap<Long, RestorableRange>();
-    listRestorableBases().forEach(base -> rangesByChainId.putIfAbsent(base.chainId, base.range));
-    return List.copyOf(rangesByChainId.values());
+    return listFirstBases().stream().map(Base::range).toList();
+  }
+
+  /** Returns the oldest restorable base of each chain. */
+  public List<Base> listFirstBases() {
+    var basesByChainId = new LinkedHashMap<Long, Base>();
+    listRestorableBases().forEach(base -> basesByChainId.putIfAbsent(base.chainId, base));
+    return List.copyOf(basesByChainId.values());
   }
 
   public List<Long> listBaseIds() {

@@ -82,8 +82,8 @@ public final class Leadership {
    */
   public Fence fence;
 
-  /** Whether mutations must have the pages of their deletes. It includes the proposed effects. */
-  public boolean retainsDeletes;
+  /** Includes the proposed effects. */
+  public boolean isDeleteLogEnabled;
 
   private final Replica replica;
   private final GuardedLoop loop;
@@ -108,7 +108,7 @@ public final class Leadership {
     this.replica = replica;
     this.state = state;
     fence = state.getFence();
-    retainsDeletes = state.getDeleteLog().getStartTimestamp() != DeleteLog.DISABLED;
+    isDeleteLogEnabled = state.getDeleteLog().getStartTimestamp() != DeleteLog.DISABLED;
     stampsEntries = state.getChangeLog().isHeld();
     lastStamp = state.getChangeLog().getLastTimestamp();
     term = replica.getTerm();
@@ -238,6 +238,11 @@ public final class Leadership {
                   stampsEntries ? prependStamp(proposal.effects) : proposal.effects));
       proposals.add(proposal);
     }
+  }
+
+  /** The change log has the pages of every delete, so that a backup's archive can undo it. */
+  public boolean needsDeletePages() {
+    return isDeleteLogEnabled || stampsEntries;
   }
 
   /** Must precede the proposal of a hold on the change log. */

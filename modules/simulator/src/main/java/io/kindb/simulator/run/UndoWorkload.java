@@ -11,6 +11,8 @@ import io.kindb.simulator.cluster.SqlResult;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates an organization, deletes a part of it, and undoes that through any node. Every row must
@@ -61,6 +63,27 @@ final class UndoWorkload implements Workload {
   @Override
   public List<ClientRole> listClientRoles() {
     return List.of(new ClientRole(2, 500, this::runRound));
+  }
+
+  /** The archive of a backup must agree with the partitions on the deletes of all workloads. */
+  @Override
+  public void checkFinalState(SimulatedConnection connection) {
+    SqlResult result =
+        connection.awaitResult(
+            """
+            SELECT delete_id, archived.row_count = retained.row_count
+              AND archived.reference_count = retained.reference_count
+            FROM kindb.archived_deletes archived
+            JOIN kindb.deletes retained USING (delete_id, table_name, key)""");
+    if (result.getSqlState() != SqlState.IO_ERROR) {
+      for (List<@Nullable Object> row : result.requireSuccess().rows()) {
+        checkInvariant(
+            Objects.equals(row.getLast(), true),
+            "the archive has other counts for deleteId=%s",
+            row.getFirst());
+        statistics.countEvent("undo: archived delete compared");
+      }
+    }
   }
 
   /** An insert with an unknown outcome could commit at any time, so its round ends. */

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  * worker thread, so they cannot delay the node's other blocking work.
  */
 public final class SpillDirectory {
-  private static final String NAME = "spill";
+  public static final String NAME = "spill";
 
   /** The largest file, as a multiple of its statement's memory. It ends a runaway query. */
   private static final int FILE_SIZE_FACTOR = 128;

@@ -34,7 +34,8 @@ final class ClusterViews {
         definePartitions(),
         defineCascades(),
         PendingDeleteKeyView.DEFINITION,
-        DeleteView.DEFINITION,
+        DeleteView.defineRetained(),
+        DeleteView.defineArchived(),
         defineSchemaChanges(),
         defineSequences(),
         defineCheck());

@@ -12,59 +12,102 @@ import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.role.Privileges;
 import io.kindb.sql.type.DateTimes;
 import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCodec;
 import io.kindb.transaction.RowAccess;
+import io.kindb.transaction.undo.DeleteHistory;
 import io.kindb.transaction.undo.DeleteIds;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Defines {@code kindb.deletes}, which has a row for each root of a delete that can be undone. */
+/** Defines the views that have a row for each root of a delete that can be undone. */
 final class DeleteView {
-  record RootRow(
+  private record RootRow(
       DeleteSummary delete, Table table, DeletePage.Root root, @Nullable String roleName) {}
 
-  static final RelationDefinition<RootRow> DEFINITION =
-      RelationDefinition.defineStreamed(Namespace.KINDB, "deletes", DeleteView::openScan)
-          .addColumn("delete_id", SqlType.TEXT, row -> DeleteIds.formatId(row.delete.deleteId()))
-          .addColumn("table_name", SqlType.TEXT, row -> row.table.name())
-          .addComputedColumn(
-              "key",
-              SqlType.TEXT,
-              (row, context) ->
-                  CascadeKeys.formatKey(
-                      row.table,
-                      row.table.decodePrimaryKeyValues(row.root.primaryKeyValues()),
-                      context.getTimeZone()))
-          .addColumn(
-              "deleted_at",
-              SqlType.TIMESTAMPTZ,
-              row ->
-                  DateTimes.fromUnixMicros(
-                      row.delete.deleteId().timestamp() >> HybridClock.LOGICAL_BITS))
-          .addColumn("role_name", SqlType.TEXT, RootRow::roleName)
-          .addColumn("row_count", SqlType.BIGINT, row -> row.delete.rowCount())
-          .addColumn("reference_count", SqlType.BIGINT, row -> row.delete.referenceCount())
-          .addColumn("schema_name", SqlType.TEXT, row -> row.table.namespace().schemaName());
-
   private static final int MAX_PAGE_ROW_COUNT = 1_024;
+  private static final long MAX_UNIX_MICROS = Long.MAX_VALUE >> HybridClock.LOGICAL_BITS;
 
   private DeleteView() {}
 
-  private static Supplier<Promise<List<RootRow>>> openScan(
-      SystemSources sources, RowAccess rows, EvaluationContext context) {
-    Privileges.of(context).checkPrivilege(Role.Privilege.SUPERUSER, "view kindb.deletes");
+  static RelationDefinition<?> defineRetained() {
+    return defineView("deletes", (deletes, _) -> deletes.scanDeletes());
+  }
+
+  static RelationDefinition<?> defineArchived() {
+    return defineView(
+        "archived_deletes",
+        (deletes, context) ->
+            deletes
+                .archive()
+                .scanDeletes(
+                    parseBound(context, "kindb.archive_from", "-infinity"),
+                    parseBound(context, "kindb.archive_to", "infinity")
+                        + (1 << HybridClock.LOGICAL_BITS)
+                        - 1,
+                    context::throwIfCancelled));
+  }
+
+  /** Returns the first timestamp of the microsecond in {@code settingName}. */
+  private static long parseBound(
+      EvaluationContext context, String settingName, String defaultText) {
+    String text = context.findSetting(settingName);
+    long time =
+        (Long)
+            TypeCodec.of(SqlType.TIMESTAMPTZ)
+                .parseText(
+                    text == null || text.isEmpty() ? defaultText : text, context.getTimeZone());
+    long epoch = DateTimes.fromUnixMicros(0);
+    return (Math.clamp(time, epoch, epoch + MAX_UNIX_MICROS) - epoch) << HybridClock.LOGICAL_BITS;
+  }
+
+  private static RelationDefinition<RootRow> defineView(
+      String name,
+      BiFunction<DeleteHistory, EvaluationContext, Supplier<Promise<List<DeleteSummary>>>>
+          scanFactory) {
+    return RelationDefinition.<RootRow>defineStreamed(
+            Namespace.KINDB,
+            name,
+            (sources, rows, context) -> {
+              Privileges.of(context).checkPrivilege(Role.Privilege.SUPERUSER, "view kindb." + name);
+              return listRoots(scanFactory.apply(sources.deletes(), context), rows, context);
+            })
+        .addColumn("delete_id", SqlType.TEXT, row -> DeleteIds.formatId(row.delete.deleteId()))
+        .addColumn("table_name", SqlType.TEXT, row -> row.table.name())
+        .addComputedColumn(
+            "key",
+            SqlType.TEXT,
+            (row, context) ->
+                CascadeKeys.formatKey(
+                    row.table,
+                    row.table.decodePrimaryKeyValues(row.root.primaryKeyValues()),
+                    context.getTimeZone()))
+        .addColumn(
+            "deleted_at",
+            SqlType.TIMESTAMPTZ,
+            row ->
+                DateTimes.fromUnixMicros(
+                    row.delete.deleteId().timestamp() >> HybridClock.LOGICAL_BITS))
+        .addColumn("role_name", SqlType.TEXT, RootRow::roleName)
+        .addColumn("row_count", SqlType.BIGINT, row -> row.delete.rowCount())
+        .addColumn("reference_count", SqlType.BIGINT, row -> row.delete.referenceCount())
+        .addColumn("schema_name", SqlType.TEXT, row -> row.table.namespace().schemaName());
+  }
+
+  private static Supplier<Promise<List<RootRow>>> listRoots(
+      Supplier<Promise<List<DeleteSummary>>> scan, RowAccess rows, EvaluationContext context) {
     Schema schema = rows.getSchema();
     var roleNamesById = new HashMap<>(Map.of(Privileges.ADMINISTRATOR_ID, Privileges.OWNER_NAME));
     schema
         .getCatalog()
         .streamObjects(Role.class)
         .forEach(role -> roleNamesById.put(role.id(), role.name()));
-    Supplier<Promise<List<DeleteSummary>>> scan = sources.deletes().scanDeletes();
     var pendingRows = new ArrayDeque<RootRow>();
     Predicate<List<DeleteSummary>> addRows =
         deletes -> {

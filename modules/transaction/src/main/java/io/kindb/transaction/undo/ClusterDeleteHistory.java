@@ -22,7 +22,10 @@ import java.util.function.Supplier;
 
 /** Undoes a delete in passes: one for each level of its tables, and then one for its references. */
 public record ClusterDeleteHistory(
-    Gateway gateway, Database database, Function<ZoneId, ConstraintErrors> errorFactory)
+    Gateway gateway,
+    Database database,
+    DeleteArchive archive,
+    Function<ZoneId, ConstraintErrors> errorFactory)
     implements DeleteHistory {
   @Override
   public Supplier<Promise<List<DeleteSummary>>> scanDeletes() {
@@ -40,9 +43,16 @@ public record ClusterDeleteHistory(
     Promise<UndoReport> report =
         RetainedDelete.openDelete(gateway, request.deleteId(), retries)
             .then(
+                retained ->
+                    retained.isPresent()
+                        ? Promise.of(retained)
+                        : archive.openDelete(
+                            request.deleteId(), retries.cancellation()::throwIfCancelled))
+            .map(source -> source.orElseThrow(() -> createExpiredError(request)))
+            .then(
                 source ->
-                    runPasses(
-                        request, source.orElseThrow(() -> createExpiredError(request)), retries));
+                    Promise.start(() -> runPasses(request, source, retries))
+                        .andFinally(source::close));
     return gateway
         .router()
         .interruptOnCancel(report, request.cancellationCheck())
@@ -90,6 +100,6 @@ public record ClusterDeleteHistory(
                 .formatted(DeleteIds.formatId(request.deleteId())))
         .withField(
             SqlException.Field.DETAIL,
-            "It is older than the undo retention, or a disk has been full since.");
+            "It is older than the undo retention, or a disk has been full since, and no backup covers it.");
   }
 }

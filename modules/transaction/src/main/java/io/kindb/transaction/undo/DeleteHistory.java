@@ -10,6 +10,8 @@ public interface DeleteHistory {
   /** Opens a scan, from the newest delete, whose calls yield an empty list at the end. */
   Supplier<Promise<List<DeleteSummary>>> scanDeletes();
 
+  DeleteArchive archive();
+
   /**
    * Restores what the delete has removed, as far as that overwrites no later write. After a
    * failure, the same request continues it.

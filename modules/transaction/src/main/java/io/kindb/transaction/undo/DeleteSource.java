@@ -14,4 +14,6 @@ public interface DeleteSource {
   /** Yields the next pages, as {@link PartitionRequest.ReadDeletePages} selects them. */
   Promise<PartitionResponse.DeletePages> readPages(
       int partitionId, long afterPageId, SortedSet<Integer> tableIds);
+
+  default void close() {}
 }

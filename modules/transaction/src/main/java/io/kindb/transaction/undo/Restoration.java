@@ -80,6 +80,9 @@ final class Restoration {
 
   void setValues(@Nullable Object[] values) {
     Row row = requireNonNull(oldRow);
+    if (!isPlanned) {
+      getTable().getGeneratedValues().updateValues(row.values(), values);
+    }
     newRow = new Row(row.key(), 0, row.keyStamp(), row.creationStamp(), row.columnStamps(), values);
   }
 
@@ -89,10 +92,14 @@ final class Restoration {
   void setStoredRow(@Nullable Row row, Predicate<byte[]> isKeyPlanned) {
     oldRow = row;
     if (row == null) {
-      oldRow = createKeyRow();
-      isPlanned = isKeyPlanned.test(oldRow.key());
-      skipReason = isPlanned ? null : ROW_GONE;
-      setValues(restoreColumns(oldRow.values()));
+      Row keyRow = createKeyRow();
+      isPlanned = isKeyPlanned.test(keyRow.key());
+      if (isPlanned) {
+        oldRow = keyRow;
+        setValues(restoreColumns(keyRow.values()));
+      } else {
+        skipReason = ROW_GONE;
+      }
     } else if (listColumns().stream()
         .allMatch(column -> row.isNulledBy(column.columnId(), column.stamp()))) {
       setValues(restoreColumns(row.values()));
@@ -156,7 +163,9 @@ final class Restoration {
     @Nullable Object[] values = new Object[definition.columns().size()];
     Iterator<Object> keyValues = requireNonNull(findKeyValues()).iterator();
     definition.primaryKeyColumnIds().forEach(columnId -> values[columnId] = keyValues.next());
-    return getTable().createRow(values, /* stamp= */ 1);
+    byte[] key =
+        getTable().getPrimaryKeyCodec().encodePrefix(requireNonNull(findKeyValues()).toArray());
+    return new Row(requireNonNull(key), 0, 0, 0, new long[0], values);
   }
 
   private List<DeletePage.NulledColumn> listColumns() {

@@ -140,8 +140,9 @@ final class UndoPass {
             response -> {
               if (response.isExpired()) {
                 throw new SqlException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "the retention of the delete has ended during its undo");
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the retention of the delete has ended during its undo")
+                    .withField(SqlException.Field.HINT, "If a backup covers it, repeat the undo.");
               }
               pages.addAll(response.pages());
               afterPageId = response.hasMore() ? pages.getLast().pageId() : 0;

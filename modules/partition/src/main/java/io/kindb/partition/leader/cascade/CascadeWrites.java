@@ -42,7 +42,7 @@ public final class CascadeWrites {
   private final Map<byte[], SetNullWrites> setNullWritesByRowKey = KeyMap.createMap();
   private final List<RowLock> addedLocks = new ArrayList<>(0);
 
-  /** Null unless the partition retains deletes. */
+  /** Null unless the partition needs the pages of deletes. */
   private final @Nullable DeletePageBuilder deletePages;
 
   private long derivedBytes;
@@ -54,7 +54,7 @@ public final class CascadeWrites {
     childRanges = new ChildRangeReader(leadership.storage, pending);
     writes = pending.getMutation().writes();
     initialWriteCount = writes.size();
-    deletePages = leadership.retainsDeletes ? new DeletePageBuilder() : null;
+    deletePages = leadership.needsDeletePages() ? new DeletePageBuilder() : null;
   }
 
   /**

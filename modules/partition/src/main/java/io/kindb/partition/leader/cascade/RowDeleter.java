@@ -269,7 +269,7 @@ public final class RowDeleter {
     boolean deletesRow = edge.getDeleteBehavior() == DeleteBehavior.CASCADE;
     int writtenBytes = deletesRow ? 0 : table.getRowCodec().estimateUpdatedLength(storedValue);
     localCost += Math.max(storedValue.length, writtenBytes) / Step.ROW_BYTES_PER_COST;
-    if (deletesRow && leadership.retainsDeletes) {
+    if (deletesRow && leadership.needsDeletePages()) {
       writtenBytes = storedValue.length;
     }
     if (!writes.tryReserveRow(rowKey, writtenBytes)) {

@@ -179,7 +179,7 @@ final class StepBatch {
       byte[] storedValue = pending.readRow(step.rowKey);
       if (storedValue != null && !step.deletesRow()) {
         writtenBytes += step.estimateWrittenLength(storedValue);
-      } else if (storedValue != null && leadership.retainsDeletes) {
+      } else if (storedValue != null && leadership.needsDeletePages()) {
         writtenBytes += storedValue.length;
       }
     }

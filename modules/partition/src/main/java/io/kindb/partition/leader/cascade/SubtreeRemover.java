@@ -111,7 +111,7 @@ public final class SubtreeRemover {
    */
   private Promise<Unit> removePrefixes(
       List<byte[]> rowPrefixes, List<byte[]> prefixes, Tombstone root) {
-    if (leadership.retainsDeletes
+    if (leadership.needsDeletePages()
         && rowPrefixes.stream().anyMatch(leadership::overlapsClosedRange)) {
       return Promise.done();
     }
@@ -125,7 +125,7 @@ public final class SubtreeRemover {
               if (!isDrained || needsSteps(root)) {
                 return Promise.done();
               }
-              if (!leadership.retainsDeletes) {
+              if (!leadership.needsDeletePages()) {
                 return proposeRemoval(prefixes, root.cascadeId(), List.of());
               }
               var copier = new SubtreeCopier(leadership, root.cascadeId());

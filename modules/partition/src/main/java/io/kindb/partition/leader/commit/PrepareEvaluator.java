@@ -105,7 +105,7 @@ final class PrepareEvaluator {
         RowCodec codec = schema.getTable(Keys.getRelationId(patch.key())).getRowCodec();
         pending.addWrittenBytes(
             codec.estimateUpdatedLength(requireNonNull(pending.readRow(patch.key()))));
-      } else if (leadership.retainsDeletes
+      } else if (leadership.needsDeletePages()
           && (write instanceof Write.DeleteRow || write instanceof Write.RemoveRow)) {
         byte[] storedValue = pending.readRow(write.key());
         pending.addWrittenBytes(storedValue == null ? 0 : storedValue.length);
@@ -214,7 +214,9 @@ final class PrepareEvaluator {
             : new DeleteEvaluator(leadership, cascades, request, cascadeSize, schema, pending)
                 .addDeletes(deletedKeys);
     DeleteIntent intent = request.deleteIntent();
-    if (evaluation instanceof Evaluation.Accepted && intent != null && leadership.retainsDeletes) {
+    if (evaluation instanceof Evaluation.Accepted
+        && intent != null
+        && leadership.needsDeletePages()) {
       new DeleteEvaluator(leadership, cascades, request, cascadeSize, schema, pending)
           .retainMarkedRows(intent);
     }

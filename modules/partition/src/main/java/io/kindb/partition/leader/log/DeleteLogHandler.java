@@ -3,6 +3,7 @@ package io.kindb.partition.leader.log;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.protocol.DeletePage;
 import io.kindb.partition.protocol.DeleteSummary;
+import io.kindb.partition.protocol.PageSums;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
@@ -16,9 +17,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.StorageReader;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -61,8 +60,8 @@ public final class DeleteLogHandler {
     if (isMovingStart || seconds < 0 || !leadership.hasFeature(ClusterFeature.UNDO)) {
       return;
     }
-    if (leadership.retainsDeletes != (seconds > 0)) {
-      leadership.retainsDeletes = seconds > 0;
+    if (leadership.isDeleteLogEnabled != (seconds > 0)) {
+      leadership.isDeleteLogEnabled = seconds > 0;
       moveStart(seconds > 0 ? leadership.nextTimestamp() : DeleteLog.DISABLED);
     } else {
       long start = log.findTrimmedStart(computeExpiryTimestamp(seconds));
@@ -158,14 +157,12 @@ public final class DeleteLogHandler {
     return new PartitionResponse.DeletePages(false, pages, byteCount[0] >= request.maxBytes());
   }
 
-  /** Receives pages in descending order, so a staged page precedes the one that validates it. */
+  /** Receives the pages of each delete consecutively. */
   private final class SummaryCollector {
     final List<DeleteSummary> deletes = new ArrayList<>();
     boolean hasMore;
 
-    private final List<DeleteSummary> parts = new ArrayList<>();
-    private final Map<Long, List<DeleteSummary>> stagedPartsByCommitPageId = new HashMap<>();
-    private @Nullable TransactionId deleteId;
+    private @Nullable PageSums sums;
     private long remainingBytes;
 
     SummaryCollector(int maxBytes) {
@@ -174,35 +171,26 @@ public final class DeleteLogHandler {
 
     /** Returns false if the response is complete without {@code encoded}. */
     boolean addPage(DeleteLog.EncodedPage encoded) {
-      if (!encoded.deleteId().equals(deleteId)) {
+      if (sums == null || !sums.getDeleteId().equals(encoded.deleteId())) {
         finishDelete();
-        deleteId = encoded.deleteId();
         hasMore = remainingBytes <= 0 && !deletes.isEmpty();
         if (hasMore) {
           return false;
         }
+        sums = new PageSums(encoded.deleteId());
       }
       DeletePage page = encoded.decodePage(version);
-      DeleteSummary part = DeleteSummary.summarizePage(encoded.deleteId(), page);
-      if (page.commitPageId() != 0) {
-        stagedPartsByCommitPageId
-            .computeIfAbsent(page.commitPageId(), _ -> new ArrayList<>())
-            .add(part);
-      } else {
-        parts.add(part);
-        parts.addAll(stagedPartsByCommitPageId.getOrDefault(page.pageId(), List.of()));
-      }
+      sums.addPage(page);
       remainingBytes -= BYTES_PER_SUMMARY;
       page.roots().forEach(root -> remainingBytes -= root.primaryKeyValues().length);
       return true;
     }
 
     void finishDelete() {
-      if (!parts.isEmpty()) {
-        deletes.add(DeleteSummary.mergeParts(parts));
+      if (sums != null) {
+        sums.computeSummary().ifPresent(deletes::add);
       }
-      parts.clear();
-      stagedPartsByCommitPageId.clear();
+      sums = null;
     }
   }
 }
