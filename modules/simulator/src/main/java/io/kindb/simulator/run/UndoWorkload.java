@@ -165,7 +165,9 @@ final class UndoWorkload implements Workload {
         .executeUntilAnswered(undo)
         .then(
             result -> {
-              if (result.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+              // Only a delete that is not retained needs the backup, whose store can fail.
+              if (result.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
+                  || result.getSqlState() == SqlState.IO_ERROR) {
                 return acceptLostDelete(undo);
               }
               result.requireSuccess();
