@@ -103,3 +103,24 @@ and the rate left that range as it did. The jitter now follows for two more seco
 The questions for 15 machines, written before the run. A bare round trip takes 2.2 ms between idle machines and 4 to 5.5 ms under the mix. Is the rest the tunnel's packets, a wait for a CPU in the guest,
 or the host's time to wake a halted CPU? Do fewer loops, another thread placement or another collector shorten it or the tail? One machine cannot show this, since its packets pass no tunnel and no host.
 Fifteen nodes are enough for pacing, and get the same load each as 48 do at 50,000 requests/s.
+
+Fifteen four-core servers held 2.5 million rows, and five two-core generators sent 15,600 requests/s. Settings changed every 10 s. Each row covers two windows, whose p50 of all requests is given; the generators were near their limit.
+
+| Variant, with three loops | p50, ms | Packets/s of a node | Busy cores | Mean round trip of frames, ms |
+|---|---|--:|--:|--:|
+| The controller | 31; 31 | 8,300 | 2.0 | 4.8 |
+| Neither pacing nor sharing | 41; 42 | 13,200 | 2.2 | 7.8 |
+| Sharing alone | 33; 32 | 10,400 | 2.0 | 5.2 |
+| Pacing alone | 45; 41 | 10,700 | 2.0 | 6.2 |
+| Loop 0 owns all shared connections | 47; 30 | 9,000 | 1.9 | 5.6 |
+| Pinned loops | 28; 33 | 8,400 | 2.0 | 4.8 |
+| All threads on two CPUs | 29; 39 | 8,300 | 1.9 | 5.0 |
+| A fixed delay of 1.5 ms, one window | 31 | 4,600 | 1.7 | 5.0 |
+| A busy loop of idle priority on each CPU, so that none halts | 140; 76 | 6,600 | 3.5 | 8.4 |
+
+- **Sharing matters more than the simulator says**, and thread placement not at all.
+- **A wrong guess:** keeping the CPUs awake makes everything three times slower. The host does not have the cores that it shows.
+- **One loop** needs 0.59 cores instead of 0.87 for the same load, in a third of the wake-ups, and has about the same latency.
+- **The largest cause is none of these.** Three of the machines were four to ten times slower than the rest: see [high latency](high-latency.md).
+
+The tolerance rose from 0.2 to 0.4 ms, because the simulated ordinary network paced at 50,000 requests/s, which made a read take 1.2 ms instead of 1.0.

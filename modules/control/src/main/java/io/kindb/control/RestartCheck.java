@@ -1,5 +1,6 @@
 package io.kindb.control;
 
+import io.kindb.replication.HealthView;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,7 +46,8 @@ public final class RestartCheck {
       if (!node.state().equals("live")) {
         blockers.add("node %d is %s".formatted(node.nodeId(), node.state()));
       }
-      node.problems()
+      node.problems().stream()
+          .filter(problem -> !problem.equals(HealthView.HIGH_LATENCY))
           .forEach(problem -> blockers.add("node %d: %s".formatted(node.nodeId(), problem)));
     }
     if (status.nodes().stream().mapToInt(NodeStatus::leaderCount).sum()

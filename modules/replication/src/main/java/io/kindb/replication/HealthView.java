@@ -25,10 +25,15 @@ public record HealthView(
     SortedMap<Integer, NodeHealth> peers,
     List<Integer> missingNodeIds,
     ReplicaProblems replicaProblems) {
+  /** A problem that costs milliseconds, so the node can still complete any majority. */
+  public static final String HIGH_LATENCY = "high latency";
+
   private static final long BUSY_LOOP_DELAY_MICROS = 5_000;
-  private static final int BUSY_LOOP_PEER_RATIO = 2;
+  private static final long BUSY_LINK_DELAY_MICROS = 2_500;
+  private static final int BUSY_PEER_RATIO = 2;
   private static final long SLOW_LOOP_DELAY_MICROS = 10_000;
-  private static final int SLOW_LOOP_PEER_RATIO = 4;
+  private static final long SLOW_LINK_DELAY_MICROS = 5_000;
+  private static final int SLOW_PEER_RATIO = 4;
 
   /** Exceeds the differences between the zones of one region. */
   private static final int DISTANCE_MARGIN_MILLIS = 5;
@@ -72,17 +77,29 @@ public record HealthView(
 
   /** Returns whether this node may ask for further leaderships now. */
   public boolean canServeMore() {
-    return local.phase() == NodePhase.RUNNING && !isLoopBusy(local.loopDelayMicros());
+    return local.phase() == NodePhase.RUNNING
+        && !isLoopBusy(local.loopDelayMicros())
+        && !areLinksBusy();
   }
 
   /** Returns whether {@code delayMicros} shows that this node cannot serve more work now. */
   public boolean isLoopBusy(long delayMicros) {
-    return isLoopDelayAbove(delayMicros, BUSY_LOOP_DELAY_MICROS, BUSY_LOOP_PEER_RATIO);
+    return isLoopDelayAbove(delayMicros, BUSY_LOOP_DELAY_MICROS, BUSY_PEER_RATIO);
   }
 
   /** Returns whether {@code delayMicros} shows that this node cannot serve the work that it has. */
   public boolean isLoopOverloaded(long delayMicros) {
-    return isLoopDelayAbove(delayMicros, SLOW_LOOP_DELAY_MICROS, SLOW_LOOP_PEER_RATIO);
+    return isLoopDelayAbove(delayMicros, SLOW_LOOP_DELAY_MICROS, SLOW_PEER_RATIO);
+  }
+
+  /** Returns whether the link delay shows that this node cannot serve more work now. */
+  public boolean areLinksBusy() {
+    return isLinkDelayAbove(BUSY_LINK_DELAY_MICROS, BUSY_PEER_RATIO);
+  }
+
+  /** Returns whether the link delay shows that others would serve this node's work much faster. */
+  public boolean areLinksOverloaded() {
+    return isLinkDelayAbove(SLOW_LINK_DELAY_MICROS, SLOW_PEER_RATIO);
   }
 
   /**
@@ -110,6 +127,9 @@ public record HealthView(
     if (local.hasSlowLinks()) {
       problems.add("slow or lossy links");
     }
+    if (local.hasHighLatency()) {
+      problems.add(HIGH_LATENCY);
+    }
     missingNodeIds.forEach(nodeId -> problems.add("no direct link to node " + nodeId));
     if (replicaProblems.hasLaggingReplica()) {
       problems.add("replicas are catching up");
@@ -124,6 +144,12 @@ public record HealthView(
   private boolean isLoopDelayAbove(long delayMicros, long minDelayMicros, int peerRatio) {
     return delayMicros >= minDelayMicros
         && areMostPeersHealthy(peer -> delayMicros >= peerRatio * peer.loopDelayMicros());
+  }
+
+  private boolean isLinkDelayAbove(long minDelayMicros, int peerRatio) {
+    long delayMicros = local.linkDelayMicros();
+    return delayMicros >= minDelayMicros
+        && areMostPeersHealthy(peer -> delayMicros >= peerRatio * peer.linkDelayMicros());
   }
 
   private boolean areMostPeersHealthy(Predicate<NodeHealth> furtherCondition) {

@@ -15,6 +15,8 @@ import java.util.SortedMap;
  * @param isCatchingUp whether one of its voting replicas lacks committed entries
  * @param loopDelayMicros the mean time for which a task has lately waited on its slowest loop
  * @param roundTripMillisByNodeId the last known round trip to each peer, without queueing
+ * @param linkDelayMicros the queueing delay of its median frame, or 0 if it has few peers
+ * @param hasHighLatency whether that delay has lately been much longer than those of most peers
  */
 public record NodeHealth(
     boolean hasSlowDisk,
@@ -24,7 +26,9 @@ public record NodeHealth(
     @Since(5) NodePhase phase,
     @Since(5) boolean isCatchingUp,
     @Since(5) long loopDelayMicros,
-    @Since(5) SortedMap<Integer, Integer> roundTripMillisByNodeId) {
+    @Since(5) SortedMap<Integer, Integer> roundTripMillisByNodeId,
+    @Since(5) long linkDelayMicros,
+    @Since(5) boolean hasHighLatency) {
   public static final NodeHealth INITIAL = new NodeHealth(false, false, List.of());
 
   private NodeHealth(boolean hasSlowDisk, boolean hasSlowLinks, List<Integer> linkedNodeIds) {
@@ -36,19 +40,23 @@ public record NodeHealth(
         NodePhase.RUNNING,
         false,
         0,
-        Collections.emptySortedMap());
+        Collections.emptySortedMap(),
+        0,
+        false);
   }
 
-  public NodeHealth withSlowLoop(boolean isSlow) {
+  public NodeHealth withSlowness(boolean isLoopSlow, boolean isLatencyHigh) {
     return new NodeHealth(
         hasSlowDisk,
         hasSlowLinks,
         linkedNodeIds,
-        isSlow,
+        isLoopSlow,
         phase,
         isCatchingUp,
         loopDelayMicros,
-        roundTripMillisByNodeId);
+        roundTripMillisByNodeId,
+        linkDelayMicros,
+        isLatencyHigh);
   }
 
   public NodeHealth withLinkedNodeIds(List<Integer> nodeIds) {
@@ -60,7 +68,9 @@ public record NodeHealth(
         phase,
         isCatchingUp,
         loopDelayMicros,
-        roundTripMillisByNodeId);
+        roundTripMillisByNodeId,
+        linkDelayMicros,
+        hasHighLatency);
   }
 
   /**
@@ -72,6 +82,10 @@ public record NodeHealth(
 
   /** Returns whether the node should pass its leaderships to others. */
   public boolean isDegraded() {
-    return hasSlowDisk || hasSlowLinks || hasSlowLoop || phase != NodePhase.RUNNING;
+    return hasSlowDisk
+        || hasSlowLinks
+        || hasSlowLoop
+        || hasHighLatency
+        || phase != NodePhase.RUNNING;
   }
 }

@@ -54,6 +54,12 @@ public interface Messenger {
    */
   long getQueueDelayNanos();
 
+  /**
+   * Returns the time by which the round trip of this node's median frame has lately exceeded the
+   * lowest one of its link, for any reason. Returns 0 if the node has too few peers for a median.
+   */
+  long getLinkDelayNanos();
+
   /** Estimates how long a small message to {@code destinationNodeId} takes through a given peer. */
   long estimateDelayNanos(int viaNodeId, int destinationNodeId);
 

@@ -35,7 +35,8 @@ final class HealthMonitor {
   private final int localNodeId;
   private final WriteAheadLog wal;
   private final long intervalMillis;
-  private final SlowLoopDetector slowLoopDetector = new SlowLoopDetector();
+  private final SlownessDetector slowLoopDetector = new SlownessDetector();
+  private final SlownessDetector highLatencyDetector = new SlownessDetector();
   private final Map<Integer, ReplicaProblems> replicaProblemsByLoopIndex =
       new ConcurrentSkipListMap<>();
   private volatile NodePhase phase = NodePhase.RUNNING;
@@ -131,17 +132,38 @@ final class HealthMonitor {
             phase,
             replicaProblems.hasLaggingReplica(),
             arePeersComparable ? loopDelay.totalMicros() : 0,
-            arePeersComparable ? measureRoundTrips(peers) : new TreeMap<>());
+            arePeersComparable ? measureRoundTrips(peers) : new TreeMap<>(),
+            arePeersComparable
+                ? runtime.getEventLoop(0).getMessenger().getLinkDelayNanos() / 1_000
+                : 0,
+            /* hasHighLatency= */ false);
     List<Integer> missingNodeIds = listMissingNodeIds(peers);
-    slowLoopDetector.updateState(
-        runtime.getEventLoop(0).getMonotonicMillis(),
-        arePeersComparable ? loopDelay.starvedMicros() : 0,
-        new HealthView(localNodeId, measured, healthByNodeId, missingNodeIds, replicaProblems));
-    NodeHealth local = measured.withSlowLoop(slowLoopDetector.isSlow());
+    NodeHealth local =
+        detectSlowness(
+            new HealthView(localNodeId, measured, healthByNodeId, missingNodeIds, replicaProblems),
+            arePeersComparable ? loopDelay : LoopDelay.NONE);
     NodeHealth reported = local.withLinkedNodeIds(steadyNodeIds);
     reportedHealth = arePeersComparable ? reported : reported.toVersion4();
     publishView(
         new HealthView(localNodeId, local, healthByNodeId, missingNodeIds, replicaProblems));
+  }
+
+  /**
+   * Compares the delays with those of the peers. A saturated node is not slow, since its work would
+   * saturate any other node too. Neither is one whose warm-up loads the processors on purpose.
+   */
+  private NodeHealth detectSlowness(HealthView measured, LoopDelay loopDelay) {
+    long nowMillis = runtime.getEventLoop(0).getMonotonicMillis();
+    boolean isWarm = measured.local().phase() != NodePhase.WARMING_UP;
+    slowLoopDetector.updateState(
+        nowMillis,
+        isWarm && measured.isLoopOverloaded(loopDelay.starvedMicros()),
+        measured.isLoopBusy(loopDelay.starvedMicros()));
+    highLatencyDetector.updateState(
+        nowMillis,
+        isWarm && !loopDelay.isFullyBusy() && measured.areLinksOverloaded(),
+        !loopDelay.isFullyBusy() && measured.areLinksBusy());
+    return measured.local().withSlowness(slowLoopDetector.isSlow(), highLatencyDetector.isSlow());
   }
 
   private SortedMap<Integer, Integer> measureRoundTrips(SortedMap<Integer, PeerState> peers) {

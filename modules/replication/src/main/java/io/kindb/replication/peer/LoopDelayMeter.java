@@ -16,9 +16,13 @@ final class LoopDelayMeter {
   /** A loop that runs for at least this fraction of the time is delayed by its own work. */
   private static final double MIN_SATURATED_CPU_SHARE = 1.0 / 3;
 
+  private static final double MIN_FULL_CPU_SHARE = 0.75;
+  private static final double CPU_SHARE_GAIN = 0.5;
+
   private final long[] samplesNanos = new long[SAMPLE_COUNT];
   private final long[] starvedSamplesNanos = new long[SAMPLE_COUNT];
   private int nextIndex;
+  private double meanCpuShare;
   private long previousTimeNanos;
   private long previousCpuTimeNanos;
   private volatile LoopDelay meanDelay = LoopDelay.NONE;
@@ -29,16 +33,20 @@ final class LoopDelayMeter {
   }
 
   void recordDelay(long delayNanos, long nowNanos, long cpuTimeNanos) {
-    boolean isSaturated =
-        cpuTimeNanos - previousCpuTimeNanos
-            >= MIN_SATURATED_CPU_SHARE * (nowNanos - previousTimeNanos);
+    double cpuShare =
+        (double) (cpuTimeNanos - previousCpuTimeNanos) / Math.max(1, nowNanos - previousTimeNanos);
+    boolean isSaturated = cpuShare >= MIN_SATURATED_CPU_SHARE;
+    meanCpuShare += CPU_SHARE_GAIN * (Math.min(cpuShare, 1) - meanCpuShare);
     previousTimeNanos = nowNanos;
     previousCpuTimeNanos = cpuTimeNanos;
     samplesNanos[nextIndex] = Math.clamp(delayNanos, 0, MAX_SAMPLE_NANOS);
     starvedSamplesNanos[nextIndex] = isSaturated ? 0 : samplesNanos[nextIndex];
     nextIndex = (nextIndex + 1) % SAMPLE_COUNT;
     meanDelay =
-        new LoopDelay(computeMeanMicros(samplesNanos), computeMeanMicros(starvedSamplesNanos));
+        new LoopDelay(
+            computeMeanMicros(samplesNanos),
+            computeMeanMicros(starvedSamplesNanos),
+            meanCpuShare >= MIN_FULL_CPU_SHARE);
   }
 
   private static long computeMeanMicros(long[] valuesNanos) {

@@ -25,7 +25,9 @@ final class CongestionEstimator {
 
   private static final double HIGH_RATE_FACTOR = 2;
   private static final double TOLERANCE_PER_JITTER = 0.25;
-  private static final double MIN_TOLERANCE_NANOS = 200_000;
+
+  /** A frame waits for a timer of 1 ms, which a shorter delay does not repay. */
+  private static final double MIN_TOLERANCE_NANOS = 400_000;
 
   /** A longer delay is congestion at any rate, since a saturated network limits the rate too. */
   private static final double MAX_JITTER_NANOS = 10_000_000;

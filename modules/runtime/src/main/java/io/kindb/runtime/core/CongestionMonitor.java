@@ -24,6 +24,7 @@ public final class CongestionMonitor {
   private static final int MIN_PEER_COUNT = 9;
 
   private static final int COST_PER_DELAY = 4;
+  private static final int LINK_DELAY_DIVISOR = 8;
 
   /** Sharing outlasts the congestion, since each change of connection may reorder messages. */
   private static final long SHARING_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -32,6 +33,7 @@ public final class CongestionMonitor {
   private final Queue<FrameSchedule> windowSchedules = new ConcurrentLinkedQueue<>();
   private volatile long windowStartNanos;
   private volatile long delayNanos;
+  private volatile long linkDelayNanos;
   private volatile boolean areConnectionsShared;
   private long lastCongestionNanos;
 
@@ -46,6 +48,10 @@ public final class CongestionMonitor {
   /** Returns the part of a round trip that is due to the frame rate. */
   long getDelayNanos() {
     return delayNanos;
+  }
+
+  long getLinkDelayNanos() {
+    return linkDelayNanos;
   }
 
   long getFrameCostNanos() {
@@ -76,6 +82,7 @@ public final class CongestionMonitor {
     return Math.abs(nowNanos - windowStartNanos) >= WINDOW_NANOS;
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // The caller holds the lock.
   private void finishWindow(long nowNanos, long longestGapNanos, boolean isPacingForced) {
     long durationNanos = Math.abs(nowNanos - windowStartNanos);
     windowStartNanos = nowNanos;
@@ -83,10 +90,13 @@ public final class CongestionMonitor {
     for (int count = windowSchedules.size(); count > 0; count--) {
       samples.add(windowSchedules.remove().finishWindow(nowNanos));
     }
+    boolean hasManyPeers =
+        samples.stream().mapToInt(LinkSample::peerNodeId).distinct().count() >= MIN_PEER_COUNT;
+    long medianNanos = CongestionEstimator.computeMedianDelayNanos(samples);
+    linkDelayNanos += ((hasManyPeers ? medianNanos : 0) - linkDelayNanos) / LINK_DELAY_DIVISOR;
     if (isPacingForced) {
-      delayNanos = CongestionEstimator.computeMedianDelayNanos(samples);
-    } else if (samples.stream().mapToInt(LinkSample::peerNodeId).distinct().count()
-        >= MIN_PEER_COUNT) {
+      delayNanos = medianNanos;
+    } else if (hasManyPeers) {
       delayNanos = estimator.estimateDelayNanos(samples, durationNanos, longestGapNanos);
     } else {
       delayNanos = 0;
@@ -95,6 +105,8 @@ public final class CongestionMonitor {
       lastCongestionNanos = nowNanos;
     }
     areConnectionsShared =
-        isPacingForced || isPacing() || (areConnectionsShared && nowNanos - lastCongestionNanos < SHARING_NANOS);
+        isPacingForced
+            || isPacing()
+            || (areConnectionsShared && nowNanos - lastCongestionNanos < SHARING_NANOS);
   }
 }

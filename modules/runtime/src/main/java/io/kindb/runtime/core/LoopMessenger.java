@@ -152,6 +152,11 @@ public final class LoopMessenger implements Messenger {
   }
 
   @Override
+  public long getLinkDelayNanos() {
+    return context.getCongestionMonitor().getLinkDelayNanos();
+  }
+
+  @Override
   public OptionalInt findBaseRoundTripMillis(int nodeId) {
     return getConnection(nodeId).getMeter().findBaseRoundTripMillis();
   }

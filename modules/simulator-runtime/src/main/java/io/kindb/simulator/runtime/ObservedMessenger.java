@@ -74,6 +74,11 @@ record ObservedMessenger(
   }
 
   @Override
+  public long getLinkDelayNanos() {
+    return delegate.getLinkDelayNanos();
+  }
+
+  @Override
   public long getQueueDelayNanos() {
     return delegate.getQueueDelayNanos();
   }

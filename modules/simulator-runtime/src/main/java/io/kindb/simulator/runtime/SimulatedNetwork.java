@@ -22,6 +22,7 @@ public final class SimulatedNetwork {
   private final Map<Integer, FrameProcessor> processorsByNodeIndex = new HashMap<>();
   private final Map<Integer, Double> retransmissionProbabilitiesByNodeIndex = new HashMap<>();
   private final Map<Integer, Long> distanceNanosByNodeIndex = new HashMap<>();
+  private final Map<Integer, Long> jitterNanosByNodeIndex = new HashMap<>();
   private long frameCostNanos;
   private long contentionDelayNanos;
   private long nanosPerByte;
@@ -62,6 +63,13 @@ public final class SimulatedNetwork {
   /** Places {@code node} on a line, where others are at 0. A frame takes the difference longer. */
   public void setDistanceMicros(SimulatedNode node, long distanceMicros) {
     distanceNanosByNodeIndex.put(node.getIndex(), 1_000 * distanceMicros);
+  }
+
+  /**
+   * Delays each frame from or to {@code node} by a random time with the mean {@code meanMicros}.
+   */
+  public void setJitterMicros(SimulatedNode node, long meanMicros) {
+    jitterNanosByNodeIndex.put(node.getIndex(), 1_000 * meanMicros);
   }
 
   /** Drops every frame from {@code source} to {@code destination}, in this direction only. */
@@ -120,9 +128,9 @@ public final class SimulatedNetwork {
       return previousArrivalNanos;
     }
     Runnable delivery = reception;
-    long queueDelayNanos = 0;
+    long queueDelayNanos = drawJitterNanos(source) + drawJitterNanos(destination);
     if (frameCostNanos > 0) {
-      queueDelayNanos =
+      queueDelayNanos +=
           enqueueFrame(source)
               - simulation.getNowNanos()
               + drawContentionNanos(source)
@@ -165,6 +173,11 @@ public final class SimulatedNetwork {
 
   private long drawContentionNanos(SimulatedNode node) {
     double meanNanos = contentionDelayNanos * getProcessor(node).getContentionFactor();
+    return meanNanos == 0 ? 0 : (long) (meanNanos * random.nextExponential());
+  }
+
+  private long drawJitterNanos(SimulatedNode node) {
+    long meanNanos = jitterNanosByNodeIndex.getOrDefault(node.getIndex(), 0L);
     return meanNanos == 0 ? 0 : (long) (meanNanos * random.nextExponential());
   }
 

@@ -9,10 +9,12 @@ import java.util.SplittableRandom;
 /**
  * Prints the frames and the simulated latency of the mix on 48 nodes. The arguments are {@code
  * ordinary} or {@code tunnelled}, the event loops of a node, and rates in requests per millisecond.
+ * The property {@code slowNodes} gives that many nodes a long jitter.
  */
 final class MixLatencyBenchmark {
   private static final int WARMUP_MILLIS = 1_200;
   private static final int DURATION_MILLIS = 500;
+  private static final long SLOW_NODE_JITTER_MICROS = 5_000;
 
   private MixLatencyBenchmark() {}
 
@@ -20,6 +22,12 @@ final class MixLatencyBenchmark {
     var cluster = SimulatedCluster.startWithLoops(1, 48, 4_096, Integer.parseInt(arguments[1]));
     var tables = new TrackerTables(cluster.connect(0), new SplittableRandom(1));
     configureNetwork(cluster.getSimulation().getNetwork(), arguments[0]);
+    for (int index = 1; index <= Integer.getInteger("slowNodes", 0); index++) {
+      cluster
+          .getSimulation()
+          .getNetwork()
+          .setJitterMicros(cluster.getMachine(index), SLOW_NODE_JITTER_MICROS);
+    }
     cluster.getSimulation().runFor(40_000);
     var traffic = new MixTraffic(cluster, tables);
     for (String rate : Arrays.copyOfRange(arguments, 2, arguments.length)) {

@@ -116,7 +116,6 @@ class PacketCountTest {
     assertThat(steadyReport.framesPerRequest()).isLessThan(5);
     assertThat(steadyReport.computePercentile(TrackerRequest.READ_BY_KEY, 50)).isLessThan(10);
     assertThat(steadyReport.computePercentile(TrackerRequest.READ_BY_KEY, 99)).isLessThan(20);
-    System.out.println(steadyReport);
   }
 
   /** An {@code AwaitRows} without rows is a ping. */

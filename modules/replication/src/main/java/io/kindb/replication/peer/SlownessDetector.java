@@ -1,13 +1,7 @@
 package io.kindb.replication.peer;
 
-import io.kindb.replication.HealthView;
-import io.kindb.replication.NodePhase;
-
-/**
- * Turns the delay of a starved loop into the problem "slow event loop", which begins fast and ends
- * slowly. A saturated loop is not slow: its work would saturate any other node too.
- */
-final class SlowLoopDetector {
+/** Turns the signs that a node is slow into a problem, which begins fast and ends slowly. */
+final class SlownessDetector {
   /** Covers the time that peers need to report a load that has begun on all nodes at once. */
   private static final long CONFIRMATION_MILLIS = 300;
 
@@ -21,19 +15,19 @@ final class SlowLoopDetector {
   private long recoveryMillis = MIN_RECOVERY_MILLIS;
   private long recurrenceEndMillis = Long.MIN_VALUE;
 
-  /** The last time at which the loop delay agreed with {@link #isSlow}. */
+  /** The last time at which the signs agreed with {@link #isSlow}. */
   private long lastAgreementMillis;
 
   boolean isSlow() {
     return isSlow;
   }
 
-  /** The loop must not be overloaded in the first {@code view}. */
-  void updateState(long nowMillis, long starvedDelayMicros, HealthView view) {
-    // The warm-up loads the processors on purpose.
-    boolean isOverloaded =
-        view.isLoopOverloaded(starvedDelayMicros) && view.local().phase() != NodePhase.WARMING_UP;
-    if (isSlow ? view.isLoopBusy(starvedDelayMicros) : !isOverloaded) {
+  /**
+   * {@code isOverloaded} begins the problem, and must be false at first. The weaker sign {@code
+   * isBusy} prolongs it.
+   */
+  void updateState(long nowMillis, boolean isOverloaded, boolean isBusy) {
+    if (isSlow ? isBusy : !isOverloaded) {
       lastAgreementMillis = nowMillis;
     } else if (nowMillis - lastAgreementMillis >= (isSlow ? recoveryMillis : CONFIRMATION_MILLIS)) {
       isSlow = !isSlow;

@@ -1,0 +1,37 @@
+# A node with high latency leads nothing
+
+## The problem
+
+On 15 machines at 15,600 requests/s, the host withheld 1.5 to 2 of the four cores from three servers. The round trips of their frames took 8 to 29 ms on average, and those of most others 2.5 to 4.
+They led a fifth of the partitions, so most lists and many writes met one. On the fastest machine a SELECT took 30 ms on average, at a round trip of 2.5 ms.
+
+The [health signal](health-signal.md) missed them, or reported them for half a minute at a time. Their loop delay was 2 to 12 ms, against a threshold of 10. With one loop it counted as saturation, since the loop ran half of the time.
+Most of the wait is not on the loop: a packet also waits for the host and for the tunnel's process.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A lower threshold for the loop delay | One of the three had 2.3 ms, and a healthy node 1.8 |
+| Stolen time from `/proc/stat` | Not built. It is specific to Linux guests, and misses a slow network interface |
+| Peers report a slow leader | Not built. A node sees the same delay on all its own links, and needs no new message |
+| **The queueing delay of the node's median frame, against those of its peers** | Chosen. The pacer measures it anyway: 5.7 to 13.4 ms on the three, and 0.9 to 3.7 on eleven others. The fifteenth had a slow processor and 8.5 |
+
+A median needs many links, so the sign exists only with nine peers. The problem has a name of its own because it must not block a rolling restart: in a large cluster some node nearly always has it.
+
+## The gain
+
+The same 15 machines, with one loop each, in two consecutive runs. Two to five nodes counted as slow. These are the servers' own times, which exclude the generators.
+
+| | Before | After |
+|---|--:|--:|
+| Mean SELECT on the fastest node; the slowest, ms | 30; 61 | 7.5; 26 |
+| Mean UPDATE on the fastest node; the slowest, ms | 26; 54 | 10.4; 30 |
+| Mean round trip of all frames, ms | 5.4 | 3.6 |
+
+The clients of a slow node stay slow, unless a load balancer polls `/ready`. The benchmark's generator does not.
+
+## The question for 24 machines
+
+Written before the run. Do these gains hold with three loops and relays? Should lists be forwarded while a node paces? What limits the saturated rate? Does a node's or zone's return still stall writes?
+Local nodes have neither costly packets nor unequal hosts. With 24 nodes half of the pairs need a relay, which 15 do not show.
