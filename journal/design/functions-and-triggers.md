@@ -31,3 +31,12 @@ A step runs only a trigger whose body matches one token pattern. A general proof
 **Wrong guess.** That `BEFORE` triggers would need all their rows read and locked in advance. Statement numbers hide the nested writes, so the rows stream.
 
 The special form of `DO` for one guarded DDL statement is gone: the general one covers it.
+
+## Found by an independent model tester
+
+| Find | Cause |
+|---|---|
+| A `BEFORE` trigger stored a value that its column's domain forbids | Domains were tested where the binder assigns a value, which a trigger bypasses |
+| After a referential action, an `AFTER` trigger saw an outdated generated column | Only the stored row was computed again |
+| A new overload took the calls of a view or default | They store the function's name. Such an overload is now refused |
+| `WHERE id = volatile_function()` was called once, as a key | Only `nextval` counted as a volatile slot |

@@ -39,6 +39,16 @@ public final class GeneratedValues {
     }
   }
 
+  /** Returns a copy of {@code values} in which every generated column is computed. */
+  public @Nullable Object[] recomputeValues(@Nullable Object[] values) {
+    @Nullable Object[] copy = values.clone();
+    for (Generator generator : generators) {
+      copy[generator.columnId] = null;
+    }
+    fillValues(copy);
+    return copy;
+  }
+
   /**
    * As {@link #fillValues}, and also computes those with an input that differs from {@code
    * oldValues}.

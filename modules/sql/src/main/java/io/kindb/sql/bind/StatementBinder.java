@@ -19,6 +19,7 @@ import io.kindb.sql.ast.Statement;
 import io.kindb.sql.copy.CopyFormat;
 import io.kindb.sql.copy.CopyFormatBuilder;
 import io.kindb.sql.execution.CopyFrom;
+import io.kindb.sql.execution.RoutineUse;
 import io.kindb.sql.execution.RowConstraints;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
@@ -84,6 +85,10 @@ public final class StatementBinder {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "DECLARE CURSOR must not contain data-modifying statements in WITH");
+    }
+    RoutineUse routines = context.getRoutines().findUse(plan.command().isWrite());
+    if (routines != null && routines.needsBlock()) {
+      throw SqlException.createUnsupported("DECLARE CURSOR with a function that writes or locks");
     }
     if (cursor.holdable() && context.locksRows()) {
       throw SqlException.createUnsupported("DECLARE CURSOR WITH HOLD with a locking clause");

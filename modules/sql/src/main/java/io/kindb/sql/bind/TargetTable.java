@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** The table that a statement writes: its defaults, its constraints and the rules of assignment. */
 final class TargetTable {
@@ -221,7 +222,14 @@ final class TargetTable {
             .sorted(Comparator.comparing(CheckConstraint::name))
             .map(check -> new RowConstraints.Check(check, bindCheck(check)))
             .toList();
-    return new RowConstraints(schema, checks, Set.copyOf(assignedColumnIds));
+    var domainTests = new TreeMap<Integer, BoundExpression>();
+    for (Column column : table.columns()) {
+      if (column.domain() != null && column.generation() == null && !table.triggers().isEmpty()) {
+        domainTests.put(
+            column.id(), context.getCoercer().testDomain(BoundColumn.of(column, 0), column));
+      }
+    }
+    return new RowConstraints(schema, checks, Set.copyOf(assignedColumnIds), domainTests);
   }
 
   /** The columns of a constraint may be rolled out with it, so they need not be visible yet. */

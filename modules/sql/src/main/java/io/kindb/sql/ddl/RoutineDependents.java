@@ -56,6 +56,7 @@ final class RoutineDependents {
         .base
         .streamObjects(Routine.class)
         .forEach(old -> dependents.adaptCallers(old, routinesById.get(old.id())));
+    routinesById.values().forEach(dependents::checkNewOverload);
     for (Table old : dependents.base.tables()) {
       Table table = draft.findTable(old.id());
       if (table != null && !table.triggers().isEmpty()) {
@@ -121,7 +122,7 @@ final class RoutineDependents {
               text != null && RoutineText.scanText(text).calledNames().contains(old.name());
           if (calls && !isCertain) {
             throw SqlException.createUnsupported(
-                "renaming the function %s, or dropping one of several, while a default or a view names it"
+                "renaming or overloading the function %s, or dropping one of several, while a default or a view names it"
                     .formatted(old.name()));
           }
           return calls;
@@ -146,6 +147,20 @@ final class RoutineDependents {
       new DropCommands(draft, cascade)
           .dropRelations(
               new DdlCommand.Drop(DdlCommand.RelationKind.VIEW, viewNames, false, cascade));
+    }
+  }
+
+  /** It could take the calls of an older function. */
+  private void checkNewOverload(Routine routine) {
+    List<Routine> overloads =
+        base.streamObjects(Routine.class)
+            .filter(
+                old ->
+                    old.name().equals(routine.name())
+                        && old.namespace().equals(routine.namespace()))
+            .toList();
+    if (!overloads.isEmpty() && overloads.stream().noneMatch(old -> old.id() == routine.id())) {
+      adaptCallers(overloads.getFirst(), null);
     }
   }
 

@@ -17,6 +17,7 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.transaction.RowWrites;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -85,7 +86,8 @@ public record CopyFrom(
         new RowConstraints(
             constraints.table(),
             constraints.checks().stream().filter(check -> check.constraint().validated()).toList(),
-            Set.of());
+            Set.of(),
+            Map.of());
     StatementExecution execution = frame.getExecution();
     return execution
         .getServices()

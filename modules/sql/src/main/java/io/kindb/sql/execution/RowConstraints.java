@@ -9,6 +9,8 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.transaction.RowErrors;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +18,13 @@ import org.jspecify.annotations.Nullable;
  * The NOT NULL and CHECK constraints that writers of {@code table} enforce.
  *
  * @param assignedColumnIds the columns that the statement's SET names, which select its triggers
+ * @param domainTestsByColumnId empty unless the table has triggers
  */
 public record RowConstraints(
-    TableSchema table, List<Check> checks, Set<Integer> assignedColumnIds) {
+    TableSchema table,
+    List<Check> checks,
+    Set<Integer> assignedColumnIds,
+    Map<Integer, BoundExpression> domainTestsByColumnId) {
 
   /** A CHECK constraint, bound to the table's columns. */
   public record Check(CheckConstraint constraint, BoundExpression condition) {}
@@ -53,13 +59,19 @@ public record RowConstraints(
     return values;
   }
 
-  /** As {@link #validateRow}, for a row whose triggers may have changed any value. */
-  @Nullable Object[] validateTriggeredRow(Frame frame, @Nullable Object[] values) {
-    @Nullable Object[] inputs = values.clone();
-    table.getTable().columns().stream()
-        .filter(column -> column.generation() != null)
-        .forEach(column -> inputs[column.id()] = null);
-    return validateRow(frame, inputs);
+  /**
+   * As {@link #validateRow}, for the {@code values} that triggers have made of {@code
+   * originalValues}.
+   */
+  @Nullable Object[] validateTriggeredRow(
+      Frame frame, @Nullable Object[] originalValues, @Nullable Object[] values) {
+    domainTestsByColumnId.forEach(
+        (columnId, test) -> {
+          if (!Objects.deepEquals(originalValues[columnId], values[columnId])) {
+            test.evaluate(values, frame);
+          }
+        });
+    return validateRow(frame, table.getGeneratedValues().recomputeValues(values));
   }
 
   private @Nullable Object evaluateCheck(Check check, @Nullable Object[] values, Frame frame) {

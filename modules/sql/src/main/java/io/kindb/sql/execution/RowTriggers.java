@@ -105,7 +105,7 @@ final class RowTriggers {
       RowConstraints constraints, @Nullable Object[] values) {
     return routines
         .fireBefore(table, getTriggers(Trigger.Event.INSERT), Trigger.Event.INSERT, null, values)
-        .then(row -> validateRow(constraints, row));
+        .then(row -> validateRow(constraints, values, row));
   }
 
   /** Must follow the insert of a result of {@link #prepareInsert}. */
@@ -133,7 +133,7 @@ final class RowTriggers {
     List<Trigger> triggers = getTriggers(Trigger.Event.UPDATE);
     return routines
         .fireBefore(table, triggers, Trigger.Event.UPDATE, row.values(), values)
-        .then(result -> validateRow(constraints, result))
+        .then(result -> validateRow(constraints, values, result))
         .map(
             result ->
                 result.map(
@@ -162,11 +162,15 @@ final class RowTriggers {
   }
 
   private Promise<Optional<@Nullable Object[]>> validateRow(
-      RowConstraints constraints, Optional<@Nullable Object[]> row) {
+      RowConstraints constraints,
+      @Nullable Object[] originalValues,
+      Optional<@Nullable Object[]> row) {
     return row.isEmpty()
         ? Promise.of(row)
         : frame.evaluateOnce(
-            _ -> Optional.of(constraints.validateTriggeredRow(frame, row.orElseThrow())));
+            _ ->
+                Optional.of(
+                    constraints.validateTriggeredRow(frame, originalValues, row.orElseThrow())));
   }
 
   private void watchKeyChanges(@Nullable Object[] oldValues, @Nullable Object[] newValues) {

@@ -168,7 +168,12 @@ final class StatementRoutines {
               if (newRow != null && !Arrays.deepEquals(values, newRow.values())) {
                 corrections.add(new Correction(table, newRow, values));
               }
-              queueAfter(table, triggers, event, oldValues, newRow == null ? null : values);
+              queueAfter(
+                  table,
+                  triggers,
+                  event,
+                  oldValues,
+                  newRow == null ? null : table.getGeneratedValues().recomputeValues(values));
               return Unit.VALUE;
             });
   }
@@ -239,7 +244,8 @@ final class StatementRoutines {
                               .updateRow(
                                   table,
                                   correction.row,
-                                  constraints.validateTriggeredRow(frame, correction.values)));
+                                  constraints.validateTriggeredRow(
+                                      frame, correction.row.values(), correction.values)));
               return Unit.VALUE;
             });
   }

@@ -1,6 +1,7 @@
 package io.kindb.sql.logical;
 
 import io.kindb.sql.execution.Effects;
+import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.SequenceCall;
 import io.kindb.sql.execution.SetMembership;
 import io.kindb.sql.execution.Slot;
@@ -96,10 +97,14 @@ public final class SlotTable {
   public boolean isVolatile(BoundExpression expression) {
     return expression.isVolatile()
         || expression.containsMatch(
-            node ->
-                node instanceof BoundSlot slot
-                    && getSlot(slot) instanceof SequenceCall call
-                    && call.kind() == SequenceCall.Kind.NEXTVAL);
+            node -> node instanceof BoundSlot slot && isVolatile(getSlot(slot)));
+  }
+
+  private boolean isVolatile(Slot slot) {
+    return slot instanceof RoutineCall call
+        ? call.routine().isVolatile() || call.operands().stream().anyMatch(this::isVolatile)
+        : slot instanceof SequenceCall sequenceCall
+            && sequenceCall.kind() == SequenceCall.Kind.NEXTVAL;
   }
 
   public boolean readsOnlyOuterColumns(BoundExpression conjunct) {
