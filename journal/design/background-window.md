@@ -115,8 +115,21 @@ I logged each slow level's estimated width, its time in the window's queue, and 
 | With the new width too | 107 | 570 |
 
 I had suspected the admission of deletes too, but it refused none in six trees. They deleted no workspace of thousands of rows, so I did not see that wait on real nodes.
-A cascade with a level of 1,024 steps still shares the window, where it only goes first. Release 0.1.0 also hid such waits, since it acknowledged every delete after 100 ms.
+Release 0.1.0 also hid such waits, since it acknowledged every delete after 100 ms.
 The rest of the gap is rounds: in the four runs that were not saturated, a workspace's p50 was four to six times that of all requests, since it waits [eight times in series](delete-rounds.md).
+
+### A window for narrow levels
+
+The same test later failed at a slowdown of 3.06, and I first looked for the commit that had caused it. There was none: twelve seeds gave 1.1 to 3.5, and three of them were above 3. I next suspected a small window, the limit on
+stale entries, and spilled tombstones. A trace showed none of them. Instead the smaller cascade's requests to one peer waited 120 ms for half of the previous burst to be answered. That burst held requests of the giant, which
+the receiver ran last because of their deadline. It was a priority inversion.
+
+| Twelve seeds | Slowdown beside the giant |
+|---|---|
+| One window | 1.14 to 3.47 |
+| Levels below 12,000 steps have their own | 0.70 to 1.20 |
+
+A figure below 1 is possible because the idle delete is the cluster's first. I presume that it pays for measuring its windows. Within each of the two windows, the inversion remains.
 
 ## Ten million children
 

@@ -5,6 +5,7 @@ import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.partition.FollowedTerms;
+import io.kindb.partition.protocol.CascadePriority;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -65,6 +66,14 @@ public final class PartitionRouter {
   private final FollowedTerms followedTerms;
   private final Map<WorkClass, BackgroundDispatcher> dispatchersByClass =
       new EnumMap<>(WorkClass.class);
+
+  /**
+   * A receiver runs urgent steps first. In a shared window, they would wait for the answers to the
+   * other requests, which it runs last.
+   */
+  private final Map<WorkClass, BackgroundDispatcher> urgentDispatchersByClass =
+      new EnumMap<>(WorkClass.class);
+
   private final PingLimiter pingLimiter;
   private final NodeClocks nodeClocks;
   private final ParallelConfirmer parallelConfirmer;
@@ -131,7 +140,7 @@ public final class PartitionRouter {
       int partitionId, WorkPriority priority, Supplier<BackgroundRequest> sender) {
     PartitionRoute route = getRoute(partitionId);
     int nodeId = route.isLeaderMissing() ? Network.NO_NODE : route.getLeaderNodeId();
-    dispatchersByClass
+    (CascadePriority.isUrgent(priority) ? urgentDispatchersByClass : dispatchersByClass)
         .computeIfAbsent(priority.workClass(), this::createDispatcher)
         .submitRequest(nodeId, priority, sender);
   }
@@ -391,6 +400,17 @@ public final class PartitionRouter {
     }
     return Parallel.forEach(
         leaderlessIds, partitionId -> sendOrRefuse(partitionId, PartitionRoute.PING));
+  }
+
+  /** Returns false if the presumed leader, or half of the replicas, have stopped answering. */
+  public boolean isLikelyAvailable(int partitionId) {
+    int[] nodeIds = cluster.getReplicaNodeIds(partitionId);
+    int silentCount = 0;
+    for (int nodeId : nodeIds) {
+      NodeActivity activity = activityByNodeId.get(nodeId);
+      silentCount += activity != null && activity.silent ? 1 : 0;
+    }
+    return 2 * silentCount < nodeIds.length && findBatchNodeId(partitionId) != Network.NO_NODE;
   }
 
   /** Returns whether the last request to {@code partitionId} found no leader. */

@@ -259,6 +259,7 @@ final class PartitionLeader {
       case PartitionRequest.UpdateCascadePermit update -> admission.updatePermit(update);
       case PartitionRequest.ConfirmPermitRelease(TransactionId age) -> confirmPermitRelease(age);
       case PartitionRequest.CountChildren count -> admission.countChildren(count);
+      case PartitionRequest.ListChildEntries list -> admission.listChildEntries(list);
       case PartitionRequest.SampleEntries sample -> admission.sampleEntries(sample);
       case PartitionRequest.AcquireLocks acquire ->
           dispatchAfterLoading(

@@ -96,6 +96,9 @@ public enum ClusterFeature {
   /** Every store has had a boot that created the marker of its WAL's end. */
   WAL_END_MARKER(4),
 
+  /** One commit can delete a row with all its descendants, which the gateway has listed. */
+  TREE_DELETES(5),
+
   /** A table lock first waits for the open transaction blocks of every node. */
   WRITER_DRAIN(5),
 

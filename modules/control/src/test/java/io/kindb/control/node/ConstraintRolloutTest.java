@@ -10,6 +10,8 @@ import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.CatalogEditor;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -165,6 +167,13 @@ class ConstraintRolloutTest {
     cluster.await(insertRow("x", "t"));
     cluster.await(insertRow("y", "x"));
     blockLink("p", "t");
+    // The tree seems too large for one commit, so the delete leaves a tombstone.
+    cluster.simulation.setCallOverride(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.ListChildEntries
+                ? new PartitionResponse.ChildEntries(List.of())
+                : null);
     Promise<Boolean> delete =
         gateway.database.executeAutocommit(
             new StatementSettings(/* cascadeWaitMillis= */ -1, 0, new Cancellation(), _ -> {}),

@@ -23,6 +23,11 @@ public final class CascadePriority {
     return width >= MIN_LARGE_WIDTH;
   }
 
+  /** Returns whether {@code priority} is that of a level below {@link #HALF_DEADLINE_WIDTH}. */
+  public static boolean isUrgent(WorkPriority priority) {
+    return priority.deadlineMillis() < priority.startMillis() + MAX_DEADLINE_MILLIS / 2;
+  }
+
   /**
    * {@code startMillis} is the monotonic time of the delete. The deadline approaches its maximum
    * without reaching it, since levels at the maximum would run in the order of their arrival.

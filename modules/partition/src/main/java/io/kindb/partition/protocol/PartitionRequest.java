@@ -502,6 +502,15 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
       implements PartitionRequest<PartitionResponse.ChildCount> {}
 
   /**
+   * Lists the applied and the prepared entries under each of {@code prefixes}, without confirming
+   * the leader. It stops at the prefix with which they reach {@code limit}, and omits that one.
+   */
+  @Tag(110)
+  @Since(5)
+  record ListChildEntries(List<byte[]> prefixes, int limit)
+      implements PartitionRequest<PartitionResponse.ChildEntries> {}
+
+  /**
    * Counts up to {@code limit} entries in {@code [startKey, endKey)}. Only a node that lacks
    * cluster version 5 sends it.
    */

@@ -257,6 +257,10 @@ public sealed interface PartitionResponse {
   record ChildCount(int targetCount, int stepCount, List<CountTarget> nextTargets)
       implements PartitionResponse {}
 
+  @Tag(110)
+  @Since(5)
+  record ChildEntries(List<List<byte[]>> entryKeysByPrefix) implements PartitionResponse {}
+
   @Tag(18)
   record Tombstones(List<TombstoneStatus> roots, List<CascadeProgress> progress)
       implements PartitionResponse {}

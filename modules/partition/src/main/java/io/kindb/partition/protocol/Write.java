@@ -1,9 +1,11 @@
 package io.kindb.partition.protocol;
 
 import io.kindb.catalog.RowPatch;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 
 /** A change to one key. A write to a row needs a {@link Condition} that locks that row. */
 public sealed interface Write {
@@ -33,6 +35,16 @@ public sealed interface Write {
   /** An entry of another partition is queued as stale, and removed in the background. */
   @Tag(5)
   record RemoveEntry(byte[] key) implements Write {}
+
+  /**
+   * Removes a row and its index entries, in a transaction that removes all its descendants too.
+   *
+   * @param entryKeys the entries that the transaction removes itself. Unless {@code isRoot}, the
+   *     partition votes no if the row does not hold the reference of the first
+   */
+  @Tag(7)
+  @Since(5)
+  record DeleteTreeRow(byte[] key, boolean isRoot, List<byte[]> entryKeys) implements Write {}
 
   /** Updates a row as the leader finds it. */
   @Tag(6)

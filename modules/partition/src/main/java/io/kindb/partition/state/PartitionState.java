@@ -312,7 +312,7 @@ public final class PartitionState {
             storage.put(key, RowCodec.createStoredValue(timestamp, payload));
         case Write.PutEntry(byte[] key) -> storage.put(key, ENTRY_VALUE);
         case Write.RemoveRow _, Write.RemoveEntry _ -> removeKey(write.key());
-        case Write.DeleteRow _, Write.PatchRow _ ->
+        case Write.DeleteRow _, Write.DeleteTreeRow _, Write.PatchRow _ ->
             throw new AssertionError(
                 "write=%s was replicated without being evaluated".formatted(write));
       }

@@ -107,7 +107,12 @@ final class ReplayedDatabase {
       removedUids.removeAll(writtenRowsByUid.keySet());
       removedUids.forEach(uid -> recordRemoval(uid, false));
       for (Write write : commit.writes()) {
-        if (write instanceof Write.DeleteRow) {
+        // The replay finds the descendants of a tree itself, so a wrong one shows as a lost row.
+        boolean isTreeRoot = write instanceof Write.DeleteTreeRow delete && delete.isRoot();
+        if (write instanceof Write.DeleteTreeRow && !isTreeRoot) {
+          countEvent("descendant deleted by the commit of its root");
+        }
+        if (write instanceof Write.DeleteRow || isTreeRoot) {
           deleteRoot(Keys.getRelationId(write.key()), ByteBuffer.wrap(write.key()));
         }
       }

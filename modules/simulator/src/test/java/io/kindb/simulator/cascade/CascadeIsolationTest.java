@@ -7,7 +7,6 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
-import io.kindb.testing.ExpectedFailure;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +44,8 @@ class CascadeIsolationTest {
   void setNullStepsDoNotWidenDeeperLevels() {
     startCluster(1);
     loadWorkspace(1, 600);
+    // A limited wait excludes a tree delete, which has no steps.
+    connection.query("SET cascade_wait = '10s'");
     var widths = new ArrayList<Integer>();
     simulation.addCallObserver(
         (_, _, request, _) -> {
@@ -58,7 +59,6 @@ class CascadeIsolationTest {
   }
 
   @Test
-  @ExpectedFailure("a giant cascade slows a smaller one by more than a factor of three")
   void smallerCascadePassesGiantOne() {
     for (long seed = 1; seed <= 3; seed++) {
       assertThat(measureSlowdown(seed)).as("seed=%d", seed).isLessThan(3);

@@ -66,8 +66,8 @@ class PacketCountTest {
     "MOVE_TASK, 4, 7",
     "DELETE_LEAF, 2, 1",
     "DELETE_TASK, 4, 4",
-    "DELETE_PROJECT, 7, 32",
-    "DELETE_WORKSPACE, 10, 131",
+    "DELETE_PROJECT, 4, 33",
+    "DELETE_WORKSPACE, 5.2, 78",
     "DELETE_USER, 4, 12"
   })
   void requestAloneStaysWithinItsBudget(TrackerRequest type, double maxRounds, int maxCalls) {

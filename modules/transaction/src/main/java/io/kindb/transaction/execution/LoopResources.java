@@ -11,7 +11,8 @@ public record LoopResources(
     NodeResources node,
     ChainMonitor chains,
     StatementQueue statementQueue,
-    OpenBlocks openBlocks) {
+    OpenBlocks openBlocks,
+    TreeDeletePolicy treeDeletes) {
 
   public LoopResources(Gateway gateway, NodeResources node) {
     this(
@@ -19,6 +20,7 @@ public record LoopResources(
         node,
         new ChainMonitor(gateway, node.createErrors(ZoneOffset.UTC)),
         new StatementQueue(gateway.loop()),
-        new OpenBlocks(gateway.loop()));
+        new OpenBlocks(gateway.loop()),
+        new TreeDeletePolicy());
   }
 }

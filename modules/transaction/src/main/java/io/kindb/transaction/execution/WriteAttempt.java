@@ -2,6 +2,7 @@ package io.kindb.transaction.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -30,6 +31,7 @@ import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.constraint.CheckMode;
 import io.kindb.transaction.constraint.CheckRequest;
 import io.kindb.transaction.constraint.ConstraintChecker;
+import io.kindb.transaction.constraint.DeleteTree;
 import io.kindb.transaction.constraint.InsertPlan;
 import io.kindb.transaction.constraint.WriteApplier;
 import io.kindb.transaction.constraint.WriteScope;
@@ -42,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 final class WriteAttempt {
   private static final int NOT_APPLIED = -1;
   private static final String INTEGRITY_VIOLATION_CLASS = "23";
+
+  /** Exceeds the time for which a commit waits for a missing vote. */
+  private static final long MIN_TREE_WAIT_MILLIS = 30_000;
 
   private final TransactionState state;
   private final CompletionMode kind;
@@ -92,12 +97,62 @@ final class WriteAttempt {
 
   private Promise<Unit> runChecks(ConstraintChecker check) {
     checker = check;
-    AttemptFence fence = scope.keys().getFence();
     // All writes are buffered, so the fence can tell which schema changes are unrelated.
     if (bodyKeys.isVersionConfirmed()) {
-      fence.recordConfirmation();
+      scope.keys().getFence().recordConfirmation();
     }
     state.checkTableLocks(check);
+    return mayDeleteTree(check)
+        ? tryDeleteTree(check.getDeltas().getFirst())
+            .then(isDeleted -> isDeleted ? Promise.done() : checkAndCommit(check))
+        : checkAndCommit(check);
+  }
+
+  /** A client that limits its wait gets a commit that needs only the partition of the root. */
+  private boolean mayDeleteTree(ConstraintChecker check) {
+    if (kind != CompletionMode.AUTOCOMMIT || check.getDeltas().size() != 1) {
+      return false;
+    }
+    RowDelta root = check.getDeltas().getFirst();
+    return CascadeWait.isRoot(root)
+        && !scope.locks().isLocking()
+        && (settings.cascadeWaitMillis() < 0
+            || settings.cascadeWaitMillis() >= MIN_TREE_WAIT_MILLIS)
+        && !root.table().reachesChangingEdge()
+        && scope.schema().listExclusiveTableIds().isEmpty()
+        && state.getGateway().clusterVersion().isActive(ClusterFeature.TREE_DELETES)
+        && state.getResources().treeDeletes().tryStartSearch(root.table());
+  }
+
+  /** Yields false if nothing has changed, so that the delete needs a tombstone. */
+  private Promise<Boolean> tryDeleteTree(RowDelta root) {
+    var tree = new DeleteTree(state.getGateway(), root.table(), root.change().key());
+    Row base = root.change().base();
+    return tree.searchDescendants()
+        .then(
+            isComplete ->
+                isComplete
+                    ? commit(
+                            tree.createRequest(
+                                scope.keys().getFence().getTag(),
+                                base == null ? Condition.ANY : base.version(),
+                                settings.roleId()),
+                            List.of())
+                        .map(_ -> true)
+                    : Promise.of(false))
+        .recover(
+            failure ->
+                failure instanceof RetryException ? Promise.of(false) : Promise.failed(failure))
+        .andFinally(
+            () ->
+                state
+                    .getResources()
+                    .treeDeletes()
+                    .finishSearch(root.table(), committed && tree.hasDescendants()));
+  }
+
+  private Promise<Unit> checkAndCommit(ConstraintChecker check) {
+    AttemptFence fence = scope.keys().getFence();
     Promise<Unit> checked = check.checkConstraints();
     return kind.commits()
         ? checked.then(

@@ -1,13 +1,19 @@
 package io.kindb.partition.leader.admission;
 
+import io.kindb.catalog.Keys;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.leader.cascade.CascadeExecutor;
+import io.kindb.partition.leader.cascade.EntryPage;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.replication.Replica;
+import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
+import io.kindb.storage.StorageReader;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Answers the requests that count a cascade's steps, or that change its permit. */
+/** Answers the requests that count or list a cascade's steps, or that change its permit. */
 public final class AdmissionHandler {
   private final Leadership leadership;
   private final CascadeExecutor executor;
@@ -28,6 +34,31 @@ public final class AdmissionHandler {
 
   public Promise<PartitionResponse> countChildren(PartitionRequest.CountChildren request) {
     return ChildCounter.countChildren(leadership, request).map(count -> count);
+  }
+
+  public Promise<PartitionResponse> listChildEntries(PartitionRequest.ListChildEntries request) {
+    return leadership.storage.readWithoutBlocking(storage -> readChildEntries(storage, request));
+  }
+
+  private PartitionResponse readChildEntries(
+      StorageReader storage, PartitionRequest.ListChildEntries request) {
+    var entryKeysByPrefix = new ArrayList<List<byte[]>>(request.prefixes().size());
+    int remainingCount = request.limit();
+    for (byte[] prefix : request.prefixes()) {
+      byte[] endKey = Bytes.computePrefixEnd(prefix);
+      EntryPage page = EntryPage.read(storage, prefix, endKey, remainingCount);
+      var entryKeys = new ArrayList<>(page.entryKeys());
+      // The outcome of an acknowledged insert may still wait for a log entry.
+      entryKeys.addAll(leadership.pendingWrites.listKeys(prefix, endKey));
+      for (byte[] entryKey : entryKeys) {
+        remainingCount -= Math.ceilDiv(entryKey.length, Keys.MAX_SHORT_KEY_LENGTH);
+      }
+      if (page.hasMore() || remainingCount <= 0) {
+        break;
+      }
+      entryKeysByPrefix.add(entryKeys);
+    }
+    return new PartitionResponse.ChildEntries(entryKeysByPrefix);
   }
 
   /** A deposed leader has missed the grants of its successor. */

@@ -86,6 +86,9 @@ final class PrepareEvaluator {
         }
         index++;
       }
+      if (TreeRowDeleter.exceedsRowLimit(request, pending)) {
+        return new Refused(AbortReason.OVERLOADED);
+      }
     }
     if (pending.hasMisses()) {
       return new Evaluation.NeedsDiskRead();
@@ -121,6 +124,7 @@ final class PrepareEvaluator {
 
   private boolean mayQueueStaleEntry(Write write) {
     return write instanceof Write.DeleteRow
+        || write instanceof Write.DeleteTreeRow
         || Keys.getPartitionId(write.key()) != leadership.getPartitionId();
   }
 
@@ -187,9 +191,16 @@ final class PrepareEvaluator {
     addExclusiveWrites(request, pending);
     var deletedKeys = new ArrayList<byte[]>(0);
     var patchedRows = new ArrayList<Write.PutRow>(0);
+    TreeRowDeleter treeRows = null;
     for (Write write : request.writes()) {
       if (write instanceof Write.DeleteRow(byte[] key)) {
         deletedKeys.add(key);
+      } else if (write instanceof Write.DeleteTreeRow delete) {
+        treeRows = treeRows == null ? new TreeRowDeleter(schema, pending) : treeRows;
+        AbortReason refusal = treeRows.addDelete(delete);
+        if (refusal != null) {
+          return new Refused(refusal);
+        }
       } else if (write instanceof Write.PatchRow patch) {
         Write.PutRow put = patcher.evaluatePatch(patch, schema, pending);
         if (put == null) {

@@ -1,0 +1,233 @@
+package io.kindb.transaction.constraint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.CommitRequest;
+import io.kindb.kvclient.Gateway;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.DeleteIntent;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.protocol.Write;
+import io.kindb.partition.state.KeyMap;
+import io.kindb.runtime.Promise;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Finds the descendants of one row, so that a single commit can delete them all.
+ *
+ * <p>The search follows entries, reads no row and confirms no leader, so its result may be wrong in
+ * any way. The commit's conditions verify it: each row still holds the reference through which it
+ * was first found (I1, I8), and no row has another entry below it.
+ */
+public final class DeleteTree {
+  private static final int MAX_ENTRY_COUNT = 2_048;
+  private static final int MAX_DEPTH = 8;
+  private static final int MIN_REQUEST_LIMIT = 32;
+
+  /** One partition may hold this many times its even share of a level. */
+  private static final int MAX_SKEW = 4;
+
+  private static final long TIMEOUT_MILLIS = 1_000;
+
+  /** The entries under one row, on one edge. */
+  private record ChildRange(Edge edge, byte[] prefix, List<byte[]> entryKeys) {}
+
+  private final Gateway gateway;
+  private final byte[] rootKey;
+  private final long deadlineMillis;
+
+  /** For each row, the entries that lead to it, starting with the one that found it. */
+  private final Map<byte[], List<byte[]>> entryKeysByRowKey = KeyMap.createMap();
+
+  private final List<ChildRange> ranges = new ArrayList<>();
+  private int listedRangeCount;
+  private int entryCount;
+  private int depth;
+  private boolean abandoned;
+
+  public DeleteTree(Gateway gateway, TableSchema table, byte[] rootKey) {
+    this.gateway = gateway;
+    this.rootKey = rootKey;
+    deadlineMillis = gateway.loop().getMonotonicMillis() + TIMEOUT_MILLIS;
+    addRow(table, rootKey);
+  }
+
+  /**
+   * Returns whether a delete from {@code table} can have grandchildren in other partitions. Any
+   * other cascade saves at most one round trip, at twice the log entries.
+   */
+  public static boolean hasRemoteGrandchildren(TableSchema table) {
+    for (Edge edge : table.getChildEdges()) {
+      if (edge.getDeleteBehavior() == DeleteBehavior.CASCADE) {
+        for (Edge nextEdge : edge.getChild().getChildEdges()) {
+          if (!edge.isColocated() || !nextEdge.isColocated()) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Yields whether {@link #createRequest} can delete the tree. Never fails. */
+  public Promise<Boolean> searchDescendants() {
+    return Promise.repeatWhile(this::listNextLevel).map(_ -> !abandoned && addOtherEntries());
+  }
+
+  public boolean hasDescendants() {
+    return entryCount > 0;
+  }
+
+  /** {@code rootVersion} is that of the row that the statement read, or {@link Condition#ANY}. */
+  public CommitRequest createRequest(FenceTag tag, long rootVersion, int roleId) {
+    var request = new CommitRequest(tag);
+    entryKeysByRowKey.forEach(
+        (key, entryKeys) -> {
+          boolean isRoot = Arrays.equals(key, rootKey);
+          request.addCondition(
+              new Condition.RowLive(
+                  key,
+                  LockMode.EXCLUSIVE,
+                  isRoot ? rootVersion : Condition.ANY,
+                  Condition.ANY,
+                  RowLockMode.DELETE));
+          request.addWrite(new Write.DeleteTreeRow(key, isRoot, entryKeys));
+          DeleteIntent intent = request.addDeleteIntent(key, /* cascadeId= */ null, roleId);
+          (isRoot ? intent.rootKeys() : intent.descendantKeys()).add(key);
+        });
+    for (ChildRange range : ranges) {
+      request.addCondition(new Condition.NoEntries(range.prefix, range.entryKeys));
+      range.entryKeys.forEach(entryKey -> request.addWrite(new Write.RemoveEntry(entryKey)));
+    }
+    return request;
+  }
+
+  /** A commit that reaches an unavailable partition would keep the other rows locked. */
+  private void addRow(TableSchema table, byte[] key) {
+    entryKeysByRowKey.put(key, new ArrayList<>(1));
+    abandoned |=
+        table.getTable().state() != ElementState.PUBLIC
+            || !gateway.router().isLikelyAvailable(Keys.getPartitionId(key));
+    for (Edge edge : table.getChildEdges()) {
+      abandoned |= !isSupported(edge);
+      byte[] prefix = Keys.replaceRelation(key, edge.getForeignKey().reverseIndexId());
+      ranges.add(new ChildRange(edge, prefix, new ArrayList<>(0)));
+    }
+  }
+
+  /** The edge's entries follow from the parent's primary key, and stand for this edge alone. */
+  private static boolean isSupported(Edge edge) {
+    ForeignKey foreignKey = edge.getForeignKey();
+    for (Edge other : edge.getChild().getParentEdges()) {
+      if (!other.equals(edge) && other.getReverseIndex().equals(edge.getReverseIndex())) {
+        return false;
+      }
+    }
+    return foreignKey.referencesPrimaryKey()
+        && foreignKey.state() == ForeignKey.State.PUBLIC
+        && foreignKey.previousBehavior() == null
+        && edge.getOlderTwins().isEmpty()
+        && !edge.mayViolateCheck();
+  }
+
+  /** Yields whether a level was listed. */
+  private Promise<Boolean> listNextLevel() {
+    if (abandoned || listedRangeCount == ranges.size()) {
+      return Promise.of(false);
+    }
+    if (depth++ == MAX_DEPTH) {
+      abandoned = true;
+      return Promise.of(false);
+    }
+    var rangesByPartitionId = new TreeMap<Integer, List<ChildRange>>();
+    for (ChildRange range : ranges.subList(listedRangeCount, ranges.size())) {
+      rangesByPartitionId
+          .computeIfAbsent(Keys.getPartitionId(range.prefix), _ -> new ArrayList<>())
+          .add(range);
+    }
+    listedRangeCount = ranges.size();
+    int remainingCount = MAX_ENTRY_COUNT - entryCount;
+    int limit =
+        Math.min(
+            remainingCount + 1,
+            Math.max(MIN_REQUEST_LIMIT, MAX_SKEW * remainingCount / rangesByPartitionId.size()));
+    var responses = new ArrayList<Promise<Boolean>>(rangesByPartitionId.size());
+    rangesByPartitionId.forEach(
+        (partitionId, batch) -> responses.add(listEntries(partitionId, batch, limit)));
+    return Promise.all(responses).map(_ -> true);
+  }
+
+  private Promise<Boolean> listEntries(int partitionId, List<ChildRange> batch, int limit) {
+    var request =
+        new PartitionRequest.ListChildEntries(
+            batch.stream().map(ChildRange::prefix).toList(), limit);
+    return gateway
+        .router()
+        .send(partitionId, request, deadlineMillis)
+        .reportDefect(gateway.loop(), "the search for the descendants of a row")
+        .map(response -> addEntries(batch, response))
+        .recover(_ -> Promise.of(false))
+        .map(isAdded -> abandoned |= !isAdded);
+  }
+
+  /** Returns false if the tree cannot be deleted in one commit. */
+  private boolean addEntries(List<ChildRange> batch, PartitionResponse.ChildEntries response) {
+    if (abandoned || response.entryKeysByPrefix().size() < batch.size()) {
+      return false;
+    }
+    for (int index = 0; index < batch.size(); index++) {
+      ChildRange range = batch.get(index);
+      for (byte[] entryKey : response.entryKeysByPrefix().get(index)) {
+        entryCount += Math.ceilDiv(entryKey.length, Keys.MAX_SHORT_KEY_LENGTH);
+        if (entryCount > MAX_ENTRY_COUNT || !range.edge.getDeleteBehavior().changesChildren()) {
+          return false;
+        }
+        range.entryKeys.add(entryKey);
+        if (range.edge.getDeleteBehavior() == DeleteBehavior.CASCADE) {
+          addChild(range.edge.getChild(), entryKey);
+        }
+      }
+    }
+    return true;
+  }
+
+  private void addChild(TableSchema table, byte[] entryKey) {
+    byte[] rowKey = Keys.getRowKey(entryKey, table.getId());
+    if (!entryKeysByRowKey.containsKey(rowKey)) {
+      addRow(table, rowKey);
+    }
+    requireNonNull(entryKeysByRowKey.get(rowKey)).add(entryKey);
+  }
+
+  /** Adds the entries of SET NULL edges. Returns false if one leads out of the tree. */
+  private boolean addOtherEntries() {
+    for (ChildRange range : ranges) {
+      if (range.edge.getDeleteBehavior() == DeleteBehavior.CASCADE) {
+        continue;
+      }
+      for (byte[] entryKey : range.entryKeys) {
+        List<byte[]> rowEntryKeys =
+            entryKeysByRowKey.get(Keys.getRowKey(entryKey, range.edge.getChild().getId()));
+        if (rowEntryKeys == null) {
+          return false;
+        }
+        rowEntryKeys.add(entryKey);
+      }
+    }
+    return true;
+  }
+}

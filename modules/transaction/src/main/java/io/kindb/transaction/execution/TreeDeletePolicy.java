@@ -1,0 +1,47 @@
+package io.kindb.transaction.execution;
+
+import io.kindb.catalog.TableSchema;
+import io.kindb.transaction.constraint.DeleteTree;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+
+/**
+ * Decides which deletes of one event loop first search their {@link DeleteTree}. A search that
+ * finds no descendant, or too many, only adds round trips. So each table has a score, which rises
+ * with each useful search and falls with each other one.
+ */
+public final class TreeDeletePolicy {
+  private static final int MAX_RUNNING_COUNT = 32;
+  private static final int MAX_SCORE = 16;
+  private static final int MIN_SCORE = -4;
+  private static final int GAIN = 2;
+
+  /** A table with the lowest score is still searched once in this many deletes. */
+  private static final int SAMPLING_INTERVAL = 16;
+
+  private static final int MAX_TABLE_COUNT = 4_096;
+
+  private final Int2IntOpenHashMap scoresByTableId = new Int2IntOpenHashMap();
+  private int skippedCount;
+  private int runningCount;
+
+  /** If it returns true, {@link #finishSearch} must follow. */
+  boolean tryStartSearch(TableSchema table) {
+    if (runningCount == MAX_RUNNING_COUNT
+        || !DeleteTree.hasRemoteGrandchildren(table)
+        || (scoresByTableId.get(table.getId()) == MIN_SCORE
+            && ++skippedCount % SAMPLING_INTERVAL != 0)) {
+      return false;
+    }
+    runningCount++;
+    return true;
+  }
+
+  void finishSearch(TableSchema table, boolean wasUseful) {
+    runningCount--;
+    if (scoresByTableId.size() > MAX_TABLE_COUNT) {
+      scoresByTableId.clear();
+    }
+    int score = scoresByTableId.get(table.getId()) + (wasUseful ? GAIN : -1);
+    scoresByTableId.put(table.getId(), Math.clamp(score, MIN_SCORE, MAX_SCORE));
+  }
+}
