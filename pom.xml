@@ -122,6 +122,12 @@
         <artifactId>caffeine</artifactId>
         <version>3.3.1</version>
       </dependency>
+      <!-- Stored index entries hold its English stems, which equal those of PostgreSQL 15. Later Snowball releases change some. -->
+      <dependency>
+        <groupId>org.apache.lucene</groupId>
+        <artifactId>lucene-analysis-common</artifactId>
+        <version>9.12.3</version>
+      </dependency>
       <dependency>
         <groupId>com.ongres.scram</groupId>
         <artifactId>scram-common</artifactId>

@@ -154,7 +154,15 @@ public enum DataType {
   OID("oid", 26),
   @Tag(43)
   @Since(5)
-  OID_ARRAY(OID);
+  OID_ARRAY(OID),
+  /** {@code byte[]} in PostgreSQL's binary format, normalized. */
+  @Tag(44)
+  @Since(5)
+  TSVECTOR("tsvector", 3614),
+  /** {@link String} in PostgreSQL's output form. */
+  @Tag(45)
+  @Since(5)
+  TSQUERY("tsquery", 3615);
 
   private final String sqlName;
   private final int oid;

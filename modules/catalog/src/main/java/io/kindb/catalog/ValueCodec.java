@@ -48,10 +48,10 @@ public final class ValueCodec {
       case INTERVAL ->
           writeNumericKey(writer, new BigDecimal(((Interval) value).computeSpanMicros()));
       case REAL, DOUBLE -> writeFloatKey(writer, (Double) value);
-      case TEXT, VARCHAR, JSON -> writeStringKey(writer, (String) value);
+      case TEXT, VARCHAR, JSON, TSQUERY -> writeStringKey(writer, (String) value);
       case JSONB -> writeStringKey(writer, stripFractionZeros((String) value));
       case CHAR -> writeStringKey(writer, stripPadding((String) value));
-      case BYTEA, INET -> writeBytesKey(writer, (byte[]) value);
+      case BYTEA, INET, TSVECTOR -> writeBytesKey(writer, (byte[]) value);
       case UUID -> writeUuid(writer, (UUID) value);
 
       default -> writeArrayKey(writer, type.getElementType(), (List<?>) value);
@@ -67,8 +67,8 @@ public final class ValueCodec {
       case NUMERIC -> writeNumericValue(writer, (BigDecimal) value);
       case INTERVAL -> writeIntervalValue(writer, (Interval) value);
       case REAL, DOUBLE -> writer.writeLong(Double.doubleToLongBits((Double) value));
-      case TEXT, VARCHAR, CHAR, JSONB, JSON -> writer.writeString((String) value);
-      case BYTEA, INET -> writer.writeBytes((byte[]) value);
+      case TEXT, VARCHAR, CHAR, JSONB, JSON, TSQUERY -> writer.writeString((String) value);
+      case BYTEA, INET, TSVECTOR -> writer.writeBytes((byte[]) value);
       case UUID -> writeUuid(writer, (UUID) value);
       default -> writeArrayValue(writer, type.getElementType(), (List<?>) value);
     }
@@ -82,10 +82,10 @@ public final class ValueCodec {
       case TIMESTAMP, TIMESTAMPTZ -> reader.readLong();
       case NUMERIC -> new BigDecimal(new BigInteger(reader.readBytes()), (int) readZigZag(reader));
       case REAL, DOUBLE -> Double.longBitsToDouble(reader.readLong());
-      case TEXT, VARCHAR, CHAR, JSONB, JSON -> reader.readString();
+      case TEXT, VARCHAR, CHAR, JSONB, JSON, TSQUERY -> reader.readString();
       case INTERVAL ->
           new Interval((int) readZigZag(reader), (int) readZigZag(reader), readZigZag(reader));
-      case BYTEA, INET -> reader.readBytes();
+      case BYTEA, INET, TSVECTOR -> reader.readBytes();
       case UUID -> new UUID(reader.readLong(), reader.readLong());
       default -> readArrayValue(reader, type.getElementType());
     };

@@ -86,12 +86,12 @@ class ValueCodecTest {
                   Arbitraries.integers().between(0, 6))
               .as((sign, digits, scale) -> new BigDecimal(new BigInteger(sign + digits), scale));
       case REAL, DOUBLE -> Arbitraries.doubles().withStandardSpecialValues().withSpecialValue(-0.0);
-      case TEXT, VARCHAR, CHAR, JSONB, JSON ->
+      case TEXT, VARCHAR, CHAR, JSONB, JSON, TSQUERY ->
           Arbitraries.of("a", " ", "\1", "é", "Ａ", "😀")
               .list()
               .ofMaxSize(4)
               .map(parts -> String.join("", parts));
-      case BYTEA, INET ->
+      case BYTEA, INET, TSVECTOR ->
           Arbitraries.bytes().between((byte) -1, (byte) 2).array(byte[].class).ofMaxSize(4);
       case UUID ->
           Arbitraries.longs().tuple2().map(halves -> new UUID(halves.get1(), halves.get2()));

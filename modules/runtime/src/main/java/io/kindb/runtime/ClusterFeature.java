@@ -83,7 +83,9 @@ public enum ClusterFeature {
   /** Images and snapshots list the terms of compacted entries, which reveal a divergence. */
   TERM_HISTORY(5),
 
-  /** Cascade steps name their cascade, and the removal of a subtree has a timestamp. */
+  /** The types and functions of text search, and GIN indexes. */
+TEXT_SEARCH(5),
+/** Cascade steps name their cascade, and the removal of a subtree has a timestamp. */
   TIMESTAMPED_SUBTREE_REMOVAL(5),
 
   /** Partitions retain the rows that deletes remove, so that a delete can be undone. */

@@ -60,6 +60,9 @@ public final class SqlType {
   public static final SqlType TIME = defineScalar(TypeKind.TIME);
   public static final SqlType JSON = defineScalar(TypeKind.JSON);
   public static final SqlType INET = defineScalar(TypeKind.INET);
+  public static final SqlType TSVECTOR = defineScalar(TypeKind.TSVECTOR);
+  public static final SqlType TSQUERY = defineScalar(TypeKind.TSQUERY);
+  public static final SqlType REGCONFIG = defineScalar(TypeKind.REGCONFIG);
   public static final SqlType NAME = defineScalar(TypeKind.NAME);
   public static final SqlType INTERNAL_CHAR = defineScalar(TypeKind.INTERNAL_CHAR);
   public static final SqlType OID = defineScalar(TypeKind.OID);

@@ -1,5 +1,6 @@
 package io.kindb.sql.type;
 
+import io.kindb.sql.search.SearchConfiguration;
 import io.kindb.catalog.SqlException;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
@@ -29,6 +30,7 @@ record StringCodec(SqlType type) implements TypeCodec {
 
   @Override
   public Object readBinary(ByteReader reader) {
+refuseBinaryConfiguration();
     if (type == SqlType.JSONB && reader.readByte() != JSONB_FORMAT_VERSION) {
       throw TypeErrors.createInvalidBinary(type);
     }
@@ -37,13 +39,21 @@ record StringCodec(SqlType type) implements TypeCodec {
 
   @Override
   public void writeBinary(ByteWriter writer, Object value) {
-    var text = (String) value;
+    refuseBinaryConfiguration();
+var text = (String) value;
     if (type == SqlType.JSONB) {
       writer.writeByte(JSONB_FORMAT_VERSION);
     } else if (type == SqlType.INTERNAL_CHAR && text.isEmpty()) {
       writer.writeByte(0);
     }
     writer.writeRaw(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** PostgreSQL's format is an OID, which differs between its releases. */
+  private void refuseBinaryConfiguration() {
+    if (type == SqlType.REGCONFIG) {
+      throw SqlException.createUnsupported("the binary format of regconfig");
+    }
   }
 
   private String normalize(String text) {
@@ -57,6 +67,7 @@ record StringCodec(SqlType type) implements TypeCodec {
       case INTERNAL_CHAR ->
           text.matches("\\\\[0-3][0-7]{2}") ? decodeOctalEscape(text) : Utf8.truncateText(text, 1);
       case VOID -> "";
+case REGCONFIG -> SearchConfiguration.parseName(text).getSqlName();
 
       default -> text;
     };

@@ -21,7 +21,9 @@ final class TypeCodecs {
       case REAL, DOUBLE -> new FloatCodec(type);
       case BYTEA -> new ByteaCodec();
       case INET -> new InetCodec();
-      case UUID -> new UuidCodec();
+      case TSVECTOR -> new SearchCodecs.VectorCodec();
+case TSQUERY -> new SearchCodecs.QueryCodec();
+case UUID -> new UuidCodec();
       case DATE, TIMESTAMP, TIMESTAMPTZ -> new DateTimeCodec(type);
       case TIME -> new TimeCodec();
       case INTERVAL -> new IntervalCodec(IntervalStyle.POSTGRES);

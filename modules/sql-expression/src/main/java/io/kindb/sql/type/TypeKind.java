@@ -1,5 +1,6 @@
 package io.kindb.sql.type;
 
+import java.util.UUID;
 import io.kindb.catalog.DataType;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,10 @@ public enum TypeKind {
   JSON(DataType.JSON, "json", TypeCategory.USER, -1),
   INET(DataType.INET, "inet", TypeCategory.NETWORK, -1),
 
+  TSVECTOR(DataType.TSVECTOR, "tsvector", TypeCategory.USER, -1),
+  TSQUERY(DataType.TSQUERY, "tsquery", TypeCategory.USER, -1),
+  /** {@link String}: the name of a text search configuration. */
+  REGCONFIG(3734, "regconfig", TypeCategory.USER, 4),
   /** {@link String}: an identifier. */
   NAME(19, "name", TypeCategory.STRING, 64),
   /** {@link String} of at most one character: the catalog's {@code "char"}. */

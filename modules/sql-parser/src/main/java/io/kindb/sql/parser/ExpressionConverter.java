@@ -308,7 +308,8 @@ final class ExpressionConverter {
     return parent.readNextRule(
         node -> {
           if (node.acceptTokens(OPERATOR)) {
-            if (!node.readText().equals("pg_catalog")) {
+            // The operators of pg_trgm are in public.
+if (!List.of("pg_catalog", "public").contains(node.readText())) {
               throw node.createUnsupportedError("an operator outside pg_catalog");
             }
             node.requireTokens(DOT);

@@ -1,5 +1,7 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.SqlState;
+import java.math.BigDecimal;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.type.SqlType;
@@ -199,5 +201,13 @@ final class SettingParsers {
     }
     names.removeAll(List.of("", "$user"));
     return List.copyOf(names);
+  }
+
+
+  static String normalizeFraction(String value) {
+    if (!value.strip().matches("0*(1(\\.0*)?|0|0?\\.\\d{1,15}|0\\.)")) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "\"%s\" is not a decimal number from 0 to 1".formatted(value));
+    }
+    return new BigDecimal(value.strip()).stripTrailingZeros().toPlainString();
   }
 }

@@ -25,7 +25,9 @@ enum OperatorClass {
   INTERVAL_OPS(10_022, SqlType.INTERVAL),
   TIME_OPS(10_038, SqlType.TIME),
   UUID_OPS(10_065, SqlType.UUID),
-  ENUM_OPS(10_069, SqlType.ANY_ENUM),
+  TSVECTOR_OPS(10_071, SqlType.TSVECTOR),
+TSQUERY_OPS(10_074, SqlType.TSQUERY),
+ENUM_OPS(10_069, SqlType.ANY_ENUM),
   JSONB_OPS(10_088, SqlType.JSONB);
 
   private final int oid;
