@@ -75,6 +75,20 @@ public record Index(
     return expressions == null;
   }
 
+  /** Returns whether this is a GIN index, which has the entries of {@link TermEntries}. */
+  public boolean isInverted() {
+    return expressions != null && expressions.isInverted();
+  }
+
+  /** Returns the leading columns of the entries, in the form of {@link #listKeyColumnIds}. */
+  public List<Integer> listEntryColumnIds() {
+    if (expressions == null || !expressions.isInverted()) {
+      return listKeyColumnIds();
+    }
+    int scopeIndex = expressions.findScopeIndex();
+    return scopeIndex < 0 ? List.of() : List.of(listKeyColumnIds().get(scopeIndex));
+  }
+
   /** Returns the column of each part of the key, or {@link IndexExpressions#NO_COLUMN}. */
   public List<Integer> listKeyColumnIds() {
     return expressions == null

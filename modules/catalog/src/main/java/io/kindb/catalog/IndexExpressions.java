@@ -35,8 +35,10 @@ public record IndexExpressions(
    * One part of the key.
    *
    * @param columnId the column, if {@code text} only names one, and otherwise {@link #NO_COLUMN}
-   */
-  public record Key(String text, int columnId, ColumnType type) {}
+   * @param termSource null unless the index is a GIN index
+   */ public record Key(String text, int columnId, ColumnType type, @Since(5) @Nullable TermSource termSource) {
+   public Key(String text, int columnId, ColumnType type) { this(text, columnId, type, null); }
+ }
 
   /** Compiles the SQL texts, which only the SQL layer can do. */
   public interface Compiler {
@@ -56,10 +58,19 @@ public record IndexExpressions(
     KeyFunction STALE = _ -> null;
 
     /**
-     * Returns null if the predicate excludes the row. Throws {@link SqlException} if an expression
+     * Returns null if the predicate excludes the row. A GIN index has the values of {@link TermEntries#encodePrefixes}. Throws {@link SqlException} if an expression
      * fails.
      */
     @Nullable Object @Nullable [] computeKeyValues(@Nullable Object[] rowValues);
+  }
+
+  public boolean isInverted() {
+    return keys.getFirst().termSource != null;
+  }
+
+  /** Returns the part of a GIN index's key that is the {@linkplain TermEntries scope} of its entries, or -1. */
+  public int findScopeIndex() {
+    return keys.stream().map(Key::termSource).toList().indexOf(TermSource.SCALAR);
   }
 
   /** Returns the texts of the predicate and of the keys that are not columns. */
@@ -76,7 +87,7 @@ public record IndexExpressions(
   public IndexExpressions mapTexts(UnaryOperator<String> mapper) {
     return new IndexExpressions(
         columns,
-        keys.stream().map(key -> new Key(mapper.apply(key.text), key.columnId, key.type)).toList(),
+        keys.stream().map(key -> new Key(mapper.apply(key.text), key.columnId, key.type, key.termSource)).toList(),
         predicate == null ? null : mapper.apply(predicate),
         semanticsVersion);
   }
@@ -85,7 +96,7 @@ public record IndexExpressions(
   public IndexExpressions mapTypes(UnaryOperator<ColumnType> mapper) {
     return new IndexExpressions(
         columns.stream().map(column -> column.withType(mapper.apply(column.type()))).toList(),
-        keys.stream().map(key -> new Key(key.text, key.columnId, mapper.apply(key.type))).toList(),
+        keys.stream().map(key -> new Key(key.text, key.columnId, mapper.apply(key.type), key.termSource)).toList(),
         predicate,
         semanticsVersion);
   }

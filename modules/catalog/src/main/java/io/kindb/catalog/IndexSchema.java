@@ -22,10 +22,10 @@ public final class IndexSchema {
   IndexSchema(Table table, Index index, int partitionCount, IndexExpressions.Compiler compiler) {
     this.index = index;
     IndexExpressions expressions = index.expressions();
-    keyColumns = listKeyColumns(table, index);
+    keyColumns = expressions != null && expressions.isInverted() ? TermEntries.listEntryColumns(expressions, listKeyColumns(table, index)) : listKeyColumns(table, index);
     if (index.kind() == Index.Kind.ORDERED) {
       placement = KeyCodec.Placement.RELATION;
-    } else if (index.kind() == Index.Kind.LOCAL
+    } else if (index.kind() == Index.Kind.LOCAL || (index.isInverted() && keyColumns.size() == 1)
         || (index.kind() == Index.Kind.SECONDARY
             && keyColumns.getFirst().type().dataType().hasFewValues())) {
       placement = KeyCodec.Placement.ROW;
@@ -62,7 +62,7 @@ public final class IndexSchema {
     return List.copyOf(columns);
   }
 
-  /** See {@link #listKeyColumns}. */
+  /** See {@link #listKeyColumns} and, for a GIN index, {@link TermEntries#listEntryColumns}. */
   public List<Column> getKeyColumns() {
     return keyColumns;
   }
@@ -75,8 +75,16 @@ public final class IndexSchema {
     if (isUnique() && isStale() && index.state() == ElementState.PUBLIC) {
       throw createStaleError(index);
     }
-    keyCodec.encodeRow(rowValues);
-    checkSizeAfterSetNull(rowValues);
+    if (index.isInverted()) {
+   checkScopeSize(requireNonNull(computedKey).computeValues(rowValues));
+ } else { keyCodec.encodeRow(rowValues);
+    checkSizeAfterSetNull(rowValues); }
+ }
+
+ private void checkScopeSize(@Nullable Object @Nullable [] keyValues) {
+   if (keyValues != null && keyValues.length > 1) {
+     KeyCodec.checkKeySize(requireNonNull(keyCodec.encodePrefix(new Object[] {keyValues[0]})));
+   }
   }
 
   /**
@@ -84,7 +92,7 @@ public final class IndexSchema {
    * entry that is too large. The steps themselves cannot fail (I9).
    */
   public void checkSizeAfterSetNull(@Nullable Object[] rowValues) {
-    checkSizeAfterSetNull(rowValues, 0);
+    if (!index.isInverted()) { checkSizeAfterSetNull(rowValues, 0); }
   }
 
   private void checkSizeAfterSetNull(@Nullable Object[] rowValues, int firstEdgeIndex) {
@@ -160,7 +168,11 @@ public final class IndexSchema {
    * none.
    */
   public List<byte[]> computeEntryKeys(@Nullable Row row) {
-    byte[] entryKey = row == null ? null : computeEntryKey(row);
+    if (row != null && index.isInverted()) {
+  @Nullable Object[] keyValues = keyCodec.findValues(row.values());
+  return keyValues == null ? List.of() : TermEntries.encodePrefixes(keyCodec, keyValues).stream().map(prefix -> createEntryKey(prefix, row)).toList();
+ }
+ byte[] entryKey = row == null ? null : computeEntryKey(row);
     return entryKey == null ? List.of() : List.of(entryKey);
   }
 
@@ -177,13 +189,11 @@ public final class IndexSchema {
    */
   public byte @Nullable [] computeEntryKey(Row row) {
     byte[] prefix = encodeEntryPrefix(row.values());
-    if (prefix == null) {
-      return null;
-    }
-    if (Keys.getPartitionId(prefix) == KeyCodec.ANY_PARTITION) {
-      prefix = Keys.replaceHeader(prefix, Keys.getPartitionId(row.key()), index.id());
-    }
-    return Keys.createEntryKey(prefix, row.key(), keyCodec.computeReferenceId(row));
+    return prefix == null ? null : createEntryKey(prefix, row);
+ }
+
+ private byte[] createEntryKey(byte[] prefix, Row row) {
+ return Keys.createEntryKey(Keys.getPartitionId(prefix) == KeyCodec.ANY_PARTITION ? Keys.replacePartition(prefix, Keys.getPartitionId(row.key())) : prefix, row.key(), keyCodec.computeReferenceId(row));
   }
 
   /** Confirms an entry at its row (I1): returns whether {@code row} still holds that reference. */

@@ -76,7 +76,7 @@ public final class KeySubtree {
         .anyMatch(
             index ->
                 index.kind() == Index.Kind.ORDERED
-                    || !startsWithPrefix(table, index.listKeyColumnIds()));
+                    || !startsWithPrefix(table, index.listEntryColumnIds()));
   }
 
   /**

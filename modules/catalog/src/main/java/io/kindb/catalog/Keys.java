@@ -1,5 +1,6 @@
 package io.kindb.catalog;
 
+import java.nio.ByteBuffer;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kindb.runtime.ByteWriter;
@@ -99,6 +100,12 @@ public final class Keys {
 
   public static int getRowPartitionId(byte[] entryKey) {
     return getShort(entryKey, entryKey.length - 4);
+  }
+
+  /** Returns what follows the indexed columns of an entry, which identifies its row and its reference. */
+  public static ByteBuffer getEntrySuffix(byte[] entryKey) {
+    int start = getEntryPrefixLength(entryKey);
+    return ByteBuffer.wrap(entryKey, start, entryKey.length - start);
   }
 
   /** Returns the header and the indexed columns of an entry. */

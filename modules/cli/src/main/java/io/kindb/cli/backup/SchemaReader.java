@@ -55,6 +55,10 @@ final class SchemaReader {
       SELECT oid, concat('CREATE DOMAIN public.', quote_ident(typname), ' AS ', format_type(typbasetype, typtypmod),
         ' DEFAULT ' || typdefault, CASE WHEN typnotnull THEN ' NOT NULL' END)
       FROM pg_catalog.pg_type WHERE typtype = 'd'""";
+  private static final String EXTENSIONS_QUERY = """
+      SELECT unnest(array_remove(ARRAY[CASE WHEN relnatts > 1 THEN 'btree_gin' END,
+        CASE WHEN pg_get_indexdef(oid) LIKE '%gin_trgm_ops%' THEN 'pg_trgm' END], NULL))
+      FROM pg_catalog.pg_class WHERE relam = 2742""";
   private static final String INDEX_CONSTANTS_QUERY =
       "SELECT quote_literal(indexrelid::regclass::text) || '::regclass' FROM pg_catalog.pg_index WHERE NOT indisprimary";
 
@@ -184,7 +188,8 @@ final class SchemaReader {
   List<String> listStatementsBeforeRows() throws SQLException {
     var statements = new ArrayList<>(formatSchemas());
 
-    statements.addAll(formatEnums());
+    statements.addAll(formatExtensions());
+statements.addAll(formatEnums());
     statements.addAll(formatDomains());
     statements.addAll(routines.scalarFunctions());
     statements.addAll(sequences.formatCreations());
@@ -243,6 +248,12 @@ final class SchemaReader {
     }
     names.forEach(name -> statements.add("CREATE SCHEMA " + name));
     return statements;
+  }
+
+  /** KinDB has these built in, but PostgreSQL needs them for the GIN indexes. */
+  private List<String> formatExtensions() throws SQLException {
+    var names = new TreeSet<>(snapshot.queryStrings(EXTENSIONS_QUERY));
+    return names.stream().map("CREATE EXTENSION IF NOT EXISTS %s WITH SCHEMA public"::formatted).toList();
   }
 
   private List<String> formatEnums() throws SQLException {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The keys {@code [startKey, endKey)} of one table or index, and the direction of a scan. If the
  * keys have {@link KeyCodec#ANY_PARTITION}, the range spans all partitions.
  *
- * @param rowTableId for index entries, the indexed table; 0 for rows
+ * @param rowTableId for index entries, the indexed table or {@link #ENTRIES_ONLY}; 0 for rows
  * @param projection if not null, each page of rows is read as one item that holds its result
  */
 public record KeyRange(
@@ -23,6 +23,9 @@ public record KeyRange(
     boolean descending,
     int rowTableId,
     @Nullable RowProjection projection) {
+  /** Reads index entries without their rows, in one partition or unordered. */
+  public static final int ENTRIES_ONLY = -1;
+
   public KeyRange(byte[] startKey, byte[] endKey, boolean descending, int rowTableId) {
     this(startKey, endKey, descending, rowTableId, null);
   }
@@ -97,7 +100,7 @@ public record KeyRange(
   PartitionRequest.Scan createScan(FenceTag tag, ReadTime time, int limit, int maxBytes) {
     return rowTableId != 0
         ? new PartitionRequest.ScanEntries(
-            tag, time, startKey, endKey, descending, limit, rowTableId, maxBytes)
+            tag, time, startKey, endKey, descending, limit, Math.max(0, rowTableId), maxBytes)
         : new PartitionRequest.ScanRows(tag, time, startKey, endKey, descending, limit, maxBytes);
   }
 }

@@ -428,7 +428,7 @@ public final class KeyReader {
   /** Yields a {@code Page} or, if {@code range} has a projection, possibly {@code TooLarge}. */
   Promise<PageResult> readPage(KeyRange range, int limit, int maxBytes) {
     ForwardedRows.Scan forwarded =
-        range.rowTableId() != 0
+        range.rowTableId() > 0
                 && findReadSet() != null
                 && requireNonNull(snapshot).isTimestampOpen()
                 && gateway.clusterVersion().isActive(ClusterFeature.FORWARDED_READS)

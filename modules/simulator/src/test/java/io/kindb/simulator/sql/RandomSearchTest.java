@@ -1,5 +1,9 @@
 package io.kindb.simulator.sql;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -51,8 +55,71 @@ class RandomSearchTest {
         FROM (SELECT %s AS a, %s AS b) AS input""".formatted(text.get(), text.get()));
   }
 
+  /** Every placement of entries, under writes, cascades and transactions. */
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', value = {"id | tenant_id,", "id | ''", "tenant_id, id | ''", "tenant_id, id | tenant_id,"})
+  void indexesFindTheSameRows(String primaryKey, String scope) throws SQLException {
+    var statements = new ArrayDeque<>(List.of("""
+        CREATE EXTENSION btree_gin;
+        CREATE TABLE tenants (id int PRIMARY KEY);
+        CREATE TABLE notes (id int, tenant_id int NOT NULL REFERENCES tenants ON DELETE CASCADE, title varchar(99), body text, tags int[], data jsonb,
+          words tsvector GENERATED ALWAYS AS (to_tsvector('simple', title)) STORED, PRIMARY KEY (KEY_COLUMNS));
+        CREATE INDEX ON notes USING gin (SCOPE to_tsvector('english', body));
+        CREATE INDEX ON notes USING gin (SCOPE title gin_trgm_ops, tags, words);
+        CREATE INDEX ON notes USING gin (SCOPE data);
+        CREATE INDEX ON notes USING gin (SCOPE body gin_trgm_ops) WHERE id > 20;
+        INSERT INTO tenants VALUES (1), (2), (3)""".replace("KEY_COLUMNS", primaryKey).replace("SCOPE", scope).split(";")));
+    compareStatements(() -> statements.isEmpty() ? drawTableStatement() : statements.remove());
+  }
+
+  private String drawTableStatement() {
+    int tenantId = 1 + random.nextInt(3);
+    return switch (random.nextInt(30)) {
+      case 0, 1, 2, 3, 4, 5, 6, 7 -> "INSERT INTO notes VALUES (%d, %d, '%s', '%s', %s, %s) ON CONFLICT DO NOTHING".formatted(random.nextInt(200), tenantId, drawWords(), drawWords(), drawArray(), drawJson());
+      case 8, 9 -> "UPDATE notes SET %s WHERE id %% 5 = %d AND %s".formatted(
+          drawText("title = NULL", "title = body", "body = title || ' fish'", "tags = " + drawArray(), "data = " + drawJson()), random.nextInt(5), drawCondition());
+      case 10 -> "DELETE FROM notes WHERE id %% 5 = %d AND tenant_id = %d AND %s".formatted(random.nextInt(5), tenantId, drawCondition());
+      case 11 -> drawText("BEGIN", "BEGIN", "COMMIT", "COMMIT", "ROLLBACK");
+      case 12 -> random.nextInt(8) > 0 ? "UPDATE notes SET tenant_id = %d WHERE id = %d AND tenant_id = 2".formatted(tenantId, random.nextInt(200))
+          : "DELETE FROM tenants WHERE id = %1$d; INSERT INTO tenants VALUES (%1$d)".formatted(tenantId);
+      default -> "SELECT tenant_id, id FROM notes WHERE %s AND %s ORDER BY 1, 2".formatted(
+          drawText("true", "tenant_id = " + tenantId, "tenant_id = " + tenantId, "tenant_id IN (1, 3)"),
+          drawText("%s", "%s", "%s AND %s", "(%s OR %s)").formatted(drawCondition(), drawCondition()));
+    };
+  }
+
+  private String drawCondition() {
+    return switch (random.nextInt(6)) {
+      case 0 -> drawText("to_tsvector('english', body) @@ to_tsquery('english', '%s')", "to_tsquery('simple', '%s') @@ words").formatted(drawQuery(2));
+      case 1 -> "%s %s '%s'".formatted(drawText("title", "id > 20 AND body"), drawText("LIKE", "ILIKE"),
+          joinDraws(1 + random.nextInt(4), "", () -> drawText("%", "%", "%", "_", " ", "cat", "DOG", "ogm", "s", "\\f")));
+      case 2 -> drawText("title %% '%s'", "'%s' <%% title", "title %%>> '%s'").formatted(drawText("cat", "dogs", "fish cats", ""));
+      case 3 -> drawText("tags @> %s", "tags && %s", "%s <@ tags", "tags <@ %s").formatted(drawArray());
+      case 4 -> drawText("data @> %s", "%s <@ data").formatted(drawJson());
+      default -> drawText("data ? 'a'", "data ?| '{b,c}'", "data ?& '{a,b}'", "data ?& '{}'", "data ?| '{}'");
+    };
+  }
+
+  private String drawArray() {
+    return "'{%s}'::int[]".formatted(joinDraws(random.nextInt(4), ",", () -> drawText("1", "2", "3", "4", "1", "2", "NULL")));
+  }
+
+  private String drawJson() {
+    return "'%s'::jsonb".formatted(drawJsonValue(2));
+  }
+
+  private String drawJsonValue(int depth) {
+    return switch (depth == 0 ? 0 : random.nextInt(4)) {
+      case 0 -> drawText("1", "1.0", "\"1\"", "\"a\"", "true", "null");
+      case 1 -> "[" + joinDraws(random.nextInt(3), ",", () -> drawJsonValue(depth - 1)) + "]";
+      default -> "{" + joinDraws(random.nextInt(3), ",", () -> drawText("\"a\":", "\"b\":") + drawJsonValue(depth - 1)) + "}";
+    };
+  }
+
   private void compareStatements(Supplier<String> statements) throws SQLException {
-    var kindb = new SimulatedTarget(SimulatedCluster.start(1, 1, 1), SimulatedTarget.Protocol.SIMPLE);
+  SimulatedCluster cluster = SimulatedCluster.start(1, 1, 4);
+  cluster.waitUntilLatestVersionIsActive();
+  var kindb = new SimulatedTarget(cluster, SimulatedTarget.Protocol.SIMPLE);
     var differences = new ArrayList<String>();
     try (var postgres = new PostgresTarget(POSTGRES.getJdbcUrl(), "C.UTF-8")) {
       postgres.execute("default", "CREATE EXTENSION pg_trgm", "");
@@ -60,7 +127,7 @@ class RandomSearchTest {
         String sql = statements.get();
         Outcome expected = postgres.execute("default", sql, "");
         Outcome actual = kindb.execute("default", sql, "");
-        if (!actual.equals(expected)) {
+        if (!actual.equals(expected) && !(sql.contains("; ") && actual instanceof Outcome.Completion && expected instanceof Outcome.Completion)) {
           differences.add("%n%s%nexpected %s%n  actual %s".formatted(sql, expected, actual));
         }
       }

@@ -1,5 +1,6 @@
 package io.kindb.sql.expression;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import io.kindb.sql.search.WordSimilarity;
 import io.kindb.sql.search.Trigrams;
@@ -57,6 +58,11 @@ final class TrigramFunctions {
   }
 
   private TrigramFunctions() {}
+
+  /** {@code operator} is one of the {@link Measure#thresholdOperators}. */
+  static double getThreshold(String operator, EvaluationContext context) {
+    return Stream.of(Measure.values()).filter(measure -> measure.thresholdOperators.contains(operator)).findFirst().orElseThrow().getThreshold(context);
+  }
 
   static void register(FunctionRegistry registry) {
     for (Measure measure : Measure.values()) {

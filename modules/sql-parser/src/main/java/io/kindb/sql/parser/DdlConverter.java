@@ -169,6 +169,14 @@ final class DdlConverter {
         list -> list.readRules(RULE_index_column, DdlConverter::convertIndexPart));
   }
 
+  private static List<Expression> readGinParts(SyntaxNode parent, List<String> classNames) {
+    return parent.readRule(RULE_index_columns, list -> list.readRules(RULE_index_column, node -> {
+      Expression expression = ExpressionConverter.readExpression(node);
+      classNames.add(node.peekRule() == RULE_schema_qualified_name ? NameConverter.readBuiltInName(node).toString() : "");
+      return expression;
+    }));
+  }
+
   static List<String> readIncludedNames(SyntaxNode parent) {
     return parent.readOptionalList(
         RULE_including_index,
@@ -281,10 +289,11 @@ final class DdlConverter {
         RULE_index_rest,
         rest -> {
           String accessMethod = rest.acceptTokens(USING) ? rest.readText() : "btree";
-          if (!accessMethod.equals("btree")) {
+          if (!accessMethod.equals("btree") && !accessMethod.equals("gin")) {
             throw rest.createUnsupportedError("index access method \"" + accessMethod + "\"");
           }
-          List<Expression> parts = readIndexParts(rest);
+          var ginClasses = new ArrayList<String>();
+List<Expression> parts = accessMethod.equals("gin") ? readGinParts(rest, ginClasses) : readIndexParts(rest);
           List<String> includedNames = readIncludedNames(rest);
           ConstraintConverter.readNullsDistinct(rest);
           List<Option> parameters = readWithParameters(rest);
@@ -293,7 +302,7 @@ final class DdlConverter {
               table,
               unique,
               ifNotExists,
-              new IndexKey(parts, readIndexPredicate(rest)),
+              new IndexKey(parts, readIndexPredicate(rest)), List.copyOf(ginClasses),
               includedNames,
               parameters);
         });

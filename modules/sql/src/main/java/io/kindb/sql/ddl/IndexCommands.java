@@ -39,9 +39,10 @@ final class IndexCommands {
     checkColumnCount(command.key().parts());
     Index.Kind kind = chooseKind(command);
     IndexExpressions definition =
-        new IndexDefinitions(draft, expressions, table).defineExpressions(command.key());
+        new IndexDefinitions(draft, expressions, table).defineExpressions(command.key(), command.ginClasses());
     List<Integer> includedIds = resolveIncludedColumns(draft, table, command.includedNames());
-    boolean plain = definition.listComputedTexts().isEmpty();
+    boolean plain = definition.listComputedTexts().isEmpty() && !definition.isInverted();
+if (definition.isInverted()) { draft.checkFeature(ClusterFeature.TEXT_SEARCH, "a GIN index"); }
     List<Integer> columnIds =
         plain
             ? definition.keys().stream().map(IndexExpressions.Key::columnId).toList()
@@ -83,7 +84,14 @@ final class IndexCommands {
   }
 
   static Index.Kind chooseKind(CreateIndex command) {
-    Index.Kind kind = StorageParameters.parseIndexKind(command.storageParameters());
+    if (!command.ginClasses().isEmpty()) {
+   if (command.unique() || !command.includedNames().isEmpty()) {
+     throw SqlException.createUnsupported("a GIN index with UNIQUE or INCLUDE");
+   }
+   StorageParameters.checkGinParameters(command.storageParameters());
+   return Index.Kind.SECONDARY;
+ }
+ Index.Kind kind = StorageParameters.parseIndexKind(command.storageParameters());
     if (command.unique() && kind != Index.Kind.SECONDARY) {
       throw SqlException.createUnsupported(
           (kind == Index.Kind.LOCAL ? "a local" : "an ordered") + " UNIQUE index");

@@ -1,5 +1,6 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.catalog.TermSource;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.Index;
@@ -31,9 +32,10 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
   private static final Set<String> INEXACT_FUNCTIONS =
       Set.of("exp", "ln", "log", "log10", "power", "pow", "^");
 
-  IndexExpressions defineExpressions(IndexKey key) {
+  /** {@code ginClasses} is as in {@link DdlCommand.CreateIndex}. */
+IndexExpressions defineExpressions(IndexKey key, List<String> ginClasses) {
     List<String> keyTexts = key.parts().stream().map(this::formatText).toList();
-    return bindTexts(keyTexts, key.predicate() == null ? null : formatText(key.predicate()));
+    return bindTexts(keyTexts, key.predicate() == null ? null : formatText(key.predicate()), ginClasses);
   }
 
   /** Returns the table with its indexes bound to the current names and types of its columns. */
@@ -70,7 +72,7 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
   }
 
   IndexExpressions rebindExpressions(IndexExpressions old) {
-    return bindTexts(old.keys().stream().map(IndexExpressions.Key::text).toList(), old.predicate());
+    return bindTexts(old.keys().stream().map(IndexExpressions.Key::text).toList(), old.predicate(), old.isInverted() ? old.keys().stream().map(key -> InvertedKeys.formatOperatorClass(key.termSource())).toList() : List.of());
   }
 
   private String formatText(Expression expression) {
@@ -85,7 +87,7 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
     return columns;
   }
 
-  private IndexExpressions bindTexts(List<String> keyTexts, @Nullable String predicate) {
+  private IndexExpressions bindTexts(List<String> keyTexts, @Nullable String predicate, List<String> ginClasses) {
     List<Column> columns =
         Stream.concat(keyTexts.stream(), Stream.ofNullable(predicate))
             .flatMap(text -> checkStorable(SqlParser.parseExpression(text)).stream())
@@ -103,9 +105,10 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
       keys.add(
           new IndexExpressions.Key(
               keyTexts.get(keys.size()),
-              key instanceof BoundColumn column ? column.index() : IndexExpressions.NO_COLUMN,
-              type));
-    }
+              key instanceof BoundColumn column ? column.index() : IndexExpressions.NO_COLUMN, type, ginClasses.isEmpty() ? null : InvertedKeys.resolveSource(ginClasses.get(keys.size()), type))); }
+ if (keys.stream().allMatch(key -> key.termSource() == TermSource.SCALAR)) {
+   throw SqlException.createUnsupported("a GIN index on only scalar values").withField(SqlException.Field.HINT, "For LIKE on text, use the operator class gin_trgm_ops.");
+ }
     return new IndexExpressions(
         columns, List.copyOf(keys), predicate, IndexExpressions.SEMANTICS_VERSION);
   }

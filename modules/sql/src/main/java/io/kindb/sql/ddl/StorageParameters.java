@@ -17,7 +17,8 @@ final class StorageParameters {
       Pattern.compile(
           "fillfactor|parallel_workers|toast_tuple_target|(toast\\.)?((log_)?auto)?vacuum_\\w+");
   private static final Pattern INDEX_HINTS = Pattern.compile("fillfactor|deduplicate_items");
-  private static final Pattern FILL_FACTOR = Pattern.compile("([1-9][0-9]|100)(\\.[0-9]*)?");
+  private static final Pattern GIN_HINTS = Pattern.compile("fastupdate|gin_pending_list_limit");
+private static final Pattern FILL_FACTOR = Pattern.compile("([1-9][0-9]|100)(\\.[0-9]*)?");
 
   private static final List<String> DISABLED_TABLE_FEATURES = List.of("oids", "user_catalog_table");
 
@@ -53,6 +54,11 @@ final class StorageParameters {
       }
     }
     return kind;
+  }
+
+  static void checkGinParameters(List<Option> parameters) {
+    checkDistinct(parameters);
+    parameters.forEach(parameter -> checkHint(parameter, GIN_HINTS));
   }
 
   private static boolean isEnabled(Option parameter) {

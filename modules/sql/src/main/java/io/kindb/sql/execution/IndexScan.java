@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.partition.protocol.Condition;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.IndexSchema;
@@ -96,7 +97,7 @@ public record IndexScan(
                     expectedRowCount,
                     range -> {
                       RowCursor cursor = frame.getRowReads().scanRows(range);
-                      RowSource run = mapper.apply(readCursor(frame, cursor));
+                      RowSource run = mapper.apply(source.readCursor(frame, this, cursor));
                       return () ->
                           run.readBatch()
                               .map(
@@ -272,18 +273,7 @@ public record IndexScan(
   }
 
   RowSource openRange(Frame frame, ScanRange range) {
-    return readCursor(frame, frame.getRowReads().scanRows(range));
-  }
-
-  private RowSource readCursor(Frame frame, RowCursor cursor) {
-    return () ->
-        cursor
-            .fetchRows()
-            .then(
-                rows -> {
-                  frame.holdBatch(cursor, this, cursor.getHeldBytes());
-                  return frame.emitBatch(source.convertRows(rows));
-                });
+    return source.readCursor(frame, this, frame.getRowReads().scanRows(range));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.transaction.RowCursor;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import java.util.ArrayList;
@@ -16,6 +17,14 @@ import org.jspecify.annotations.Nullable;
 public record TableSource(TableSchema table, boolean includesHandle) {
   public int getColumnCount() {
     return table.getTable().columns().size() + (includesHandle ? 1 : 0);
+  }
+
+  /** {@code owner} is the operator for which the cursor's memory is held. */
+  RowSource readCursor(Frame frame, Operator owner, RowCursor cursor) {
+    return () -> cursor.fetchRows().then(rows -> {
+      frame.holdBatch(cursor, owner, cursor.getHeldBytes());
+      return frame.emitBatch(convertRows(rows));
+    });
   }
 
   /** Converts the stored rows, and leaves out the absent ones. */

@@ -1,5 +1,8 @@
 package io.kindb.sql.optimize;
 
+import java.util.BitSet;
+import org.rocksdb.Range;
+import java.util.LinkedHashMap;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexExpressions;
@@ -115,20 +118,21 @@ final class AccessPathChooser {
     var choices = new ArrayList<>(List.of(createChoice(null, restrictions, order)));
     var matcher = new IndexMatcher(context, node, restrictions);
     boolean needsLiterals = false;
+var searches = new LinkedHashMap<IndexSchema, Restrictions>(0);
     for (IndexSchema index : node.source().table().getIndexes()) {
       if (holdsAllMatchingRows(index.getIndex(), restrictions) && !index.isStale()) {
         Restrictions matched =
             index.getIndex().isPlain() ? restrictions : matcher.matchIndex(index);
-        if (matched != null) {
+        if (matched != null && index.getIndex().isInverted()) { searches.put(index, matched); } else if (matched != null) {
           choices.add(createChoice(index, matched, order));
         }
         needsLiterals |= !index.getIndex().isPlain() && matcher.needsLiterals(index);
       }
     }
-    Choice best = selectCheapest(choices, order);
-    if (needsLiterals
-        && best.path instanceof IndexScan
-        && best.estimate.rowCount() > MAX_GENERIC_ROW_COUNT) {
+    Choice scan = selectCheapest(choices, order);
+ searches.forEach((index, matched) -> Stream.ofNullable(new TermScanPlanner(context, node, selectivity).planSearch(index, matched, scan.path)).forEach(choices::add));
+ Choice best = searches.isEmpty() ? scan : selectCheapest(choices, order);
+ if (needsLiterals && best.path instanceof IndexScan && best.estimate.rowCount() > MAX_GENERIC_ROW_COUNT) {
       context.getIndexes().recordLiteralPreference();
     }
     return best;
@@ -147,7 +151,7 @@ final class AccessPathChooser {
           BoundAnd.splitConjuncts(branch).stream()
               .filter(
                   conjunct ->
-                      restrictions.canEvaluate(conjunct) && predicates.isInfallible(conjunct))
+                      restrictions.canEvaluate(conjunct) && (predicates.isInfallible(conjunct) || (conjunct.equals(branch) && isSearchCondition(branch))))
               .toList();
       isExact &= conjuncts.size() == BoundAnd.splitConjuncts(branch).size();
       Choice choice =
@@ -165,6 +169,13 @@ final class AccessPathChooser {
         isExact ? List.of(disjunction) : List.of(),
         OrderMatcher.Match.NONE,
         estimate);
+  }
+
+  /** Such a condition can fail, but a union tests whole branches in their written order. */
+  private boolean isSearchCondition(BoundExpression branch) {
+    var restrictions = new Restrictions(context, node, List.of(branch), new BitSet());
+    return node.source().table().getIndexes().stream().anyMatch(index -> index.getIndex().isInverted()
+        && !new TermScanPlanner(context, node, selectivity).listConditions(index, restrictions).isEmpty());
   }
 
   /** The predicate of a partial index is tested separately. */

@@ -25,8 +25,9 @@ record IndexMatcher(OptimizerContext context, JoinTree.Stored table, Restriction
       return null;
     }
     var columns = new HashMap<BoundExpression, Column>();
+ List<Column> keyColumns = IndexSchema.listKeyColumns(table.source().table().getTable(), index.getIndex());
     for (int position = 0; position < bound.keys().size(); position++) {
-      columns.putIfAbsent(bound.keys().get(position), index.getKeyColumns().get(position));
+      columns.putIfAbsent(bound.keys().get(position), keyColumns.get(position));
     }
     return restrictions.withExpressions(columns);
   }

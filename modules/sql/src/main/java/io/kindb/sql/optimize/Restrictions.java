@@ -243,7 +243,7 @@ final class Restrictions {
     return expressionColumns.isEmpty() ? null : expressionColumns.get(operand);
   }
 
-  private boolean isKeyValue(BoundExpression value) {
+  boolean isKeyValue(BoundExpression value) {
     return context.getSlots().readsOnly(value, availableColumns)
         && !context.getSlots().isVolatile(value);
   }

@@ -1,5 +1,7 @@
 package io.kindb.sql.system;
 
+import io.kindb.sql.ddl.InvertedKeys;
+import java.util.stream.IntStream;
 import static io.kindb.sql.parser.Identifiers.quoteIdentifier;
 
 import io.kindb.catalog.ForeignKey;
@@ -27,7 +29,7 @@ final class DefinitionFormatter {
   static String formatIndex(CatalogRelation.OfIndex relation, boolean pretty) {
     Index index = relation.index();
     String predicate = findPredicate(index);
-    return "CREATE %sINDEX %s ON %s%s USING btree (%s)%s%s%s"
+    return "CREATE %sINDEX %s ON %s%s USING %s (%s)%s%s%s"
         .formatted(
             index.kind() == Index.Kind.UNIQUE ? "UNIQUE " : "",
             quoteIdentifier(index.name()),
@@ -35,7 +37,7 @@ final class DefinitionFormatter {
                 ? ""
                 : quoteIdentifier(relation.getNamespace().schemaName()) + ".",
             quoteIdentifier(relation.table().name()),
-            String.join(", ", listKeyParts(relation)),
+            index.isInverted() ? "gin" : "btree", formatKey(relation),
             formatIncludedColumns(relation),
             switch (index.kind()) {
               case LOCAL -> " WITH (local='true')";
@@ -45,6 +47,13 @@ final class DefinitionFormatter {
             predicate == null
                 ? ""
                 : " WHERE " + ImplicitCasts.addArrayCasts(relation.table(), predicate));
+  }
+
+  private static String formatKey(CatalogRelation.OfIndex relation) {
+    List<String> parts = listKeyParts(relation);
+    IndexExpressions expressions = relation.index().expressions();
+    return IntStream.range(0, parts.size()).mapToObj(index -> expressions == null ? parts.get(index)
+        : (parts.get(index) + " " + InvertedKeys.formatOperatorClass(expressions.keys().get(index).termSource())).strip()).collect(Collectors.joining(", "));
   }
 
   /** Returns the SQL of each part of the key. An expression other than a call needs parentheses. */

@@ -1,5 +1,6 @@
 package io.kindb.transaction.buffer;
 
+import io.kindb.transaction.TermSearch;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
@@ -223,6 +224,11 @@ public final class RowReader {
   /** Opens a scan. It sees the changes that are buffered now, and no later ones. */
   public RowCursor openCursor(ScanRange range) {
     return new MergedRowCursor(keys, view, range);
+  }
+
+  /** As the overload for a range. */
+  public RowCursor openCursor(TermSearch search) {
+    return new TermCursor(keys, view, search);
   }
 
   /** Projected rows have no keys, so they cannot be merged with buffered changes. */

@@ -1,5 +1,6 @@
 package io.kindb.transaction.execution;
 
+import io.kindb.transaction.TermSearch;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
@@ -111,6 +112,12 @@ final class StatementReads implements RowReads {
     hasQueried = true;
     return RowCursor.defer(
         prepareRead(range.table(), range.index()).map(_ -> reader.openCursor(range)));
+  }
+
+  @Override
+  public RowCursor searchRows(TermSearch search) {
+    hasQueried = true;
+    return RowCursor.defer(prepareRead(search.table(), search.index()).map(_ -> reader.openCursor(search)));
   }
 
   @Override
