@@ -36,9 +36,13 @@ public record IndexExpressions(
    *
    * @param columnId the column, if {@code text} only names one, and otherwise {@link #NO_COLUMN}
    * @param termSource null unless the index is a GIN index
-   */ public record Key(String text, int columnId, ColumnType type, @Since(5) @Nullable TermSource termSource) {
-   public Key(String text, int columnId, ColumnType type) { this(text, columnId, type, null); }
- }
+   */
+  public record Key(
+      String text, int columnId, ColumnType type, @Since(5) @Nullable TermSource termSource) {
+    public Key(String text, int columnId, ColumnType type) {
+      this(text, columnId, type, null);
+    }
+  }
 
   /** Compiles the SQL texts, which only the SQL layer can do. */
   public interface Compiler {
@@ -58,8 +62,8 @@ public record IndexExpressions(
     KeyFunction STALE = _ -> null;
 
     /**
-     * Returns null if the predicate excludes the row. A GIN index has the values of {@link TermEntries#encodePrefixes}. Throws {@link SqlException} if an expression
-     * fails.
+     * Returns null if the predicate excludes the row. A GIN index has the values of {@link
+     * TermEntries#encodePrefixes}. Throws {@link SqlException} if an expression fails.
      */
     @Nullable Object @Nullable [] computeKeyValues(@Nullable Object[] rowValues);
   }
@@ -68,7 +72,10 @@ public record IndexExpressions(
     return keys.getFirst().termSource != null;
   }
 
-  /** Returns the part of a GIN index's key that is the {@linkplain TermEntries scope} of its entries, or -1. */
+  /**
+   * Returns the part of a GIN index's key that is the {@linkplain TermEntries scope} of its
+   * entries, or -1.
+   */
   public int findScopeIndex() {
     return keys.stream().map(Key::termSource).toList().indexOf(TermSource.SCALAR);
   }
@@ -87,7 +94,9 @@ public record IndexExpressions(
   public IndexExpressions mapTexts(UnaryOperator<String> mapper) {
     return new IndexExpressions(
         columns,
-        keys.stream().map(key -> new Key(mapper.apply(key.text), key.columnId, key.type, key.termSource)).toList(),
+        keys.stream()
+            .map(key -> new Key(mapper.apply(key.text), key.columnId, key.type, key.termSource))
+            .toList(),
         predicate == null ? null : mapper.apply(predicate),
         semanticsVersion);
   }
@@ -96,7 +105,9 @@ public record IndexExpressions(
   public IndexExpressions mapTypes(UnaryOperator<ColumnType> mapper) {
     return new IndexExpressions(
         columns.stream().map(column -> column.withType(mapper.apply(column.type()))).toList(),
-        keys.stream().map(key -> new Key(key.text, key.columnId, mapper.apply(key.type), key.termSource)).toList(),
+        keys.stream()
+            .map(key -> new Key(key.text, key.columnId, mapper.apply(key.type), key.termSource))
+            .toList(),
         predicate,
         semanticsVersion);
   }

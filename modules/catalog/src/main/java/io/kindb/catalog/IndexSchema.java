@@ -22,10 +22,14 @@ public final class IndexSchema {
   IndexSchema(Table table, Index index, int partitionCount, IndexExpressions.Compiler compiler) {
     this.index = index;
     IndexExpressions expressions = index.expressions();
-    keyColumns = expressions != null && expressions.isInverted() ? TermEntries.listEntryColumns(expressions, listKeyColumns(table, index)) : listKeyColumns(table, index);
+    keyColumns =
+        expressions != null && expressions.isInverted()
+            ? TermEntries.listEntryColumns(expressions, listKeyColumns(table, index))
+            : listKeyColumns(table, index);
     if (index.kind() == Index.Kind.ORDERED) {
       placement = KeyCodec.Placement.RELATION;
-    } else if (index.kind() == Index.Kind.LOCAL || (index.isInverted() && keyColumns.size() == 1)
+    } else if (index.kind() == Index.Kind.LOCAL
+        || (index.isInverted() && keyColumns.size() == 1)
         || (index.kind() == Index.Kind.SECONDARY
             && keyColumns.getFirst().type().dataType().hasFewValues())) {
       placement = KeyCodec.Placement.ROW;
@@ -76,15 +80,17 @@ public final class IndexSchema {
       throw createStaleError(index);
     }
     if (index.isInverted()) {
-   checkScopeSize(requireNonNull(computedKey).computeValues(rowValues));
- } else { keyCodec.encodeRow(rowValues);
-    checkSizeAfterSetNull(rowValues); }
- }
+      checkScopeSize(requireNonNull(computedKey).computeValues(rowValues));
+    } else {
+      keyCodec.encodeRow(rowValues);
+      checkSizeAfterSetNull(rowValues);
+    }
+  }
 
- private void checkScopeSize(@Nullable Object @Nullable [] keyValues) {
-   if (keyValues != null && keyValues.length > 1) {
-     KeyCodec.checkKeySize(requireNonNull(keyCodec.encodePrefix(new Object[] {keyValues[0]})));
-   }
+  private void checkScopeSize(@Nullable Object @Nullable [] keyValues) {
+    if (keyValues != null && keyValues.length > 1) {
+      KeyCodec.checkKeySize(requireNonNull(keyCodec.encodePrefix(new Object[] {keyValues[0]})));
+    }
   }
 
   /**
@@ -92,7 +98,9 @@ public final class IndexSchema {
    * entry that is too large. The steps themselves cannot fail (I9).
    */
   public void checkSizeAfterSetNull(@Nullable Object[] rowValues) {
-    if (!index.isInverted()) { checkSizeAfterSetNull(rowValues, 0); }
+    if (!index.isInverted()) {
+      checkSizeAfterSetNull(rowValues, 0);
+    }
   }
 
   private void checkSizeAfterSetNull(@Nullable Object[] rowValues, int firstEdgeIndex) {
@@ -169,10 +177,14 @@ public final class IndexSchema {
    */
   public List<byte[]> computeEntryKeys(@Nullable Row row) {
     if (row != null && index.isInverted()) {
-  @Nullable Object[] keyValues = keyCodec.findValues(row.values());
-  return keyValues == null ? List.of() : TermEntries.encodePrefixes(keyCodec, keyValues).stream().map(prefix -> createEntryKey(prefix, row)).toList();
- }
- byte[] entryKey = row == null ? null : computeEntryKey(row);
+      @Nullable Object[] keyValues = keyCodec.findValues(row.values());
+      return keyValues == null
+          ? List.of()
+          : TermEntries.encodePrefixes(keyCodec, keyValues).stream()
+              .map(prefix -> createEntryKey(prefix, row))
+              .toList();
+    }
+    byte[] entryKey = row == null ? null : computeEntryKey(row);
     return entryKey == null ? List.of() : List.of(entryKey);
   }
 
@@ -190,10 +202,15 @@ public final class IndexSchema {
   public byte @Nullable [] computeEntryKey(Row row) {
     byte[] prefix = encodeEntryPrefix(row.values());
     return prefix == null ? null : createEntryKey(prefix, row);
- }
+  }
 
- private byte[] createEntryKey(byte[] prefix, Row row) {
- return Keys.createEntryKey(Keys.getPartitionId(prefix) == KeyCodec.ANY_PARTITION ? Keys.replacePartition(prefix, Keys.getPartitionId(row.key())) : prefix, row.key(), keyCodec.computeReferenceId(row));
+  private byte[] createEntryKey(byte[] prefix, Row row) {
+    return Keys.createEntryKey(
+        Keys.getPartitionId(prefix) == KeyCodec.ANY_PARTITION
+            ? Keys.replacePartition(prefix, Keys.getPartitionId(row.key()))
+            : prefix,
+        row.key(),
+        keyCodec.computeReferenceId(row));
   }
 
   /** Confirms an entry at its row (I1): returns whether {@code row} still holds that reference. */

@@ -125,14 +125,19 @@ public final class KeyCodec {
     @Nullable Object[] keyValues =
         computedKey == null ? findValues(rowValues) : computedKey.computeValues(rowValues);
     byte[] key = keyValues == null ? null : encodePrefix(keyValues);
-    if (key != null) { checkKeySize(key); }
-return key; }
+    if (key != null) {
+      checkKeySize(key);
+    }
+    return key;
+  }
 
-static void checkKeySize(byte[] key) { if (key.length - Keys.HEADER_LENGTH > Keys.MAX_COLUMNS_LENGTH) {
+  static void checkKeySize(byte[] key) {
+    if (key.length - Keys.HEADER_LENGTH > Keys.MAX_COLUMNS_LENGTH) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "index row size %d exceeds maximum %d"
-              .formatted(key.length - Keys.HEADER_LENGTH, Keys.MAX_COLUMNS_LENGTH)); }
+              .formatted(key.length - Keys.HEADER_LENGTH, Keys.MAX_COLUMNS_LENGTH));
+    }
   }
 
   /** Returns the id of the reference that {@code row} holds in these columns. */

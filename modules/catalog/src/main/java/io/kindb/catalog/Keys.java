@@ -1,10 +1,10 @@
 package io.kindb.catalog;
 
-import java.nio.ByteBuffer;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 
@@ -102,7 +102,10 @@ public final class Keys {
     return getShort(entryKey, entryKey.length - 4);
   }
 
-  /** Returns what follows the indexed columns of an entry, which identifies its row and its reference. */
+  /**
+   * Returns what follows the indexed columns of an entry, which identifies its row and its
+   * reference.
+   */
   public static ByteBuffer getEntrySuffix(byte[] entryKey) {
     int start = getEntryPrefixLength(entryKey);
     return ByteBuffer.wrap(entryKey, start, entryKey.length - start);

@@ -1,19 +1,22 @@
 package io.kindb.catalog;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.Arrays;
+
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The layout of a GIN index's entries. A row has one for each of its terms: its <em>scope</em>, if the index has a
- * scalar part, and then the term. The scope determines their partition, and without one they lie beside the row. So all entries of a row are in one partition.
+ * The layout of a GIN index's entries. A row has one for each of its terms: its <em>scope</em>, if
+ * the index has a scalar part, and then the term. The scope determines their partition, and without
+ * one they lie beside the row. So all entries of a row are in one partition.
  *
- * <p>A row with too many terms has only {@link #OVERFLOW_TERM}, which every search reads.
+ * <p>A row with too many terms has only the {@linkplain #createOverflowTerm overflow term}, which every search reads.
  */
 public final class TermEntries {
   /** Each other term starts with the index of its part of the key. */
-  public static final byte[] OVERFLOW_TERM = {-1};
+  private static final int OVERFLOW_KEY_INDEX = -1;
 
   /** Bounds the size of a write and of a cascade step. */
   public static final int MAX_TERM_COUNT = 4096;
@@ -22,6 +25,8 @@ public final class TermEntries {
   private static final int MAX_TERM_BYTES = 64;
 
   private TermEntries() {}
+
+public static byte[] createOverflowTerm() { return createTerm(OVERFLOW_KEY_INDEX, new byte[0]); }
 
   public static byte[] createTerm(int keyIndex, byte[] content) {
     byte[] term = new byte[Math.min(1 + content.length, MAX_TERM_BYTES)];
@@ -32,7 +37,8 @@ public final class TermEntries {
 
   /** Returns the columns of an entry: the scope, if there is one, and the term. */
   static List<Column> listEntryColumns(IndexExpressions expressions, List<Column> keyColumns) {
-    Column term = Column.createPlain(IndexExpressions.NO_COLUMN, "term", ColumnType.of(DataType.BYTEA));
+    Column term =
+        Column.createPlain(IndexExpressions.NO_COLUMN, "term", ColumnType.of(DataType.BYTEA));
     int scopeIndex = expressions.findScopeIndex();
     return scopeIndex < 0 ? List.of(term) : List.of(keyColumns.get(scopeIndex), term);
   }
@@ -40,7 +46,8 @@ public final class TermEntries {
   /**
    * Returns the prefix of each entry of a row.
    *
-   * @param keyValues the scope, if there is one, and the list of the row's distinct terms in ascending order
+   * @param keyValues the scope, if there is one, and the list of the row's distinct terms in
+   *     ascending order
    */
   static List<byte[]> encodePrefixes(KeyCodec codec, @Nullable Object[] keyValues) {
     @Nullable Object[] values = keyValues.clone();
@@ -53,8 +60,12 @@ public final class TermEntries {
     return prefixes;
   }
 
-  /** Returns the prefix of the entries of {@code term}. {@code scope} is empty if the index has none. */
-  public static byte[] encodeSearchPrefix(IndexSchema index, @Nullable Object[] scope, TermQuery.Term term) {
+  /**
+   * Returns the prefix of the entries of {@code term}. {@code scope} is empty if the index has
+   * none.
+   */
+  public static byte[] encodeSearchPrefix(
+      IndexSchema index, @Nullable Object[] scope, TermQuery.Term term) {
     @Nullable Object[] values = Arrays.copyOf(scope, scope.length + 1);
     values[scope.length] = term.bytes();
     byte[] prefix = requireNonNull(index.getKeyCodec().encodePrefix(values));

@@ -1,8 +1,9 @@
 package io.kindb.catalog;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** A necessary condition on the terms that a matching row has in a GIN index. */
 public sealed interface TermQuery {
   TermQuery ALL_ROWS = new AtLeast(0, List.of());
@@ -21,10 +22,20 @@ public sealed interface TermQuery {
     if (parts.contains(NO_ROWS)) {
       return NO_ROWS;
     }
-    List<TermQuery> conjuncts = parts.stream()
-        .<TermQuery>flatMap(part -> part instanceof AtLeast all && all.count == all.parts.size() ? all.parts.stream() : Stream.of(part)).toList();
+    List<TermQuery> conjuncts =
+        parts.stream()
+            .<TermQuery>flatMap(
+                part ->
+                    part instanceof AtLeast all && all.count == all.parts.size()
+                        ? all.parts.stream()
+                        : Stream.of(part))
+            .toList();
     int count = Math.min(conjuncts.size(), MAX_CONJUNCT_COUNT);
-    return requireCount(count, IntStream.range(0, count).mapToObj(index -> conjuncts.get((int) ((long) index * conjuncts.size() / count))).toList());
+    return requireCount(
+        count,
+        IntStream.range(0, count)
+            .mapToObj(index -> conjuncts.get((int) ((long) index * conjuncts.size() / count)))
+            .toList());
   }
 
   static TermQuery requireAny(List<? extends TermQuery> parts) {
@@ -40,6 +51,8 @@ public sealed interface TermQuery {
   }
 
   default int countTerms() {
-    return this instanceof AtLeast node ? node.parts.stream().mapToInt(TermQuery::countTerms).sum() : 1;
+    return this instanceof AtLeast node
+        ? node.parts.stream().mapToInt(TermQuery::countTerms).sum()
+        : 1;
   }
 }

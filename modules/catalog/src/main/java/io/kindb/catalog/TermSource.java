@@ -1,9 +1,12 @@
 package io.kindb.catalog;
 
 import io.kindb.runtime.Tag;
+
 /** What a part of a GIN index's key contributes to its entries. */
 public enum TermSource {
-  /** No terms. The first such part precedes the term in each entry, and determines its partition. */
+  /**
+   * No terms. The first such part precedes the term in each entry, and determines its partition.
+   */
   @Tag(0)
   SCALAR,
   @Tag(1)

@@ -84,8 +84,8 @@ public enum ClusterFeature {
   TERM_HISTORY(5),
 
   /** The types and functions of text search, and GIN indexes. */
-TEXT_SEARCH(5),
-/** Cascade steps name their cascade, and the removal of a subtree has a timestamp. */
+  TEXT_SEARCH(5),
+  /** Cascade steps name their cascade, and the removal of a subtree has a timestamp. */
   TIMESTAMPED_SUBTREE_REMOVAL(5),
 
   /** Partitions retain the rows that deletes remove, so that a delete can be undone. */

@@ -24,8 +24,8 @@ public interface RowReads {
   /** Opens a cursor. It needs no closing: it ends with the attempt. */
   RowCursor scanRows(ScanRange range);
 
-/** As {@link #scanRows}, for a GIN index. */
-RowCursor searchRows(TermSearch search);
+  /** As {@link #scanRows}, for a GIN index. */
+  RowCursor searchRows(TermSearch search);
 
   /**
    * Opens an unordered scan of a primary-key range that may leave out the rows and columns which

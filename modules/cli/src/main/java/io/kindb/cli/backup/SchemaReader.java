@@ -55,7 +55,8 @@ final class SchemaReader {
       SELECT oid, concat('CREATE DOMAIN public.', quote_ident(typname), ' AS ', format_type(typbasetype, typtypmod),
         ' DEFAULT ' || typdefault, CASE WHEN typnotnull THEN ' NOT NULL' END)
       FROM pg_catalog.pg_type WHERE typtype = 'd'""";
-  private static final String EXTENSIONS_QUERY = """
+  private static final String EXTENSIONS_QUERY =
+      """
       SELECT unnest(array_remove(ARRAY[CASE WHEN relnatts > 1 THEN 'btree_gin' END,
         CASE WHEN pg_get_indexdef(oid) LIKE '%gin_trgm_ops%' THEN 'pg_trgm' END], NULL))
       FROM pg_catalog.pg_class WHERE relam = 2742""";
@@ -189,7 +190,7 @@ final class SchemaReader {
     var statements = new ArrayList<>(formatSchemas());
 
     statements.addAll(formatExtensions());
-statements.addAll(formatEnums());
+    statements.addAll(formatEnums());
     statements.addAll(formatDomains());
     statements.addAll(routines.scalarFunctions());
     statements.addAll(sequences.formatCreations());
@@ -253,7 +254,9 @@ statements.addAll(formatEnums());
   /** KinDB has these built in, but PostgreSQL needs them for the GIN indexes. */
   private List<String> formatExtensions() throws SQLException {
     var names = new TreeSet<>(snapshot.queryStrings(EXTENSIONS_QUERY));
-    return names.stream().map("CREATE EXTENSION IF NOT EXISTS %s WITH SCHEMA public"::formatted).toList();
+    return names.stream()
+        .map("CREATE EXTENSION IF NOT EXISTS %s WITH SCHEMA public"::formatted)
+        .toList();
   }
 
   private List<String> formatEnums() throws SQLException {

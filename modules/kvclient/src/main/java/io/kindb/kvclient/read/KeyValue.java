@@ -18,7 +18,9 @@ public record KeyValue(byte[] key, byte @Nullable [] rowValue) {
   public static List<KeyValue> listPage(PartitionResponse.Page page) {
     var items = new ArrayList<KeyValue>(page.keys().size());
     for (int index = 0; index < page.keys().size(); index++) {
-      items.add(new KeyValue(page.keys().get(index), page.values().isEmpty() ? null : page.values().get(index)));
+      items.add(
+          new KeyValue(
+              page.keys().get(index), page.values().isEmpty() ? null : page.values().get(index)));
     }
     return items;
   }

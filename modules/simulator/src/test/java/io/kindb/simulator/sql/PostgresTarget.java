@@ -25,13 +25,16 @@ final class PostgresTarget implements ScriptTarget, AutoCloseable {
   private final Map<String, Connection> connections = new TreeMap<>();
 
   /** {@code serverUrl} is a JDBC URL whose user may create databases. */
-  PostgresTarget(String serverUrl) throws SQLException { this(serverUrl, "C"); }
+  PostgresTarget(String serverUrl) throws SQLException {
+    this(serverUrl, "C");
+  }
 
- /** {@code characterLocale} decides which characters are letters. */
- PostgresTarget(String serverUrl, String characterLocale) throws SQLException {
+  /** {@code characterLocale} decides which characters are letters. */
+  PostgresTarget(String serverUrl, String characterLocale) throws SQLException {
     this.serverUrl = serverUrl;
     executeOnServer(
-        "CREATE DATABASE %s TEMPLATE template0 ENCODING 'UTF8' LC_COLLATE 'C' LC_CTYPE '%s'".formatted(databaseName, characterLocale));
+        "CREATE DATABASE %s TEMPLATE template0 ENCODING 'UTF8' LC_COLLATE 'C' LC_CTYPE '%s'"
+            .formatted(databaseName, characterLocale));
   }
 
   @Override

@@ -20,8 +20,8 @@ public final class BuiltinFunctions {
     BinaryFunctions.register(registry);
     UuidFunctions.register(registry);
     InetFunctions.register(registry);
-TextSearchFunctions.register(registry);
-TrigramFunctions.register(registry);
+    TextSearchFunctions.register(registry);
+    TrigramFunctions.register(registry);
     FormatFunction.register(registry);
     NumberTemplate.register(registry);
     TimestampTemplate.register(registry);

@@ -1,11 +1,15 @@
 package io.kindb.sql.search;
 
-import org.jspecify.annotations.Nullable;
 import static io.kindb.sql.search.Characters.isAnyOf;
 import static io.kindb.sql.search.Characters.isAsciiAlphanumeric;
 import static io.kindb.sql.search.Characters.isDigit;
 
-/** Finds the ends of host names, e-mail addresses, URL paths and file paths. Each method returns -1 if there is none. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the ends of host names, e-mail addresses, URL paths and file paths. Each method returns -1
+ * if there is none.
+ */
 record AddressScanner(TextCursor text) {
   /** Bounds the stack for input such as {@code a@b@c@...}. */
   private static final int MAX_EMAIL_NESTING = 32;
@@ -40,7 +44,8 @@ record AddressScanner(TextCursor text) {
       boolean isTopLevel = followsDot && lettersEnd > offset + 2;
       offset = text.skipWhile(lettersEnd, Characters::isAsciiAlphanumeric);
       hostEnd = isTopLevel && offset == lettersEnd ? offset : hostEnd;
-    } while (isAnyOf(text.getCharacter(offset), ".-_") && isAsciiAlphanumeric(text.getCharacter(offset + 1)));
+    } while (isAnyOf(text.getCharacter(offset), ".-_")
+        && isAsciiAlphanumeric(text.getCharacter(offset + 1)));
     int emailEnd = findEmailEnd(offset, nesting);
     if (emailEnd >= 0 || hostEnd < 0) {
       return emailEnd >= 0 ? new Address(emailEnd, true) : null;
@@ -55,7 +60,10 @@ record AddressScanner(TextCursor text) {
   }
 
   private int findEmailEnd(int offset, int nesting) {
-    if (text.getCharacter(offset) != '@' || !isAsciiAlphanumeric(text.getCharacter(offset + 1)) || nesting == MAX_EMAIL_NESTING || findScientificEnd(offset + 1) >= 0) {
+    if (text.getCharacter(offset) != '@'
+        || !isAsciiAlphanumeric(text.getCharacter(offset + 1))
+        || nesting == MAX_EMAIL_NESTING
+        || findScientificEnd(offset + 1) >= 0) {
       return -1;
     }
     Address host = findHostOrEmail(offset + 1, nesting + 1);
@@ -78,7 +86,13 @@ record AddressScanner(TextCursor text) {
   }
 
   int findUrlPathEnd(int start) {
-    int end = text.getCharacter(start) != '/' ? start : text.skipWhile(start, character -> character > ' ' && character < 0x7F && !isAnyOf(character, "\"<>\\^`{|}"));
+    int end =
+        text.getCharacter(start) != '/'
+            ? start
+            : text.skipWhile(
+                start,
+                character ->
+                    character > ' ' && character < 0x7F && !isAnyOf(character, "\"<>\\^`{|}"));
     return end > start + 1 ? end : -1;
   }
 
@@ -88,7 +102,9 @@ record AddressScanner(TextCursor text) {
     PathState state = initialState;
     for (int offset = start; state != null; offset++) {
       int character = text.getCharacter(offset);
-      if (state == PathState.IN_NAME || (state == PathState.AFTER_TWO_DOTS && (character < 0 || character == '/' || Characters.isSpace(character)))) {
+      if (state == PathState.IN_NAME
+          || (state == PathState.AFTER_TWO_DOTS
+              && (character < 0 || character == '/' || Characters.isSpace(character)))) {
         end = offset;
       }
       state = advancePath(state, character);
@@ -98,18 +114,24 @@ record AddressScanner(TextCursor text) {
 
   private static @Nullable PathState advancePath(PathState state, int character) {
     if (isAsciiAlphanumeric(character) || character == '_') {
-      return state == PathState.AFTER_LEADING_DOT || state == PathState.AFTER_TWO_DOTS ? null : PathState.IN_NAME;
+      return state == PathState.AFTER_LEADING_DOT || state == PathState.AFTER_TWO_DOTS
+          ? null
+          : PathState.IN_NAME;
     }
     return switch (character) {
       case '-' -> state == PathState.IN_NAME ? state : null;
       case '~' -> state == PathState.AFTER_SLASH ? PathState.AFTER_TILDE : null;
-      case '/' -> state == PathState.AFTER_SLASH || state == PathState.AFTER_NAME_AND_DOT ? null : PathState.AFTER_SLASH;
-      case '.' -> switch (state) {
-        case AFTER_SLASH -> PathState.AFTER_DOT;
-        case AFTER_LEADING_DOT, AFTER_DOT -> PathState.AFTER_TWO_DOTS;
-        case IN_NAME -> PathState.AFTER_NAME_AND_DOT;
-        default -> null;
-      };
+      case '/' ->
+          state == PathState.AFTER_SLASH || state == PathState.AFTER_NAME_AND_DOT
+              ? null
+              : PathState.AFTER_SLASH;
+      case '.' ->
+          switch (state) {
+            case AFTER_SLASH -> PathState.AFTER_DOT;
+            case AFTER_LEADING_DOT, AFTER_DOT -> PathState.AFTER_TWO_DOTS;
+            case IN_NAME -> PathState.AFTER_NAME_AND_DOT;
+            default -> null;
+          };
       default -> null;
     };
   }

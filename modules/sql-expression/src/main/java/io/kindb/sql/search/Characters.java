@@ -18,7 +18,9 @@ final class Characters {
 
   /** The digits of other scripts count as letters. */
   static boolean isLetter(int character) {
-    return character < 0x80 ? isAsciiLetter(character) : Character.isAlphabetic(character) || Character.isDigit(character);
+    return character < 0x80
+        ? isAsciiLetter(character)
+        : Character.isAlphabetic(character) || Character.isDigit(character);
   }
 
   static boolean isAlphanumeric(int character) {
@@ -28,11 +30,15 @@ final class Characters {
   /** A combining mark continues a word, but starts none. */
   static boolean isMark(int character) {
     int type = character < 0x80 ? Character.UNASSIGNED : Character.getType(character);
-    return type == Character.NON_SPACING_MARK || type == Character.ENCLOSING_MARK || type == Character.COMBINING_SPACING_MARK;
+    return type == Character.NON_SPACING_MARK
+        || type == Character.ENCLOSING_MARK
+        || type == Character.COMBINING_SPACING_MARK;
   }
 
   static boolean isSpace(int character) {
-    return character < 0x80 ? character == ' ' || (character >= '\t' && character <= '\r') : Character.isWhitespace(character);
+    return character < 0x80
+        ? character == ' ' || (character >= '\t' && character <= '\r')
+        : Character.isWhitespace(character);
   }
 
   static boolean isAnyOf(int character, String characters) {

@@ -1,11 +1,12 @@
 package io.kindb.sql.search;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
-import java.util.List;
-import java.util.HashMap;
-import java.util.BitSet;
-import java.util.ArrayList;
+
 /** Finds the <em>covers</em> of a query: the shortest stretches of a document that satisfy it. */
 final class CoverFinder {
   /** An occurrence of a lexeme, with the operands that accept it. */
@@ -30,8 +31,14 @@ final class CoverFinder {
         for (int occurrence : vector.getOccurrences(index)) {
           stepCounter.accept(Long.BYTES);
           if (operand.acceptsOccurrence(occurrence)) {
-            long order = (4L * TsVector.getPosition(occurrence) + TsVector.getWeight(occurrence)) << Integer.SIZE | index;
-            hitsByOrder.computeIfAbsent(order, _ -> new Hit(occurrence, new ArrayList<>(1))).operands.add(operand);
+            long order =
+                (4L * TsVector.getPosition(occurrence) + TsVector.getWeight(occurrence))
+                        << Integer.SIZE
+                    | index;
+            hitsByOrder
+                .computeIfAbsent(order, _ -> new Hit(occurrence, new ArrayList<>(1)))
+                .operands
+                .add(operand);
           }
         }
       }
@@ -56,14 +63,22 @@ final class CoverFinder {
     return covers;
   }
 
-  /** Adds hits from {@code start} in {@code direction}, and returns the one with which they satisfy the query, or -1. */
+  /**
+   * Adds hits from {@code start} in {@code direction}, and returns the one with which they satisfy
+   * the query, or -1.
+   */
   private int findSatisfyingHit(int start, int limit, int direction) {
     var positionsByOperand = new HashMap<TsQuery.Operand, BitSet>();
-    var matcher = new QueryMatcher(operand -> positionsByOperand.computeIfAbsent(operand, _ -> new BitSet()));
+    var matcher =
+        new QueryMatcher(operand -> positionsByOperand.computeIfAbsent(operand, _ -> new BitSet()));
     for (int index = start; index != limit; index += direction) {
       stepCounter.accept((long) Long.BYTES * nodeCount);
       Hit hit = hits.get(index);
-      hit.operands.forEach(operand -> positionsByOperand.computeIfAbsent(operand, _ -> new BitSet()).set(hit.getPosition()));
+      hit.operands.forEach(
+          operand ->
+              positionsByOperand
+                  .computeIfAbsent(operand, _ -> new BitSet())
+                  .set(hit.getPosition()));
       if (matcher.matchesQuery(query)) {
         return index;
       }

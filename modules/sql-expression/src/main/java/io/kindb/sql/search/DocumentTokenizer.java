@@ -1,19 +1,23 @@
 package io.kindb.sql.search;
 
-import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import static io.kindb.sql.search.Characters.isAnyOf;
 import static io.kindb.sql.search.Characters.isDigit;
+
 import io.kindb.sql.search.AddressScanner.PathState;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /**
- * Splits a document into the tokens that PostgreSQL's default parser indexes. A hyphenated word and a
- * URL are each followed by their parts.
+ * Splits a document into the tokens that PostgreSQL's default parser indexes. A hyphenated word and
+ * a URL are each followed by their parts.
  */
 final class DocumentTokenizer {
   /** Receives the tokens in order. */
   interface Listener {
-    /** {@code isWord} is true if the token has only letters and hyphens, so that a language's rules apply. */
+    /**
+     * {@code isWord} is true if the token has only letters and hyphens, so that a language's rules
+     * apply.
+     */
     void acceptToken(int start, int end, boolean isWord);
   }
 
@@ -41,23 +45,38 @@ final class DocumentTokenizer {
     int first = text.getCharacter(start);
     int end = first == '<' ? markup.findTagEnd(start) : -1;
     if (end < 0 && !markup.isInScript()) {
-      end = Characters.isAlphanumeric(first) ? readAlphanumeric(start, first) : switch (first) {
-        case '-', '+' -> isDigit(text.getCharacter(start + 1)) ? readNumber(start, start + 1) : -1;
-        case '&' -> markup.findEntityEnd(start);
-        case '~' -> emitToken(start, addresses.findPathEnd(start + 1, PathState.AFTER_TILDE));
-        case '/' -> emitToken(start, addresses.findPathEnd(start + 1, PathState.AFTER_SLASH));
-        case '.' -> emitToken(start, addresses.findPathEnd(start + 1, PathState.AFTER_LEADING_DOT));
-        default -> -1;
-      };
+      end =
+          Characters.isAlphanumeric(first)
+              ? readAlphanumeric(start, first)
+              : switch (first) {
+                case '-', '+' ->
+                    isDigit(text.getCharacter(start + 1)) ? readNumber(start, start + 1) : -1;
+                case '&' -> markup.findEntityEnd(start);
+                case '~' ->
+                    emitToken(start, addresses.findPathEnd(start + 1, PathState.AFTER_TILDE));
+                case '/' ->
+                    emitToken(start, addresses.findPathEnd(start + 1, PathState.AFTER_SLASH));
+                case '.' ->
+                    emitToken(start, addresses.findPathEnd(start + 1, PathState.AFTER_LEADING_DOT));
+                default -> -1;
+              };
     }
-    return end >= 0 ? end : text.skipWhile(start + Character.charCount(first),
-        character -> character != '<' && (markup.isInScript() || !(Characters.isAlphanumeric(character) || isAnyOf(character, "-+&/"))));
+    return end >= 0
+        ? end
+        : text.skipWhile(
+            start + Character.charCount(first),
+            character ->
+                character != '<'
+                    && (markup.isInScript()
+                        || !(Characters.isAlphanumeric(character) || isAnyOf(character, "-+&/"))));
   }
 
   private int readAlphanumeric(int start, int first) {
     int end = skipWord(start);
     int next = text.getCharacter(end);
-    if (!isDigit(first) && !isAnyOf(next, ".-_@:/") && text.skipWhile(start, Characters::isAsciiLetter) == end) {
+    if (!isDigit(first)
+        && !isAnyOf(next, ".-_@:/")
+        && text.skipWhile(start, Characters::isAsciiLetter) == end) {
       return emitToken(start, end, true);
     }
     if (addresses.findScientificEnd(start) >= 0) {
@@ -76,7 +95,10 @@ final class DocumentTokenizer {
       return end + "://".length();
     }
     if (isAsciiWord || hasDigit(start, end)) {
-      int longerEnd = isAnyOf(next, "./") ? addresses.findPathEnd(end, PathState.IN_NAME) : addresses.findEmailEnd(end);
+      int longerEnd =
+          isAnyOf(next, "./")
+              ? addresses.findPathEnd(end, PathState.IN_NAME)
+              : addresses.findEmailEnd(end);
       if (longerEnd > end) {
         return emitToken(start, longerEnd);
       }
@@ -107,7 +129,9 @@ final class DocumentTokenizer {
   /** Reads the word that ends at {@code firstEnd}, with the further parts that have a letter. */
   private int readHyphenated(int start, int firstEnd) {
     int end = firstEnd;
-    while (text.getCharacter(end) == '-' && Characters.isAlphanumeric(text.getCharacter(end + 1)) && skipWord(end + 1) > text.skipWhile(end + 1, Characters::isDigit)) {
+    while (text.getCharacter(end) == '-'
+        && Characters.isAlphanumeric(text.getCharacter(end + 1))
+        && skipWord(end + 1) > text.skipWhile(end + 1, Characters::isDigit)) {
       end = skipWord(end + 1);
     }
     emitToken(start, end, !hasDigit(start, end));
@@ -123,7 +147,8 @@ final class DocumentTokenizer {
   }
 
   private int skipWord(int start) {
-    return text.skipWhile(start, character -> Characters.isAlphanumeric(character) || Characters.isMark(character));
+    return text.skipWhile(
+        start, character -> Characters.isAlphanumeric(character) || Characters.isMark(character));
   }
 
   private boolean hasDigit(int start, int end) {

@@ -1,8 +1,9 @@
 package io.kindb.sql.search;
 
-import io.kindb.sql.text.Utf8;
-import io.kindb.catalog.SqlState;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.text.Utf8;
+
 /** Reads the parts that the text forms of {@code tsvector} and {@code tsquery} share. */
 final class LexemeReader {
   private static final int MAX_QUOTED_LENGTH = 200;
@@ -32,7 +33,10 @@ final class LexemeReader {
     return offset == text.length() || Characters.isSpace(text.charAt(offset));
   }
 
-  /** Consumes the next character if it is one of {@code characters}, and returns its index there, or -1. */
+  /**
+   * Consumes the next character if it is one of {@code characters}, and returns its index there, or
+   * -1.
+   */
   int acceptAny(String characters) {
     int index = offset < text.length() ? characters.indexOf(text.charAt(offset)) : -1;
     offset += index >= 0 ? 1 : 0;
@@ -57,7 +61,9 @@ final class LexemeReader {
     return (int) number;
   }
 
-  /** Reads a quoted lexeme, or one that ends at white space, a colon or one of {@code delimiters}. */
+  /**
+   * Reads a quoted lexeme, or one that ends at white space, a colon or one of {@code delimiters}.
+   */
   String readLexeme(String delimiters) {
     var lexeme = new StringBuilder();
     boolean isQuoted = acceptText("'");
@@ -80,10 +86,15 @@ final class LexemeReader {
   }
 
   private boolean isAtDelimiter(String delimiters, boolean isFirst) {
-    return isAtSpaceOrEnd() || delimiters.indexOf(text.charAt(offset)) >= 0 || (!isFirst && text.charAt(offset) == ':');
+    return isAtSpaceOrEnd()
+        || delimiters.indexOf(text.charAt(offset)) >= 0
+        || (!isFirst && text.charAt(offset) == ':');
   }
 
   SqlException createSyntaxError() {
-    return new SqlException(SqlState.SYNTAX_ERROR, "syntax error in %s: \"%s\"".formatted(typeName, Utf8.truncateText(text, MAX_QUOTED_LENGTH)));
+    return new SqlException(
+        SqlState.SYNTAX_ERROR,
+        "syntax error in %s: \"%s\""
+            .formatted(typeName, Utf8.truncateText(text, MAX_QUOTED_LENGTH)));
   }
 }

@@ -1,10 +1,14 @@
 package io.kindb.sql.search;
 
-import java.util.List;
 import static io.kindb.sql.search.Characters.isAnyOf;
 import static io.kindb.sql.search.Characters.isAsciiLetter;
 
-/** Finds the ends of XML tags and entities, which yield no lexeme. Each method returns -1 if there is none. */
+import java.util.List;
+
+/**
+ * Finds the ends of XML tags and entities, which yield no lexeme. Each method returns -1 if there
+ * is none.
+ */
 final class MarkupScanner {
   private final TextCursor text;
   private boolean isInScript;
@@ -13,7 +17,10 @@ final class MarkupScanner {
     this.text = text;
   }
 
-  /** Returns whether the last tag that decides it has opened a script or a style, whose content is no text. */
+  /**
+   * Returns whether the last tag that decides it has opened a script or a style, whose content is
+   * no text.
+   */
   boolean isInScript() {
     return isInScript;
   }
@@ -21,11 +28,16 @@ final class MarkupScanner {
   /** {@code start} is that of an ampersand. */
   int findEntityEnd(int start) {
     int contentStart = start + (text.hasText(start, "&#x") ? 3 : text.hasText(start, "&#") ? 2 : 1);
-    int end = switch (contentStart - start) {
-      case 3 -> text.skipWhile(contentStart, character -> character < 0x80 && Character.digit(character, 16) >= 0);
-      case 2 -> text.skipWhile(contentStart, Characters::isDigit);
-      default -> isNameStart(text.getCharacter(contentStart)) ? skipName(contentStart) : contentStart;
-    };
+    int end =
+        switch (contentStart - start) {
+          case 3 ->
+              text.skipWhile(
+                  contentStart,
+                  character -> character < 0x80 && Character.digit(character, 16) >= 0);
+          case 2 -> text.skipWhile(contentStart, Characters::isDigit);
+          default ->
+              isNameStart(text.getCharacter(contentStart)) ? skipName(contentStart) : contentStart;
+        };
     return end > contentStart && text.getCharacter(end) == ';' ? end + 1 : -1;
   }
 
@@ -34,12 +46,15 @@ final class MarkupScanner {
     if (text.hasText(start, "<!--")) {
       return text.skipPast(start + "<!--".length(), "-->");
     }
-    if (text.hasText(start, "<!d") || (text.hasText(start, "<?") && text.getCharacter(start + 2) == 'x')) {
+    if (text.hasText(start, "<!d")
+        || (text.hasText(start, "<?") && text.getCharacter(start + 2) == 'x')) {
       return findAttributesEnd(start + 3);
     }
     boolean isClosing = text.getCharacter(start + 1) == '/';
     int nameStart = start + (isClosing ? 2 : 1);
-    if (!(isClosing ? isAsciiLetter(text.getCharacter(nameStart)) : isNameStart(text.getCharacter(nameStart)))) {
+    if (!(isClosing
+        ? isAsciiLetter(text.getCharacter(nameStart))
+        : isNameStart(text.getCharacter(nameStart)))) {
       return -1;
     }
     int nameEnd = skipName(nameStart);
@@ -57,7 +72,13 @@ final class MarkupScanner {
 
   private int findAttributesEnd(int start) {
     for (int offset = start; offset >= 0; ) {
-      offset = text.skipWhile(offset, character -> Characters.isAsciiAlphanumeric(character) || Characters.isSpace(character) || isAnyOf(character, "=-_#/:.&?%~"));
+      offset =
+          text.skipWhile(
+              offset,
+              character ->
+                  Characters.isAsciiAlphanumeric(character)
+                      || Characters.isSpace(character)
+                      || isAnyOf(character, "=-_#/:.&?%~"));
       int next = text.getCharacter(offset);
       if (!isAnyOf(next, "'\"")) {
         return next == '>' ? offset + 1 : -1;
@@ -79,7 +100,8 @@ final class MarkupScanner {
   }
 
   private int skipName(int start) {
-    return text.skipWhile(start, character -> Characters.isAlphanumeric(character) || isAnyOf(character, ":_.-"));
+    return text.skipWhile(
+        start, character -> Characters.isAlphanumeric(character) || isAnyOf(character, ":_.-"));
   }
 
   private static boolean isNameStart(int character) {

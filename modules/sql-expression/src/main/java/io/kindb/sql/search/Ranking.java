@@ -1,17 +1,19 @@
 package io.kindb.sql.search;
 
-import java.util.TreeMap;
-import io.kindb.catalog.SqlState;
 import io.kindb.catalog.SqlException;
-import java.util.Objects;
-import java.util.function.LongConsumer;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.Collection;
+import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
 /**
- * Computes {@code ts_rank} and {@code ts_rank_cd} for one document. Intermediate results have PostgreSQL's precision, so that ties are the same.
+ * Computes {@code ts_rank} and {@code ts_rank_cd} for one document. Intermediate results have
+ * PostgreSQL's precision, so that ties are the same.
  */
 public final class Ranking {
   /** The weights of D, C, B and A. */
@@ -36,7 +38,12 @@ public final class Ranking {
   private final LongConsumer stepCounter;
 
   /** A negative element of {@code givenWeights} stands for the default. */
-  public Ranking(List<?> givenWeights, TsVector vector, TsQuery query, int normalization, LongConsumer stepCounter) {
+  public Ranking(
+      List<?> givenWeights,
+      TsVector vector,
+      TsQuery query,
+      int normalization,
+      LongConsumer stepCounter) {
     this.vector = vector;
     this.query = query;
     this.normalization = normalization;
@@ -45,7 +52,8 @@ public final class Ranking {
       throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "array of weight is too short");
     }
     if (givenWeights.stream().anyMatch(Objects::isNull)) {
-      throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "array of weight must not contain nulls");
+      throw new SqlException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "array of weight must not contain nulls");
     }
     for (int index = 0; index < weights.length; index++) {
       double weight = (Double) givenWeights.get(index);
@@ -59,16 +67,27 @@ public final class Ranking {
   /** Implements {@code ts_rank}. */
   public float rankByFrequency() {
     var operandsByLexeme = new TreeMap<byte[], TsQuery.Operand>(Bytes.ORDER);
-    query.listOperands().forEach(operand -> operandsByLexeme.putIfAbsent(operand.encodeLexeme(), operand));
+    query
+        .listOperands()
+        .forEach(operand -> operandsByLexeme.putIfAbsent(operand.encodeLexeme(), operand));
     if (vector.getLexemeCount() == 0 || operandsByLexeme.isEmpty()) {
       return 0;
     }
-    boolean isConjunction = query instanceof TsQuery.Binary root && root.operator() != TsQuery.Operator.OR && operandsByLexeme.size() > 1;
-    float rank = isConjunction ? rankPairs(operandsByLexeme.values()) : rankOccurrences(operandsByLexeme.values());
+    boolean isConjunction =
+        query instanceof TsQuery.Binary root
+            && root.operator() != TsQuery.Operator.OR
+            && operandsByLexeme.size() > 1;
+    float rank =
+        isConjunction
+            ? rankPairs(operandsByLexeme.values())
+            : rankOccurrences(operandsByLexeme.values());
     rank = hasFlag(BY_LOG_LENGTH) ? (float) (rank / computeLog2(countOccurrences() + 1)) : rank;
     rank /= hasFlag(BY_LENGTH) ? (float) countOccurrences() : 1;
     rank /= hasFlag(BY_LEXEME_COUNT) ? (float) vector.getLexemeCount() : 1;
-    rank = hasFlag(BY_LOG_LEXEME_COUNT) ? (float) (rank / computeLog2(vector.getLexemeCount() + 1)) : rank;
+    rank =
+        hasFlag(BY_LOG_LEXEME_COUNT)
+            ? (float) (rank / computeLog2(vector.getLexemeCount() + 1))
+            : rank;
     return hasFlag(BY_RANK_PLUS_ONE) ? rank / (rank + 1) : rank;
   }
 
@@ -97,7 +116,10 @@ public final class Ranking {
     return rank / (float) operands.size();
   }
 
-  /** Each pair of occurrences of two operands counts by its closeness. A prefix meets later operands only with its last lexeme. */
+  /**
+   * Each pair of occurrences of two operands counts by its closeness. A prefix meets later operands
+   * only with its last lexeme.
+   */
   private float rankPairs(Collection<TsQuery.Operand> operands) {
     float rank = -1;
     var earlierIndexes = new ArrayList<Integer>();
@@ -116,7 +138,8 @@ public final class Ranking {
   }
 
   private float addPairs(float initialRank, int index, int otherIndex) {
-    boolean isStripped = vector.getOccurrences(index).length == 0 || vector.getOccurrences(otherIndex).length == 0;
+    boolean isStripped =
+        vector.getOccurrences(index).length == 0 || vector.getOccurrences(otherIndex).length == 0;
     int[] others = getOccurrencesOrLast(otherIndex);
     float rank = initialRank;
     for (int occurrence : getOccurrencesOrLast(index)) {
@@ -124,7 +147,10 @@ public final class Ranking {
       for (int other : others) {
         int distance = Math.abs(TsVector.getPosition(occurrence) - TsVector.getPosition(other));
         if (distance > 0 || isStripped) {
-          float closeness = distance == 0 || distance > MAX_RELEVANT_DISTANCE ? 1e-30f : (float) (1 / (1.005 + 0.05 * StrictMath.exp(distance / 1.5 - 2)));
+          float closeness =
+              distance == 0 || distance > MAX_RELEVANT_DISTANCE
+                  ? 1e-30f
+                  : (float) (1 / (1.005 + 0.05 * StrictMath.exp(distance / 1.5 - 2)));
           float pairRank = (float) Math.sqrt(getWeight(occurrence) * getWeight(other) * closeness);
           rank = rank < 0 ? pairRank : (float) (1.0 - (1.0 - rank) * (1.0 - pairRank));
         }
@@ -144,8 +170,12 @@ public final class Ranking {
       for (CoverFinder.Hit hit : cover) {
         inverseWeightSum += 1.0 / getWeight(hit.occurrence());
       }
-      int noiseCount = cover.getLast().getPosition() - cover.getFirst().getPosition() - (cover.size() - 1);
-      rank += cover.size() / inverseWeightSum / (1 + (noiseCount >= 0 ? noiseCount : (cover.size() - 1) / 2));
+      int noiseCount =
+          cover.getLast().getPosition() - cover.getFirst().getPosition() - (cover.size() - 1);
+      rank +=
+          cover.size()
+              / inverseWeightSum
+              / (1 + (noiseCount >= 0 ? noiseCount : (cover.size() - 1) / 2));
       double center = (cover.getFirst().getPosition() + cover.getLast().getPosition()) / 2.0;
       closenessSum += center > previousCenter ? 1 / (center - previousCenter) : 0;
       previousCenter = center;
@@ -167,7 +197,9 @@ public final class Ranking {
   }
 
   private int countOccurrences() {
-    return IntStream.range(0, vector.getLexemeCount()).map(index -> getOccurrencesOrLast(index).length).sum();
+    return IntStream.range(0, vector.getLexemeCount())
+        .map(index -> getOccurrencesOrLast(index).length)
+        .sum();
   }
 
   private float getWeight(int occurrence) {

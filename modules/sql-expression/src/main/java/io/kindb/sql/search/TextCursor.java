@@ -1,8 +1,12 @@
 package io.kindb.sql.search;
 
-import java.util.function.LongConsumer;
 import java.util.function.IntPredicate;
-/** Random access to the code points of a document. It counts the reads, since tokens are found by backtracking. */
+import java.util.function.LongConsumer;
+
+/**
+ * Random access to the code points of a document. It counts the reads, since tokens are found by
+ * backtracking.
+ */
 final class TextCursor {
   private static final int READS_PER_STEP = 4;
   private static final int STEPS_PER_REPORT = 256;
@@ -28,7 +32,9 @@ final class TextCursor {
   /** Returns the end of the characters from {@code start} that satisfy {@code predicate}. */
   int skipWhile(int start, IntPredicate predicate) {
     int offset = start;
-    for (int character = getCharacter(offset); character >= 0 && predicate.test(character); character = getCharacter(offset)) {
+    for (int character = getCharacter(offset);
+        character >= 0 && predicate.test(character);
+        character = getCharacter(offset)) {
       offset += Character.charCount(character);
     }
     return offset;

@@ -1,11 +1,13 @@
 package io.kindb.sql.search;
 
-import java.util.function.LongConsumer;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+
 /**
  * The trigrams of {@code pg_trgm}: each three consecutive characters of a lower-case word that has
- * two spaces before it and one after it. A trigram is a {@code long} with 21 bits for each character.
+ * two spaces before it and one after it. A trigram is a {@code long} with 21 bits for each
+ * character.
  */
 public final class Trigrams {
   private static final int CHARACTER_BITS = 21;
@@ -31,7 +33,10 @@ public final class Trigrams {
     for (int index = 0; index < pattern.length(); index++) {
       char character = pattern.charAt(index);
       boolean isEscape = character == '\\' && index + 1 < pattern.length();
-      text.append(isEscape ? pattern.charAt(++index) : character == '%' || character == '_' ? WILDCARD : character);
+      text.append(
+          isEscape
+              ? pattern.charAt(++index)
+              : character == '%' || character == '_' ? WILDCARD : character);
     }
     return collectTrigrams(text.toString());
   }
@@ -62,7 +67,14 @@ public final class Trigrams {
 
   public static String formatTrigram(long trigram) {
     int mask = (1 << CHARACTER_BITS) - 1;
-    return new String(new int[] {(int) (trigram >> 2 * CHARACTER_BITS), (int) (trigram >> CHARACTER_BITS) & mask, (int) trigram & mask}, 0, 3);
+    return new String(
+        new int[] {
+          (int) (trigram >> 2 * CHARACTER_BITS),
+          (int) (trigram >> CHARACTER_BITS) & mask,
+          (int) trigram & mask
+        },
+        0,
+        3);
   }
 
   static boolean isWordStart(long trigram) {
@@ -85,6 +97,8 @@ public final class Trigrams {
   }
 
   static float computeSimilarity(int sharedCount, int leftCount, int rightCount) {
-    return sharedCount == 0 ? 0 : (float) sharedCount / (float) (leftCount + rightCount - sharedCount);
+    return sharedCount == 0
+        ? 0
+        : (float) sharedCount / (float) (leftCount + rightCount - sharedCount);
   }
 }

@@ -1,11 +1,12 @@
 package io.kindb.sql.search;
 
-import java.nio.charset.StandardCharsets;
-import io.kindb.catalog.SqlState;
 import io.kindb.catalog.SqlException;
-import java.util.List;
-import java.util.ArrayList;
+import io.kindb.catalog.SqlState;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
 /** A {@code tsquery}, or one of its subexpressions. */
 public sealed interface TsQuery {
   /** Bounds the stack of every traversal. */
@@ -13,7 +14,9 @@ public sealed interface TsQuery {
 
   int MAX_DISTANCE = 1 << 14;
 
-  /** The query without lexemes, which matches nothing. It is no subexpression of a finished query. */
+  /**
+   * The query without lexemes, which matches nothing. It is no subexpression of a finished query.
+   */
   TsQuery EMPTY = new Empty();
 
   /** In the order of their precedence. */
@@ -39,7 +42,8 @@ public sealed interface TsQuery {
   record Not(TsQuery operand, int depth) implements TsQuery {}
 
   /** {@code distance} is 0 unless this is a phrase. */
-  record Binary(Operator operator, int distance, TsQuery left, TsQuery right, int depth) implements TsQuery {}
+  record Binary(Operator operator, int distance, TsQuery left, TsQuery right, int depth)
+      implements TsQuery {}
 
   default int depth() {
     return 0;
@@ -51,8 +55,16 @@ public sealed interface TsQuery {
 
   /** An empty query is left out. */
   static TsQuery combine(Operator operator, int distance, TsQuery left, TsQuery right) {
-    return left instanceof Empty ? right : right instanceof Empty ? left
-        : new Binary(operator, distance, left, right, increaseDepth(Math.max(left.depth(), right.depth())));
+    return left instanceof Empty
+        ? right
+        : right instanceof Empty
+            ? left
+            : new Binary(
+                operator,
+                distance,
+                left,
+                right,
+                increaseDepth(Math.max(left.depth(), right.depth())));
   }
 
   /** Returns all nodes, each before its operands. */
@@ -80,7 +92,9 @@ public sealed interface TsQuery {
 
   private static int increaseDepth(int depth) {
     if (depth >= MAX_DEPTH) {
-      throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "a tsquery can have at most %d levels of operators".formatted(MAX_DEPTH));
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "a tsquery can have at most %d levels of operators".formatted(MAX_DEPTH));
     }
     return depth + 1;
   }

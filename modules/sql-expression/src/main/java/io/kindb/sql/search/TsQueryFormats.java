@@ -1,10 +1,11 @@
 package io.kindb.sql.search;
 
-import io.kindb.catalog.SqlState;
 import io.kindb.catalog.SqlException;
-import java.util.List;
-import io.kindb.runtime.ByteWriter;
+import io.kindb.catalog.SqlState;
 import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ByteWriter;
+import java.util.List;
+
 /** Writes the text format of {@code tsquery}, and converts its binary format. */
 public final class TsQueryFormats {
   private static final int OPERAND_CODE = 1;
@@ -12,7 +13,8 @@ public final class TsQueryFormats {
   private static final int NOT_CODE = 1;
 
   /** In the order of their codes, which follow that of NOT. */
-  private static final List<TsQuery.Operator> BINARY_OPERATORS = List.of(TsQuery.Operator.AND, TsQuery.Operator.OR, TsQuery.Operator.PHRASE);
+  private static final List<TsQuery.Operator> BINARY_OPERATORS =
+      List.of(TsQuery.Operator.AND, TsQuery.Operator.OR, TsQuery.Operator.PHRASE);
 
   private TsQueryFormats() {}
 
@@ -27,23 +29,34 @@ public final class TsQueryFormats {
     switch (node) {
       case TsQuery.Empty _ -> {}
       case TsQuery.Operand operand -> appendOperand(text, operand);
-      case TsQuery.Not not -> appendNode(text.append('!'), not.operand(), not.operand() instanceof TsQuery.Binary);
+      case TsQuery.Not not ->
+          appendNode(text.append('!'), not.operand(), not.operand() instanceof TsQuery.Binary);
       case TsQuery.Binary parent -> {
-        appendNode(text, parent.left(), parent.left() instanceof TsQuery.Binary left && left.operator().compareTo(parent.operator()) < 0);
-        text.append(switch (parent.operator()) {
-          case OR -> " | ";
-          case AND -> " & ";
-          case PHRASE -> parent.distance() == 1 ? " <-> " : " <" + parent.distance() + "> ";
-        });
-        appendNode(text, parent.right(), parent.right() instanceof TsQuery.Binary right
-            && (right.operator().compareTo(parent.operator()) < 0 || parent.operator() == TsQuery.Operator.PHRASE));
+        appendNode(
+            text,
+            parent.left(),
+            parent.left() instanceof TsQuery.Binary left
+                && left.operator().compareTo(parent.operator()) < 0);
+        text.append(
+            switch (parent.operator()) {
+              case OR -> " | ";
+              case AND -> " & ";
+              case PHRASE -> parent.distance() == 1 ? " <-> " : " <" + parent.distance() + "> ";
+            });
+        appendNode(
+            text,
+            parent.right(),
+            parent.right() instanceof TsQuery.Binary right
+                && (right.operator().compareTo(parent.operator()) < 0
+                    || parent.operator() == TsQuery.Operator.PHRASE));
       }
     }
     text.append(needsParentheses ? " )" : "");
   }
 
   private static void appendOperand(StringBuilder text, TsQuery.Operand operand) {
-    text.append(LexemeReader.quoteLexeme(operand.lexeme())).append(operand.isPrefix() ? ":*" : operand.weightMask() != 0 ? ":" : "");
+    text.append(LexemeReader.quoteLexeme(operand.lexeme()))
+        .append(operand.isPrefix() ? ":*" : operand.weightMask() != 0 ? ":" : "");
     for (int weight = TsVector.WEIGHT_LETTERS.length() - 1; weight >= 0; weight--) {
       if ((operand.weightMask() & 1 << weight) != 0) {
         text.append(TsVector.WEIGHT_LETTERS.charAt(weight));
@@ -84,14 +97,19 @@ public final class TsQueryFormats {
       boolean isPrefix = reader.readBoolean();
       return new TsQuery.Operand(TsVectorFormats.readLexeme(reader), code & 0xF, isPrefix);
     }
-    if (kindCode != OPERATOR_CODE || code < NOT_CODE || code > NOT_CODE + BINARY_OPERATORS.size() || depth > TsQuery.MAX_DEPTH) {
-      throw new SqlException(SqlState.INVALID_BINARY_REPRESENTATION, "incorrect binary data format for type tsquery");
+    if (kindCode != OPERATOR_CODE
+        || code < NOT_CODE
+        || code > NOT_CODE + BINARY_OPERATORS.size()
+        || depth > TsQuery.MAX_DEPTH) {
+      throw new SqlException(
+          SqlState.INVALID_BINARY_REPRESENTATION, "incorrect binary data format for type tsquery");
     }
     if (code == NOT_CODE) {
       return TsQuery.negate(readNode(reader, depth + 1));
     }
     TsQuery.Operator operator = BINARY_OPERATORS.get(code - NOT_CODE - 1);
-    int distance = operator == TsQuery.Operator.PHRASE ? TsQueryParser.checkDistance(reader.readShort()) : 0;
+    int distance =
+        operator == TsQuery.Operator.PHRASE ? TsQueryParser.checkDistance(reader.readShort()) : 0;
     TsQuery right = readNode(reader, depth + 1);
     return TsQuery.combine(operator, distance, readNode(reader, depth + 1), right);
   }

@@ -1,18 +1,20 @@
 package io.kindb.sql.search;
 
-import io.kindb.sql.text.Utf8;
-import io.kindb.catalog.SqlState;
-import io.kindb.catalog.SqlException;
-import java.util.function.Function;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.text.Utf8;
+import java.util.function.Function;
+
 /** Parses the text format of {@code tsquery}, which is also the input of {@code to_tsquery}. */
 public final class TsQueryParser {
   private static final int MAX_NESTING_DEPTH = 200;
   private static final int MAX_CACHED_LENGTH = 512;
 
   /** A statement tests one query against many rows. */
-  private static final Cache<String, TsQuery> QUERIES_BY_TEXT = Caffeine.newBuilder().maximumSize(128).executor(Runnable::run).build();
+  private static final Cache<String, TsQuery> QUERIES_BY_TEXT =
+      Caffeine.newBuilder().maximumSize(128).executor(Runnable::run).build();
 
   private final LexemeReader reader;
   private final Function<TsQuery.Operand, TsQuery> normalizer;
@@ -24,20 +26,25 @@ public final class TsQueryParser {
   }
 
   public static TsQuery parseText(String text) {
-    return text.length() <= MAX_CACHED_LENGTH ? QUERIES_BY_TEXT.get(text, TsQueryParser::parseLexemes) : parseLexemes(text);
+    return text.length() <= MAX_CACHED_LENGTH
+        ? QUERIES_BY_TEXT.get(text, TsQueryParser::parseLexemes)
+        : parseLexemes(text);
   }
 
   private static TsQuery parseLexemes(String text) {
-    return parseText(text, operand -> {
-      TsVector.checkLexemeLength(Utf8.countBytes(operand.lexeme()));
-      return operand;
-    });
+    return parseText(
+        text,
+        operand -> {
+          TsVector.checkLexemeLength(Utf8.countBytes(operand.lexeme()));
+          return operand;
+        });
   }
 
   /** {@code normalizer} replaces each operand, with an empty query for a stop word. */
   static TsQuery parseText(String text, Function<TsQuery.Operand, TsQuery> normalizer) {
     var parser = new TsQueryParser(text, normalizer);
-    TsQuery query = parser.reader.skipSpaces() ? parser.readChain(TsQuery.Operator.OR).query() : TsQuery.EMPTY;
+    TsQuery query =
+        parser.reader.skipSpaces() ? parser.readChain(TsQuery.Operator.OR).query() : TsQuery.EMPTY;
     if (parser.reader.skipSpaces()) {
       throw parser.reader.createSyntaxError();
     }
@@ -46,8 +53,10 @@ public final class TsQueryParser {
 
   public static int checkDistance(int distance) {
     if (distance < 0 || distance > TsQuery.MAX_DISTANCE) {
-      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE,
-          "distance in phrase operator must be an integer value between zero and %d inclusive".formatted(TsQuery.MAX_DISTANCE));
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "distance in phrase operator must be an integer value between zero and %d inclusive"
+              .formatted(TsQuery.MAX_DISTANCE));
     }
     return distance;
   }
@@ -71,7 +80,12 @@ public final class TsQueryParser {
   /** Returns the operator's distance, or -1 if it does not follow. */
   private int readOperator(TsQuery.Operator operator) {
     reader.skipSpaces();
-    if (!reader.acceptText(switch (operator) { case OR -> "|"; case AND -> "&"; case PHRASE -> "<"; })) {
+    if (!reader.acceptText(
+        switch (operator) {
+          case OR -> "|";
+          case AND -> "&";
+          case PHRASE -> "<";
+        })) {
       return -1;
     }
     if (operator != TsQuery.Operator.PHRASE) {
@@ -86,10 +100,16 @@ public final class TsQueryParser {
 
   private QueryPart readFactor() {
     if (++depth > MAX_NESTING_DEPTH) {
-      throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "a tsquery can have at most %d levels of parentheses and negations".formatted(MAX_NESTING_DEPTH));
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "a tsquery can have at most %d levels of parentheses and negations"
+              .formatted(MAX_NESTING_DEPTH));
     }
     reader.skipSpaces();
-    QueryPart factor = reader.acceptText("!") ? readFactor().negate() : reader.acceptText("(") ? readParenthesized() : readOperand();
+    QueryPart factor =
+        reader.acceptText("!")
+            ? readFactor().negate()
+            : reader.acceptText("(") ? readParenthesized() : readOperand();
     depth--;
     return factor;
   }
@@ -110,7 +130,9 @@ public final class TsQueryParser {
     int weightMask = 0;
     boolean isPrefix = false;
     if (reader.acceptText(":")) {
-      for (int index = reader.acceptAny("*DCBAdcba"); index >= 0; index = reader.acceptAny("*DCBAdcba")) {
+      for (int index = reader.acceptAny("*DCBAdcba");
+          index >= 0;
+          index = reader.acceptAny("*DCBAdcba")) {
         isPrefix |= index == 0;
         weightMask |= index == 0 ? 0 : 1 << ((index - 1) % 4);
       }

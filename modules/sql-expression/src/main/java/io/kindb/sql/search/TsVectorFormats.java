@@ -1,13 +1,17 @@
 package io.kindb.sql.search;
 
-import io.kindb.sql.text.Utf8;
-import java.nio.charset.StandardCharsets;
-import io.kindb.catalog.SqlState;
 import io.kindb.catalog.SqlException;
-import io.kindb.runtime.ByteWriter;
+import io.kindb.catalog.SqlState;
 import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ByteWriter;
+import io.kindb.sql.text.Utf8;
 import it.unimi.dsi.fastutil.ints.IntList;
-/** The text and binary formats of {@code tsvector}. Values are in the encoded form of {@link TsVector}. */
+import java.nio.charset.StandardCharsets;
+
+/**
+ * The text and binary formats of {@code tsvector}. Values are in the encoded form of {@link
+ * TsVector}.
+ */
 public final class TsVectorFormats {
   private TsVectorFormats() {}
 
@@ -15,7 +19,8 @@ public final class TsVectorFormats {
     var reader = new LexemeReader(text, "tsvector");
     var builder = new TsVector.Builder();
     while (reader.skipSpaces()) {
-      IntList occurrences = builder.addLexeme(reader.readLexeme("").getBytes(StandardCharsets.UTF_8));
+      IntList occurrences =
+          builder.addLexeme(reader.readLexeme("").getBytes(StandardCharsets.UTF_8));
       if (reader.acceptText(":")) {
         do {
           occurrences.add(readOccurrence(reader));
@@ -34,14 +39,18 @@ public final class TsVectorFormats {
       throw reader.createSyntaxError();
     }
     int letterIndex = reader.acceptAny("DCBAdcba");
-    return TsVector.createOccurrence(position, letterIndex >= 0 ? letterIndex % 4 : reader.acceptText("*") ? 3 : 0);
+    return TsVector.createOccurrence(
+        position, letterIndex >= 0 ? letterIndex % 4 : reader.acceptText("*") ? 3 : 0);
   }
 
   public static String formatText(byte[] value) {
     var vector = new TsVector(value);
     var text = new StringBuilder();
     for (int index = 0; index < vector.getLexemeCount(); index++) {
-      text.append(index == 0 ? "" : " ").append(LexemeReader.quoteLexeme(new String(vector.getLexeme(index), StandardCharsets.UTF_8)));
+      text.append(index == 0 ? "" : " ")
+          .append(
+              LexemeReader.quoteLexeme(
+                  new String(vector.getLexeme(index), StandardCharsets.UTF_8)));
       char separator = ':';
       for (int occurrence : vector.getOccurrences(index)) {
         text.append(separator).append(TsVector.getPosition(occurrence));
@@ -62,7 +71,8 @@ public final class TsVectorFormats {
       for (int count = reader.readShort() & 0xFFFF; count > 0; count--) {
         int occurrence = reader.readShort() & 0xFFFF;
         if (TsVector.getPosition(occurrence) == 0) {
-          throw new SqlException(SqlState.INVALID_BINARY_REPRESENTATION, "a position in a tsvector is 0");
+          throw new SqlException(
+              SqlState.INVALID_BINARY_REPRESENTATION, "a position in a tsvector is 0");
         }
         occurrences.add(occurrence);
       }

@@ -1,7 +1,11 @@
 package io.kindb.sql.search;
 
 import java.util.function.Function;
-/** Parses the input of {@code websearch_to_tsquery}: words, quoted phrases, {@code or} and {@code -}. No input is an error. */
+
+/**
+ * Parses the input of {@code websearch_to_tsquery}: words, quoted phrases, {@code or} and {@code
+ * -}. No input is an error.
+ */
 final class WebQueryParser {
   /** These are ignored. */
   private static final String OPERATOR_CHARACTERS = "!&|()<";
@@ -34,7 +38,10 @@ final class WebQueryParser {
     for (; skipIgnored() && text.charAt(offset) == '-'; offset++) {
       negationCount++;
     }
-    TsQuery term = offset < text.length() ? normalizer.apply(text.charAt(offset) == '"' ? readQuoted() : readWord()) : TsQuery.EMPTY;
+    TsQuery term =
+        offset < text.length()
+            ? normalizer.apply(text.charAt(offset) == '"' ? readQuoted() : readWord())
+            : TsQuery.EMPTY;
     for (; negationCount > 0; negationCount--) {
       term = TsQuery.negate(term);
     }
@@ -50,7 +57,9 @@ final class WebQueryParser {
 
   private String readWord() {
     int start = offset++;
-    while (offset < text.length() && !isIgnored(text.charAt(offset)) && !Characters.isAnyOf(text.charAt(offset), "\":")) {
+    while (offset < text.length()
+        && !isIgnored(text.charAt(offset))
+        && !Characters.isAnyOf(text.charAt(offset), "\":")) {
       offset++;
     }
     return text.substring(start, offset);
@@ -59,8 +68,10 @@ final class WebQueryParser {
   /** The keyword must be a whole word, and more than one character and spaces must follow it. */
   private boolean acceptOr() {
     int end = offset + 2;
-    if (!text.regionMatches(true, offset, "or", 0, 2) || end == text.length()
-        || Characters.isAlphanumeric(text.codePointAt(end)) || Characters.isAnyOf(text.charAt(end), "-_")) {
+    if (!text.regionMatches(true, offset, "or", 0, 2)
+        || end == text.length()
+        || Characters.isAlphanumeric(text.codePointAt(end))
+        || Characters.isAnyOf(text.charAt(end), "-_")) {
       return false;
     }
     for (int next = text.offsetByCodePoints(end, 1); next < text.length(); next++) {

@@ -1,14 +1,16 @@
 package io.kindb.sql.search;
 
-import java.util.function.LongConsumer;
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+
 /**
- * Finds the stretch of a text's trigrams that is most similar to a pattern. As in {@code pg_trgm}, the search is greedy:
- * a window grows to the right, and its start advances wherever that improves it.
+ * Finds the stretch of a text's trigrams that is most similar to a pattern. As in {@code pg_trgm},
+ * the search is greedy: a window grows to the right, and its start advances wherever that improves
+ * it.
  */
 public final class WordSimilarity {
   private final long[] patternTrigrams;
@@ -28,7 +30,8 @@ public final class WordSimilarity {
   }
 
   /** With {@code isStrict}, a stretch consists of whole words. */
-  public static float computeSimilarity(String pattern, String text, boolean isStrict, LongConsumer stepCounter) {
+  public static float computeSimilarity(
+      String pattern, String text, boolean isStrict, LongConsumer stepCounter) {
     stepCounter.accept((long) pattern.length() + text.length());
     return new WordSimilarity(pattern, text, isStrict).findMaximum(stepCounter);
   }
@@ -51,7 +54,10 @@ public final class WordSimilarity {
     return maximum;
   }
 
-  /** Moves the start to where the window up to {@code end} is most similar, and returns that similarity. */
+  /**
+   * Moves the start to where the window up to {@code end} is most similar, and returns that
+   * similarity.
+   */
   private float advanceStart(int end) {
     float best = -1;
     int bestStart = start;
@@ -59,7 +65,8 @@ public final class WordSimilarity {
     int remainingSharedCount = sharedCount;
     for (int index = start; index <= end; index++) {
       long trigram = trigrams.getLong(index);
-      float similarity = Trigrams.computeSimilarity(remainingSharedCount, patternTrigrams.length, distinctCount);
+      float similarity =
+          Trigrams.computeSimilarity(remainingSharedCount, patternTrigrams.length, distinctCount);
       if (similarity > best && (!isStrict || Trigrams.isWordStart(trigram))) {
         best = similarity;
         bestStart = index;

@@ -1,9 +1,9 @@
 package io.kindb.sql.type;
 
-import io.kindb.sql.search.SearchConfiguration;
 import io.kindb.catalog.SqlException;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
+import io.kindb.sql.search.SearchConfiguration;
 import io.kindb.sql.text.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
@@ -30,7 +30,7 @@ record StringCodec(SqlType type) implements TypeCodec {
 
   @Override
   public Object readBinary(ByteReader reader) {
-refuseBinaryConfiguration();
+    refuseBinaryConfiguration();
     if (type == SqlType.JSONB && reader.readByte() != JSONB_FORMAT_VERSION) {
       throw TypeErrors.createInvalidBinary(type);
     }
@@ -40,7 +40,7 @@ refuseBinaryConfiguration();
   @Override
   public void writeBinary(ByteWriter writer, Object value) {
     refuseBinaryConfiguration();
-var text = (String) value;
+    var text = (String) value;
     if (type == SqlType.JSONB) {
       writer.writeByte(JSONB_FORMAT_VERSION);
     } else if (type == SqlType.INTERNAL_CHAR && text.isEmpty()) {
@@ -67,7 +67,7 @@ var text = (String) value;
       case INTERNAL_CHAR ->
           text.matches("\\\\[0-3][0-7]{2}") ? decodeOctalEscape(text) : Utf8.truncateText(text, 1);
       case VOID -> "";
-case REGCONFIG -> SearchConfiguration.parseName(text).getSqlName();
+      case REGCONFIG -> SearchConfiguration.parseName(text).getSqlName();
 
       default -> text;
     };

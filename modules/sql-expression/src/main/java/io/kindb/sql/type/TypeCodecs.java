@@ -22,8 +22,8 @@ final class TypeCodecs {
       case BYTEA -> new ByteaCodec();
       case INET -> new InetCodec();
       case TSVECTOR -> new SearchCodecs.VectorCodec();
-case TSQUERY -> new SearchCodecs.QueryCodec();
-case UUID -> new UuidCodec();
+      case TSQUERY -> new SearchCodecs.QueryCodec();
+      case UUID -> new UuidCodec();
       case DATE, TIMESTAMP, TIMESTAMPTZ -> new DateTimeCodec(type);
       case TIME -> new TimeCodec();
       case INTERVAL -> new IntervalCodec(IntervalStyle.POSTGRES);

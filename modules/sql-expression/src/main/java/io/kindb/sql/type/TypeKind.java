@@ -1,6 +1,5 @@
 package io.kindb.sql.type;
 
-import java.util.UUID;
 import io.kindb.catalog.DataType;
 import org.jspecify.annotations.Nullable;
 

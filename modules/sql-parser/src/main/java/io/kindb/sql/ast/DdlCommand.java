@@ -34,16 +34,20 @@ public sealed interface DdlCommand {
   record AlterTable(QualifiedName name, boolean ifExists, List<AlterAction> actions)
       implements DdlCommand {}
 
-  /** CREATE INDEX. Every index is built as if CONCURRENTLY were given.
+  /**
+   * CREATE INDEX. Every index is built as if CONCURRENTLY were given.
    *
-   * @param ginClasses for a GIN index, the operator class of each part of the key, which is empty for the default. Otherwise none.
+   * @param ginClasses for a GIN index, the operator class of each part of the key, which is empty
+   *     for the default. Otherwise none.
    */
   record CreateIndex(
       @Nullable String name,
       QualifiedName table,
       boolean unique,
       boolean ifNotExists,
-      IndexKey key, List<String> ginClasses, List<String> includedNames,
+      IndexKey key,
+      List<String> ginClasses,
+      List<String> includedNames,
       List<Option> storageParameters)
       implements DdlCommand {}
 

@@ -10,7 +10,8 @@ final class BuiltInExtensions {
   /** Returns the notice for CREATE EXTENSION, or null if {@code name} is not built in. */
   static @Nullable String findNotice(String name) {
     return switch (name) {
-      case "pg_stat_statements", "uuid-ossp", "pg_trgm", "btree_gin" -> "extension \"" + name + "\" is built in, skipping";
+      case "pg_stat_statements", "uuid-ossp", "pg_trgm", "btree_gin" ->
+          "extension \"" + name + "\" is built in, skipping";
       case "pgcrypto" -> "of extension \"pgcrypto\", only gen_random_uuid is available, skipping";
       default -> null;
     };

@@ -170,11 +170,19 @@ final class DdlConverter {
   }
 
   private static List<Expression> readGinParts(SyntaxNode parent, List<String> classNames) {
-    return parent.readRule(RULE_index_columns, list -> list.readRules(RULE_index_column, node -> {
-      Expression expression = ExpressionConverter.readExpression(node);
-      classNames.add(node.peekRule() == RULE_schema_qualified_name ? NameConverter.readBuiltInName(node).toString() : "");
-      return expression;
-    }));
+    return parent.readRule(
+        RULE_index_columns,
+        list ->
+            list.readRules(
+                RULE_index_column,
+                node -> {
+                  Expression expression = ExpressionConverter.readExpression(node);
+                  classNames.add(
+                      node.peekRule() == RULE_schema_qualified_name
+                          ? NameConverter.readBuiltInName(node).toString()
+                          : "");
+                  return expression;
+                }));
   }
 
   static List<String> readIncludedNames(SyntaxNode parent) {
@@ -293,7 +301,8 @@ final class DdlConverter {
             throw rest.createUnsupportedError("index access method \"" + accessMethod + "\"");
           }
           var ginClasses = new ArrayList<String>();
-List<Expression> parts = accessMethod.equals("gin") ? readGinParts(rest, ginClasses) : readIndexParts(rest);
+          List<Expression> parts =
+              accessMethod.equals("gin") ? readGinParts(rest, ginClasses) : readIndexParts(rest);
           List<String> includedNames = readIncludedNames(rest);
           ConstraintConverter.readNullsDistinct(rest);
           List<Option> parameters = readWithParameters(rest);
@@ -302,7 +311,8 @@ List<Expression> parts = accessMethod.equals("gin") ? readGinParts(rest, ginClas
               table,
               unique,
               ifNotExists,
-              new IndexKey(parts, readIndexPredicate(rest)), List.copyOf(ginClasses),
+              new IndexKey(parts, readIndexPredicate(rest)),
+              List.copyOf(ginClasses),
               includedNames,
               parameters);
         });

@@ -309,7 +309,7 @@ final class ExpressionConverter {
         node -> {
           if (node.acceptTokens(OPERATOR)) {
             // The operators of pg_trgm are in public.
-if (!List.of("pg_catalog", "public").contains(node.readText())) {
+            if (!List.of("pg_catalog", "public").contains(node.readText())) {
               throw node.createUnsupportedError("an operator outside pg_catalog");
             }
             node.requireTokens(DOT);

@@ -31,8 +31,10 @@ public record BoundIndex(List<BoundExpression> keys, BoundExpression predicate)
     if (expressions.keys().getFirst().columnId() == IndexExpressions.GENERATED_VALUE) {
       return new BoundIndex(List.of(GeneratedColumns.bindValue(expressions)), BoundConstant.TRUE);
     }
-    if (expressions.isInverted()) { return InvertedKeys.compileKey(expressions, bind(FUNCTIONS, expressions, 0)); }
-return ChangedExpressions.affectsIndex(expressions) ? STALE : bind(FUNCTIONS, expressions, 0);
+    if (expressions.isInverted()) {
+      return InvertedKeys.compileKey(expressions, bind(FUNCTIONS, expressions, 0));
+    }
+    return ChangedExpressions.affectsIndex(expressions) ? STALE : bind(FUNCTIONS, expressions, 0);
   }
 
   /** Binds {@code expressions} over rows that hold the table's columns from {@code offset} on. */

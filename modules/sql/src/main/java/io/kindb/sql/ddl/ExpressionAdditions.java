@@ -1,11 +1,11 @@
 package io.kindb.sql.ddl;
 
-import java.util.regex.Pattern;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.DataType;
 import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.Expression;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * The types and functions that nodes without {@link ClusterFeature#EXPRESSION_ADDITIONS} cannot
@@ -24,19 +24,24 @@ final class ExpressionAdditions {
           "num_nulls",
           "to_char");
 
-  private static final Pattern SEARCH_NAMES = Pattern.compile(".*(tsvector|tsquery|ts_rank|ts_config|regconfig|similarity|show_trgm|setweight|numnode|@@|<->|<%|%>).*|strip|show_limit");
+  private static final Pattern SEARCH_NAMES =
+      Pattern.compile(
+          ".*(tsvector|tsquery|ts_rank|ts_config|regconfig|similarity|show_trgm|setweight|numnode|@@|<->|<%|%>).*|strip|show_limit");
 
-private ExpressionAdditions() {}
+  private ExpressionAdditions() {}
 
   static void checkNode(CatalogDraft draft, Expression node) {
- if (SEARCH_NAMES.matcher(switch (node) {
-   case Expression.FunctionCall call -> call.name().name();
-   case Expression.Cast cast -> cast.type().name();
-   case Expression.BinaryOperation operation -> operation.operator();
-   default -> "";
- }).matches()) {
-   draft.checkFeature(ClusterFeature.TEXT_SEARCH, "text search in a stored expression");
- }
+    if (SEARCH_NAMES
+        .matcher(
+            switch (node) {
+              case Expression.FunctionCall call -> call.name().name();
+              case Expression.Cast cast -> cast.type().name();
+              case Expression.BinaryOperation operation -> operation.operator();
+              default -> "";
+            })
+        .matches()) {
+      draft.checkFeature(ClusterFeature.TEXT_SEARCH, "text search in a stored expression");
+    }
     if (node instanceof Expression.FunctionCall call
         && (FUNCTION_NAMES.contains(call.name().name())
             || call.name().name().startsWith("uuid_"))) {
@@ -52,7 +57,9 @@ private ExpressionAdditions() {}
       draft.checkFeature(
           ClusterFeature.EXPRESSION_ADDITIONS, "a column of type " + scalarType.getSqlName());
     }
-    if (scalarType == DataType.TSVECTOR || scalarType == DataType.TSQUERY) { draft.checkFeature(ClusterFeature.TEXT_SEARCH, "a column of type " + scalarType.getSqlName()); }
-return type;
+    if (scalarType == DataType.TSVECTOR || scalarType == DataType.TSQUERY) {
+      draft.checkFeature(ClusterFeature.TEXT_SEARCH, "a column of type " + scalarType.getSqlName());
+    }
+    return type;
   }
 }

@@ -39,10 +39,13 @@ final class IndexCommands {
     checkColumnCount(command.key().parts());
     Index.Kind kind = chooseKind(command);
     IndexExpressions definition =
-        new IndexDefinitions(draft, expressions, table).defineExpressions(command.key(), command.ginClasses());
+        new IndexDefinitions(draft, expressions, table)
+            .defineExpressions(command.key(), command.ginClasses());
     List<Integer> includedIds = resolveIncludedColumns(draft, table, command.includedNames());
     boolean plain = definition.listComputedTexts().isEmpty() && !definition.isInverted();
-if (definition.isInverted()) { draft.checkFeature(ClusterFeature.TEXT_SEARCH, "a GIN index"); }
+    if (definition.isInverted()) {
+      draft.checkFeature(ClusterFeature.TEXT_SEARCH, "a GIN index");
+    }
     List<Integer> columnIds =
         plain
             ? definition.keys().stream().map(IndexExpressions.Key::columnId).toList()
@@ -85,13 +88,13 @@ if (definition.isInverted()) { draft.checkFeature(ClusterFeature.TEXT_SEARCH, "a
 
   static Index.Kind chooseKind(CreateIndex command) {
     if (!command.ginClasses().isEmpty()) {
-   if (command.unique() || !command.includedNames().isEmpty()) {
-     throw SqlException.createUnsupported("a GIN index with UNIQUE or INCLUDE");
-   }
-   StorageParameters.checkGinParameters(command.storageParameters());
-   return Index.Kind.SECONDARY;
- }
- Index.Kind kind = StorageParameters.parseIndexKind(command.storageParameters());
+      if (command.unique() || !command.includedNames().isEmpty()) {
+        throw SqlException.createUnsupported("a GIN index with UNIQUE or INCLUDE");
+      }
+      StorageParameters.checkGinParameters(command.storageParameters());
+      return Index.Kind.SECONDARY;
+    }
+    Index.Kind kind = StorageParameters.parseIndexKind(command.storageParameters());
     if (command.unique() && kind != Index.Kind.SECONDARY) {
       throw SqlException.createUnsupported(
           (kind == Index.Kind.LOCAL ? "a local" : "an ordered") + " UNIQUE index");

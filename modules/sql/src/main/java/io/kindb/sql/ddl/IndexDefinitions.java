@@ -1,6 +1,5 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.catalog.TermSource;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.Index;
@@ -9,6 +8,7 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.TermSource;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.IndexKey;
 import io.kindb.sql.expression.BoundCall;
@@ -33,9 +33,10 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
       Set.of("exp", "ln", "log", "log10", "power", "pow", "^");
 
   /** {@code ginClasses} is as in {@link DdlCommand.CreateIndex}. */
-IndexExpressions defineExpressions(IndexKey key, List<String> ginClasses) {
+  IndexExpressions defineExpressions(IndexKey key, List<String> ginClasses) {
     List<String> keyTexts = key.parts().stream().map(this::formatText).toList();
-    return bindTexts(keyTexts, key.predicate() == null ? null : formatText(key.predicate()), ginClasses);
+    return bindTexts(
+        keyTexts, key.predicate() == null ? null : formatText(key.predicate()), ginClasses);
   }
 
   /** Returns the table with its indexes bound to the current names and types of its columns. */
@@ -72,7 +73,14 @@ IndexExpressions defineExpressions(IndexKey key, List<String> ginClasses) {
   }
 
   IndexExpressions rebindExpressions(IndexExpressions old) {
-    return bindTexts(old.keys().stream().map(IndexExpressions.Key::text).toList(), old.predicate(), old.isInverted() ? old.keys().stream().map(key -> InvertedKeys.formatOperatorClass(key.termSource())).toList() : List.of());
+    return bindTexts(
+        old.keys().stream().map(IndexExpressions.Key::text).toList(),
+        old.predicate(),
+        old.isInverted()
+            ? old.keys().stream()
+                .map(key -> InvertedKeys.formatOperatorClass(key.termSource()))
+                .toList()
+            : List.of());
   }
 
   private String formatText(Expression expression) {
@@ -87,7 +95,8 @@ IndexExpressions defineExpressions(IndexKey key, List<String> ginClasses) {
     return columns;
   }
 
-  private IndexExpressions bindTexts(List<String> keyTexts, @Nullable String predicate, List<String> ginClasses) {
+  private IndexExpressions bindTexts(
+      List<String> keyTexts, @Nullable String predicate, List<String> ginClasses) {
     List<Column> columns =
         Stream.concat(keyTexts.stream(), Stream.ofNullable(predicate))
             .flatMap(text -> checkStorable(SqlParser.parseExpression(text)).stream())
@@ -105,10 +114,17 @@ IndexExpressions defineExpressions(IndexKey key, List<String> ginClasses) {
       keys.add(
           new IndexExpressions.Key(
               keyTexts.get(keys.size()),
-              key instanceof BoundColumn column ? column.index() : IndexExpressions.NO_COLUMN, type, ginClasses.isEmpty() ? null : InvertedKeys.resolveSource(ginClasses.get(keys.size()), type))); }
- if (keys.stream().allMatch(key -> key.termSource() == TermSource.SCALAR)) {
-   throw SqlException.createUnsupported("a GIN index on only scalar values").withField(SqlException.Field.HINT, "For LIKE on text, use the operator class gin_trgm_ops.");
- }
+              key instanceof BoundColumn column ? column.index() : IndexExpressions.NO_COLUMN,
+              type,
+              ginClasses.isEmpty()
+                  ? null
+                  : InvertedKeys.resolveSource(ginClasses.get(keys.size()), type)));
+    }
+    if (keys.stream().allMatch(key -> key.termSource() == TermSource.SCALAR)) {
+      throw SqlException.createUnsupported("a GIN index on only scalar values")
+          .withField(
+              SqlException.Field.HINT, "For LIKE on text, use the operator class gin_trgm_ops.");
+    }
     return new IndexExpressions(
         columns, List.copyOf(keys), predicate, IndexExpressions.SEMANTICS_VERSION);
   }

@@ -18,7 +18,7 @@ final class StorageParameters {
           "fillfactor|parallel_workers|toast_tuple_target|(toast\\.)?((log_)?auto)?vacuum_\\w+");
   private static final Pattern INDEX_HINTS = Pattern.compile("fillfactor|deduplicate_items");
   private static final Pattern GIN_HINTS = Pattern.compile("fastupdate|gin_pending_list_limit");
-private static final Pattern FILL_FACTOR = Pattern.compile("([1-9][0-9]|100)(\\.[0-9]*)?");
+  private static final Pattern FILL_FACTOR = Pattern.compile("([1-9][0-9]|100)(\\.[0-9]*)?");
 
   private static final List<String> DISABLED_TABLE_FEATURES = List.of("oids", "user_catalog_table");
 

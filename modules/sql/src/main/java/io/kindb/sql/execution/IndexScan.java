@@ -1,6 +1,5 @@
 package io.kindb.sql.execution;
 
-import io.kindb.partition.protocol.Condition;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.IndexSchema;

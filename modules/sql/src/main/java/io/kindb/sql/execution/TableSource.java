@@ -1,8 +1,8 @@
 package io.kindb.sql.execution;
 
-import io.kindb.transaction.RowCursor;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
+import io.kindb.transaction.RowCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,10 +21,14 @@ public record TableSource(TableSchema table, boolean includesHandle) {
 
   /** {@code owner} is the operator for which the cursor's memory is held. */
   RowSource readCursor(Frame frame, Operator owner, RowCursor cursor) {
-    return () -> cursor.fetchRows().then(rows -> {
-      frame.holdBatch(cursor, owner, cursor.getHeldBytes());
-      return frame.emitBatch(convertRows(rows));
-    });
+    return () ->
+        cursor
+            .fetchRows()
+            .then(
+                rows -> {
+                  frame.holdBatch(cursor, owner, cursor.getHeldBytes());
+                  return frame.emitBatch(convertRows(rows));
+                });
   }
 
   /** Converts the stored rows, and leaves out the absent ones. */

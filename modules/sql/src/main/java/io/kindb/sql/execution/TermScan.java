@@ -1,25 +1,35 @@
 package io.kindb.sql.execution;
 
 import static java.util.Objects.requireNonNull;
-import io.kindb.transaction.TermSearch;
-import io.kindb.catalog.TermQuery;
-import java.util.function.Supplier;
-import io.kindb.runtime.Promise;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import io.kindb.sql.expression.IndexTerms;
-import io.kindb.catalog.IndexSchema;
+
 import io.kindb.catalog.IndexExpressions;
-import java.util.Collections;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.TermQuery;
+import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.IndexTerms;
+import io.kindb.transaction.TermSearch;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Reads the rows that may satisfy {@code conditions} through a GIN index. Its consumer must test them.
+ * Reads the rows that may satisfy {@code conditions} through a GIN index. Its consumer must test
+ * them.
  *
  * @param scope the values of {@link TermSearch#scopeValues}
- * @param fallback reads the table if the conditions' values prove to require no term, as {@code LIKE '%a%'} does
+ * @param fallback reads the table if the conditions' values prove to require no term, as {@code
+ *     LIKE '%a%'} does
  */
-public record TermScan(TableSource source, IndexSchema index, KeyPrefix scope, List<Condition> conditions, AccessPath fallback) implements AccessPath {
+public record TermScan(
+    TableSource source,
+    IndexSchema index,
+    KeyPrefix scope,
+    List<Condition> conditions,
+    AccessPath fallback)
+    implements AccessPath {
   /** Each term is a read. */
   private static final int MAX_TERM_COUNT = 512;
 
@@ -28,7 +38,10 @@ public record TermScan(TableSource source, IndexSchema index, KeyPrefix scope, L
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    return RowSource.defer(frame.evaluateOnce(row -> openForRow(frame, row, rowLimit, () -> fallback.openExpecting(frame, rowLimit))));
+    return RowSource.defer(
+        frame.evaluateOnce(
+            row ->
+                openForRow(frame, row, rowLimit, () -> fallback.openExpecting(frame, rowLimit))));
   }
 
   @Override
@@ -37,27 +50,67 @@ public record TermScan(TableSource source, IndexSchema index, KeyPrefix scope, L
   }
 
   @Override
-  public Promise<List<RowSource>> openForRows(Frame frame, List<@Nullable Object[]> outerRows, long expectedRowCount) {
+  public Promise<List<RowSource>> openForRows(
+      Frame frame, List<@Nullable Object[]> outerRows, long expectedRowCount) {
     frame.releaseBatches(this);
     // A search holds its lists before it reports them, so they run one at a time.
-    return Promise.of(outerRows.stream().map(outerRow -> frame.openOnDemand(outerRow, row -> openForRow(frame, row, expectedRowCount,
-        () -> RowSource.defer(fallback.openForRows(frame, Collections.singletonList(row), expectedRowCount).map(List::getFirst))))).toList());
+    return Promise.of(
+        outerRows.stream()
+            .map(
+                outerRow ->
+                    frame.openOnDemand(
+                        outerRow,
+                        row ->
+                            openForRow(
+                                frame,
+                                row,
+                                expectedRowCount,
+                                () ->
+                                    RowSource.defer(
+                                        fallback
+                                            .openForRows(
+                                                frame,
+                                                Collections.singletonList(row),
+                                                expectedRowCount)
+                                            .map(List::getFirst)))))
+            .toList());
   }
 
-  private RowSource openForRow(Frame frame, @Nullable Object[] row, long rowLimit, Supplier<RowSource> fallbackOpener) {
+  private RowSource openForRow(
+      Frame frame, @Nullable Object[] row, long rowLimit, Supplier<RowSource> fallbackOpener) {
     var parts = new ArrayList<TermQuery>();
     for (Condition condition : conditions) {
       Object operand = condition.operand.evaluate(row, frame);
-      TermQuery part = operand == null ? TermQuery.NO_ROWS : condition.terms.createQuery(condition.operator, operand, frame);
+      TermQuery part =
+          operand == null
+              ? TermQuery.NO_ROWS
+              : condition.terms.createQuery(condition.operator, operand, frame);
       parts.add(part.countTerms() <= MAX_TERM_COUNT ? part : TermQuery.ALL_ROWS);
     }
     TermQuery query = TermQuery.requireAll(parts);
     if (query.countTerms() == 0) {
-      return query.equals(TermQuery.NO_ROWS) ? RowSource.EMPTY : ConcatenatedSource.of(List.of(fallbackOpener), Supplier::get);
+      return query.equals(TermQuery.NO_ROWS)
+          ? RowSource.EMPTY
+          : ConcatenatedSource.of(List.of(fallbackOpener), Supplier::get);
     }
     frame.getSession().getActivity().recordIndexScan(index.getIndex().id());
-    RowSource rows = ConcatenatedSource.of(scope.evaluatePrefixes(frame, row), values -> source.readCursor(frame, this,
-        frame.getRowReads().searchRows(new TermSearch(source.table(), index, values, query, frame.isStableOrderRequired(), (int) Math.min(rowLimit, Integer.MAX_VALUE)))));
+    RowSource rows =
+        ConcatenatedSource.of(
+            scope.evaluatePrefixes(frame, row),
+            values ->
+                source.readCursor(
+                    frame,
+                    this,
+                    frame
+                        .getRowReads()
+                        .searchRows(
+                            new TermSearch(
+                                source.table(),
+                                index,
+                                values,
+                                query,
+                                frame.isStableOrderRequired(),
+                                (int) Math.min(rowLimit, Integer.MAX_VALUE)))));
     return frame.holdUntilEnd(rows, this, frame.getOperandBytes());
   }
 
@@ -70,9 +123,16 @@ public record TermScan(TableSource source, IndexSchema index, KeyPrefix scope, L
   public PlanDescription describe() {
     List<String> descriptions = scope.describeConditions();
     List<IndexExpressions.Key> keys = requireNonNull(index.getIndex().expressions()).keys();
-    conditions.forEach(condition -> descriptions.add(keys.get(condition.terms.keyIndex()).text() + " " + condition.operator + " ?"));
+    conditions.forEach(
+        condition ->
+            descriptions.add(
+                keys.get(condition.terms.keyIndex()).text() + " " + condition.operator + " ?"));
     String details = "Index Cond: " + String.join(" AND ", descriptions);
-    return new PlanDescription("GIN Scan using %s on %s".formatted(index.getIndex().name(), source.table().getTable().name()),
-        spansPartitions() ? List.of(details, "Partitions: all") : List.of(details), List.of()).withConditions(scope.listArrays());
+    return new PlanDescription(
+            "GIN Scan using %s on %s"
+                .formatted(index.getIndex().name(), source.table().getTable().name()),
+            spansPartitions() ? List.of(details, "Partitions: all") : List.of(details),
+            List.of())
+        .withConditions(scope.listArrays());
   }
 }

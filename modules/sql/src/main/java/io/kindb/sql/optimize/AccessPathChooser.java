@@ -1,8 +1,5 @@
 package io.kindb.sql.optimize;
 
-import java.util.BitSet;
-import org.rocksdb.Range;
-import java.util.LinkedHashMap;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexExpressions;
@@ -23,8 +20,10 @@ import io.kindb.sql.logical.JoinTree;
 import io.kindb.sql.logical.Predicates;
 import io.kindb.transaction.ScanRange;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -118,21 +117,30 @@ final class AccessPathChooser {
     var choices = new ArrayList<>(List.of(createChoice(null, restrictions, order)));
     var matcher = new IndexMatcher(context, node, restrictions);
     boolean needsLiterals = false;
-var searches = new LinkedHashMap<IndexSchema, Restrictions>(0);
+    var searches = new LinkedHashMap<IndexSchema, Restrictions>(0);
     for (IndexSchema index : node.source().table().getIndexes()) {
       if (holdsAllMatchingRows(index.getIndex(), restrictions) && !index.isStale()) {
         Restrictions matched =
             index.getIndex().isPlain() ? restrictions : matcher.matchIndex(index);
-        if (matched != null && index.getIndex().isInverted()) { searches.put(index, matched); } else if (matched != null) {
+        if (matched != null && index.getIndex().isInverted()) {
+          searches.put(index, matched);
+        } else if (matched != null) {
           choices.add(createChoice(index, matched, order));
         }
         needsLiterals |= !index.getIndex().isPlain() && matcher.needsLiterals(index);
       }
     }
     Choice scan = selectCheapest(choices, order);
- searches.forEach((index, matched) -> Stream.ofNullable(new TermScanPlanner(context, node, selectivity).planSearch(index, matched, scan.path)).forEach(choices::add));
- Choice best = searches.isEmpty() ? scan : selectCheapest(choices, order);
- if (needsLiterals && best.path instanceof IndexScan && best.estimate.rowCount() > MAX_GENERIC_ROW_COUNT) {
+    searches.forEach(
+        (index, matched) ->
+            Stream.ofNullable(
+                    new TermScanPlanner(context, node, selectivity)
+                        .planSearch(index, matched, scan.path))
+                .forEach(choices::add));
+    Choice best = searches.isEmpty() ? scan : selectCheapest(choices, order);
+    if (needsLiterals
+        && best.path instanceof IndexScan
+        && best.estimate.rowCount() > MAX_GENERIC_ROW_COUNT) {
       context.getIndexes().recordLiteralPreference();
     }
     return best;
@@ -151,7 +159,9 @@ var searches = new LinkedHashMap<IndexSchema, Restrictions>(0);
           BoundAnd.splitConjuncts(branch).stream()
               .filter(
                   conjunct ->
-                      restrictions.canEvaluate(conjunct) && (predicates.isInfallible(conjunct) || (conjunct.equals(branch) && isSearchCondition(branch))))
+                      restrictions.canEvaluate(conjunct)
+                          && (predicates.isInfallible(conjunct)
+                              || (conjunct.equals(branch) && isSearchCondition(branch))))
               .toList();
       isExact &= conjuncts.size() == BoundAnd.splitConjuncts(branch).size();
       Choice choice =
@@ -174,8 +184,13 @@ var searches = new LinkedHashMap<IndexSchema, Restrictions>(0);
   /** Such a condition can fail, but a union tests whole branches in their written order. */
   private boolean isSearchCondition(BoundExpression branch) {
     var restrictions = new Restrictions(context, node, List.of(branch), new BitSet());
-    return node.source().table().getIndexes().stream().anyMatch(index -> index.getIndex().isInverted()
-        && !new TermScanPlanner(context, node, selectivity).listConditions(index, restrictions).isEmpty());
+    return node.source().table().getIndexes().stream()
+        .anyMatch(
+            index ->
+                index.getIndex().isInverted()
+                    && !new TermScanPlanner(context, node, selectivity)
+                        .listConditions(index, restrictions)
+                        .isEmpty());
   }
 
   /** The predicate of a partial index is tested separately. */

@@ -25,7 +25,8 @@ record IndexMatcher(OptimizerContext context, JoinTree.Stored table, Restriction
       return null;
     }
     var columns = new HashMap<BoundExpression, Column>();
- List<Column> keyColumns = IndexSchema.listKeyColumns(table.source().table().getTable(), index.getIndex());
+    List<Column> keyColumns =
+        IndexSchema.listKeyColumns(table.source().table().getTable(), index.getIndex());
     for (int position = 0; position < bound.keys().size(); position++) {
       columns.putIfAbsent(bound.keys().get(position), keyColumns.get(position));
     }

@@ -1,10 +1,10 @@
 package io.kindb.sql.session;
 
-import io.kindb.sql.expression.TextSearchFunctions;
-import io.kindb.sql.search.SearchConfiguration;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.stream.ReplicationSlots;
+import io.kindb.sql.expression.TextSearchFunctions;
+import io.kindb.sql.search.SearchConfiguration;
 import io.kindb.sql.type.TimeZones;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -34,8 +34,12 @@ enum Setting {
   DEFAULT_TABLE_ACCESS_METHOD(
       "default_table_access_method", "heap", false, SettingParsers.acceptOnly("heap")),
   DEFAULT_TABLESPACE("default_tablespace", "", false, SettingParsers.acceptOnly("")),
-  DEFAULT_TEXT_SEARCH_CONFIG(TextSearchFunctions.CONFIGURATION_SETTING, "pg_catalog.english", false, name -> "pg_catalog." + SearchConfiguration.parseName(name).getSqlName()),
-DEFAULT_TRANSACTION_ISOLATION(
+  DEFAULT_TEXT_SEARCH_CONFIG(
+      TextSearchFunctions.CONFIGURATION_SETTING,
+      "pg_catalog.english",
+      false,
+      name -> "pg_catalog." + SearchConfiguration.parseName(name).getSqlName()),
+  DEFAULT_TRANSACTION_ISOLATION(
       "default_transaction_isolation", "read committed", false, SettingParsers::normalizeIsolation),
   DEFAULT_TRANSACTION_READ_ONLY(
       "default_transaction_read_only", "off", true, SettingParsers::normalizeBoolean),
@@ -80,9 +84,12 @@ DEFAULT_TRANSACTION_ISOLATION(
   MIN_CATALOG_VERSION("min_catalog_version", "0", false, SettingParsers::normalizeVersion),
   PASSWORD_ENCRYPTION(
       "password_encryption", "scram-sha-256", false, SettingParsers.acceptOnly("scram-sha-256")),
-  PG_TRGM_SIMILARITY_THRESHOLD("pg_trgm.similarity_threshold", "0.3", false, SettingParsers::normalizeFraction),
-  PG_TRGM_STRICT_WORD_SIMILARITY_THRESHOLD("pg_trgm.strict_word_similarity_threshold", "0.5", false, SettingParsers::normalizeFraction),
-  PG_TRGM_WORD_SIMILARITY_THRESHOLD("pg_trgm.word_similarity_threshold", "0.6", false, SettingParsers::normalizeFraction),
+  PG_TRGM_SIMILARITY_THRESHOLD(
+      "pg_trgm.similarity_threshold", "0.3", false, SettingParsers::normalizeFraction),
+  PG_TRGM_STRICT_WORD_SIMILARITY_THRESHOLD(
+      "pg_trgm.strict_word_similarity_threshold", "0.5", false, SettingParsers::normalizeFraction),
+  PG_TRGM_WORD_SIMILARITY_THRESHOLD(
+      "pg_trgm.word_similarity_threshold", "0.6", false, SettingParsers::normalizeFraction),
   RETAIN_CATALOG("retain_catalog", "off", false, SettingParsers::normalizeBoolean),
   ROLE("role", "none", false, UnaryOperator.identity()),
   ROW_SECURITY("row_security", "on", false, SettingParsers::normalizeBoolean),

@@ -1,11 +1,11 @@
 package io.kindb.sql.session;
 
-import io.kindb.catalog.SqlState;
-import java.math.BigDecimal;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
+import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -203,10 +203,11 @@ final class SettingParsers {
     return List.copyOf(names);
   }
 
-
   static String normalizeFraction(String value) {
     if (!value.strip().matches("0*(1(\\.0*)?|0|0?\\.\\d{1,15}|0\\.)")) {
-      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "\"%s\" is not a decimal number from 0 to 1".formatted(value));
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "\"%s\" is not a decimal number from 0 to 1".formatted(value));
     }
     return new BigDecimal(value.strip()).stripTrailingZeros().toPlainString();
   }

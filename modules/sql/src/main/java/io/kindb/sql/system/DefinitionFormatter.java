@@ -1,7 +1,5 @@
 package io.kindb.sql.system;
 
-import io.kindb.sql.ddl.InvertedKeys;
-import java.util.stream.IntStream;
 import static io.kindb.sql.parser.Identifiers.quoteIdentifier;
 
 import io.kindb.catalog.ForeignKey;
@@ -14,9 +12,11 @@ import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.ddl.ImplicitCasts;
+import io.kindb.sql.ddl.InvertedKeys;
 import io.kindb.sql.parser.SqlParser;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,8 @@ final class DefinitionFormatter {
                 ? ""
                 : quoteIdentifier(relation.getNamespace().schemaName()) + ".",
             quoteIdentifier(relation.table().name()),
-            index.isInverted() ? "gin" : "btree", formatKey(relation),
+            index.isInverted() ? "gin" : "btree",
+            formatKey(relation),
             formatIncludedColumns(relation),
             switch (index.kind()) {
               case LOCAL -> " WITH (local='true')";
@@ -52,8 +53,17 @@ final class DefinitionFormatter {
   private static String formatKey(CatalogRelation.OfIndex relation) {
     List<String> parts = listKeyParts(relation);
     IndexExpressions expressions = relation.index().expressions();
-    return IntStream.range(0, parts.size()).mapToObj(index -> expressions == null ? parts.get(index)
-        : (parts.get(index) + " " + InvertedKeys.formatOperatorClass(expressions.keys().get(index).termSource())).strip()).collect(Collectors.joining(", "));
+    return IntStream.range(0, parts.size())
+        .mapToObj(
+            index ->
+                expressions == null
+                    ? parts.get(index)
+                    : (parts.get(index)
+                            + " "
+                            + InvertedKeys.formatOperatorClass(
+                                expressions.keys().get(index).termSource()))
+                        .strip())
+        .collect(Collectors.joining(", "));
   }
 
   /** Returns the SQL of each part of the key. An expression other than a call needs parentheses. */

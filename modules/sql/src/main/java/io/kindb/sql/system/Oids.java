@@ -19,7 +19,7 @@ final class Oids {
   static final long ROLE = 10;
   static final long HEAP_ACCESS_METHOD = 2;
   static final long BTREE_ACCESS_METHOD = 403;
-static final long GIN_ACCESS_METHOD = 2742;
+  static final long GIN_ACCESS_METHOD = 2742;
   static final long DEFAULT_COLLATION = 100;
   static final long DEFAULT_TABLESPACE = 1663;
   static final long PG_CLASS = 1259;

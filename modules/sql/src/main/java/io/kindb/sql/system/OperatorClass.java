@@ -26,8 +26,8 @@ enum OperatorClass {
   TIME_OPS(10_038, SqlType.TIME),
   UUID_OPS(10_065, SqlType.UUID),
   TSVECTOR_OPS(10_071, SqlType.TSVECTOR),
-TSQUERY_OPS(10_074, SqlType.TSQUERY),
-ENUM_OPS(10_069, SqlType.ANY_ENUM),
+  TSQUERY_OPS(10_074, SqlType.TSQUERY),
+  ENUM_OPS(10_069, SqlType.ANY_ENUM),
   JSONB_OPS(10_088, SqlType.JSONB);
 
   private final int oid;

@@ -230,7 +230,8 @@ final class RelationCatalogs {
   }
 
   private static long getAccessMethod(RelationEntry entry) {
-    if (entry.userRelation() instanceof CatalogRelation.OfIndex index) { return index.index().isInverted() ? Oids.GIN_ACCESS_METHOD : Oids.BTREE_ACCESS_METHOD;
+    if (entry.userRelation() instanceof CatalogRelation.OfIndex index) {
+      return index.index().isInverted() ? Oids.GIN_ACCESS_METHOD : Oids.BTREE_ACCESS_METHOD;
     }
     return entry.isTable() ? Oids.HEAP_ACCESS_METHOD : 0;
   }

@@ -51,7 +51,8 @@ final class ServerCatalogs {
             "pg_am",
             "amname",
             new NamedObject(Oids.HEAP_ACCESS_METHOD, "heap"),
-            new NamedObject(Oids.BTREE_ACCESS_METHOD, "btree"), new NamedObject(Oids.GIN_ACCESS_METHOD, "gin"))
+            new NamedObject(Oids.BTREE_ACCESS_METHOD, "btree"),
+            new NamedObject(Oids.GIN_ACCESS_METHOD, "gin"))
         .addColumn(
             "amtype", INTERNAL_CHAR, method -> method.oid() == Oids.HEAP_ACCESS_METHOD ? "t" : "i");
   }

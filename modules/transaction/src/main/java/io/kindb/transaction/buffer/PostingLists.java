@@ -1,30 +1,33 @@
 package io.kindb.transaction.buffer;
 
 import static java.util.Objects.requireNonNull;
-import io.kindb.runtime.Unit;
-import io.kindb.catalog.TermQuery;
-import io.kindb.catalog.TermEntries;
-import io.kindb.runtime.Promise;
-import io.kindb.runtime.Parallel;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
+
 import io.kindb.catalog.Keys;
-import io.kindb.kvclient.read.KeyReader;
-import io.kindb.kvclient.read.KeyRange;
+import io.kindb.catalog.TermEntries;
+import io.kindb.catalog.TermQuery;
 import io.kindb.kvclient.read.KeyCursor;
-import java.util.IdentityHashMap;
-import java.util.HashMap;
-import java.util.function.Function;
-import java.util.Comparator;
-import java.util.Collection;
+import io.kindb.kvclient.read.KeyRange;
+import io.kindb.kvclient.read.KeyReader;
+import io.kindb.runtime.Parallel;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The entries of each term of one search, as far as they have been read, and what follows from them.
- * All lists are read at the same pace, so a conjunction costs about as much as its rarest term.
+ * The entries of each term of one search, as far as they have been read, and what follows from
+ * them. All lists are read at the same pace, so a conjunction costs about as much as its rarest
+ * term.
  */
 final class PostingLists {
   /** Beyond this, a search streams its lists instead of intersecting them. */
@@ -47,7 +50,11 @@ final class PostingLists {
 
     PostingList(KeyReader keys, KeyRange range) {
       this.range = range;
-      cursor = KeyCursor.open(keys, new KeyRange(range.startKey(), range.endKey(), false, KeyRange.ENTRIES_ONLY), false);
+      cursor =
+          KeyCursor.open(
+              keys,
+              new KeyRange(range.startKey(), range.endKey(), false, KeyRange.ENTRIES_ONLY),
+              false);
     }
   }
 
@@ -59,7 +66,9 @@ final class PostingLists {
 
   PostingLists(KeyReader keys, TermQuery query, Function<TermQuery.Term, KeyRange> rangeFunction) {
     hasOneTerm = query instanceof TermQuery.Term term && !term.isPrefix();
-    this.query = new TermQuery.AtLeast(1, List.of(query, new TermQuery.Term(TermEntries.OVERFLOW_TERM, false)));
+    this.query =
+        new TermQuery.AtLeast(
+            1, List.of(query, new TermQuery.Term(TermEntries.createOverflowTerm(), false)));
     addLists(this.query, term -> new PostingList(keys, rangeFunction.apply(term)));
   }
 
@@ -75,23 +84,44 @@ final class PostingLists {
 
   /** Yields one entry of each row that may match, or nothing if the lists are too long for that. */
   Promise<Optional<Collection<byte[]>>> findCandidates() {
-    int pageSize = Math.clamp((MAX_ENTRY_COUNT - entryCount) / unfinishedLists.size(), MIN_PAGE_SIZE, entryCount == 0 ? FIRST_PAGE_SIZE : KeyCursor.MAX_PAGE_SIZE);
-    return Parallel.forEach(List.copyOf(unfinishedLists), MAX_CONCURRENT_READ_COUNT, list -> readPage(list, pageSize)).then(_ -> {
-      unfinishedLists.removeIf(list -> list.isComplete);
-      Map<ByteBuffer, byte[]> candidates = intersectLists(query);
-      boolean isFinal = unfinishedLists.isEmpty() || entryCount >= MAX_ENTRY_COUNT || (hasOneTerm && entryCount >= FIRST_PAGE_SIZE)
-          || (candidates != null && ENTRIES_PER_ROW * candidates.size() <= unfinishedLists.stream().mapToInt(list -> list.entryKeys.size()).sum());
-      return isFinal ? Promise.of(Optional.ofNullable(candidates).map(Map::values)) : findCandidates();
-    });
+    int pageSize =
+        Math.clamp(
+            (MAX_ENTRY_COUNT - entryCount) / unfinishedLists.size(),
+            MIN_PAGE_SIZE,
+            entryCount == 0 ? FIRST_PAGE_SIZE : KeyCursor.MAX_PAGE_SIZE);
+    return Parallel.forEach(
+            List.copyOf(unfinishedLists),
+            MAX_CONCURRENT_READ_COUNT,
+            list -> readPage(list, pageSize))
+        .then(
+            _ -> {
+              unfinishedLists.removeIf(list -> list.isComplete);
+              Map<ByteBuffer, byte[]> candidates = intersectLists(query);
+              boolean isFinal =
+                  unfinishedLists.isEmpty()
+                      || entryCount >= MAX_ENTRY_COUNT
+                      || (hasOneTerm && entryCount >= FIRST_PAGE_SIZE)
+                      || (candidates != null
+                          && ENTRIES_PER_ROW * candidates.size()
+                              <= unfinishedLists.stream()
+                                  .mapToInt(list -> list.entryKeys.size())
+                                  .sum());
+              return isFinal
+                  ? Promise.of(Optional.ofNullable(candidates).map(Map::values))
+                  : findCandidates();
+            });
   }
 
   private Promise<Unit> readPage(PostingList list, int pageSize) {
-    return list.cursor.fetchKeys(pageSize).map(page -> {
-      page.forEach(item -> list.entryKeys.add(item.key()));
-      entryCount += page.size();
-      list.isComplete = page.isEmpty() || list.cursor.isExhausted();
-      return Unit.VALUE;
-    });
+    return list.cursor
+        .fetchKeys(pageSize)
+        .map(
+            page -> {
+              page.forEach(item -> list.entryKeys.add(item.key()));
+              entryCount += page.size();
+              list.isComplete = page.isEmpty() || list.cursor.isExhausted();
+              return Unit.VALUE;
+            });
   }
 
   /** Returns entries by their suffixes, or null if a row may match that is in no complete list. */
@@ -108,11 +138,14 @@ final class PostingLists {
     List<TermQuery> knownParts = parts.stream().filter(this::isDetermined).toList();
     int requiredCount = count - (parts.size() - knownParts.size());
     for (TermQuery part : knownParts) {
-      requireNonNull(intersectLists(part)).forEach((suffix, key) -> {
-        if (requiredCount == 1 || matchCounts.merge(suffix, 1, Integer::sum) == requiredCount) {
-          entriesBySuffix.put(suffix, key);
-        }
-      });
+      requireNonNull(intersectLists(part))
+          .forEach(
+              (suffix, key) -> {
+                if (requiredCount == 1
+                    || matchCounts.merge(suffix, 1, Integer::sum) == requiredCount) {
+                  entriesBySuffix.put(suffix, key);
+                }
+              });
     }
     return entriesBySuffix;
   }
@@ -123,7 +156,9 @@ final class PostingLists {
         : getList(node).isComplete;
   }
 
-  /** Returns ranges among which every matching row has an entry, the shortest as far as is known. */
+  /**
+   * Returns ranges among which every matching row has an entry, the shortest as far as is known.
+   */
   List<KeyRange> listCoveringRanges() {
     return listCover(query).stream().map(list -> list.range).toList();
   }
@@ -133,9 +168,18 @@ final class PostingLists {
       PostingList list = getList(node);
       return list.isComplete && list.entryKeys.isEmpty() ? List.of() : List.of(list);
     }
-    return parts.stream().map(this::listCover)
-        .sorted(Comparator.comparingLong(cover -> cover.stream().mapToLong(list -> list.isComplete ? list.entryKeys.size() : MAX_ENTRY_COUNT).sum()))
-        .limit(parts.size() - count + 1).flatMap(List::stream).toList();
+    return parts.stream()
+        .map(this::listCover)
+        .sorted(
+            Comparator.comparingLong(
+                cover ->
+                    cover.stream()
+                        .mapToLong(
+                            list -> list.isComplete ? list.entryKeys.size() : MAX_ENTRY_COUNT)
+                        .sum()))
+        .limit(parts.size() - count + 1)
+        .flatMap(List::stream)
+        .toList();
   }
 
   private PostingList getList(TermQuery term) {

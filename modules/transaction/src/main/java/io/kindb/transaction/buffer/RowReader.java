@@ -1,6 +1,5 @@
 package io.kindb.transaction.buffer;
 
-import io.kindb.transaction.TermSearch;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
@@ -17,6 +16,7 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.RowCursor;
 import io.kindb.transaction.ScanRange;
+import io.kindb.transaction.TermSearch;
 import io.kindb.transaction.ValueCursor;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,32 +1,33 @@
 package io.kindb.transaction.buffer;
 
-import io.kindb.runtime.Unit;
-import java.util.TreeMap;
-import io.kindb.transaction.TermSearch;
-import io.kindb.catalog.TermQuery;
-import io.kindb.catalog.TermEntries;
-import io.kindb.catalog.TableSchema;
-import java.util.stream.Stream;
-import io.kindb.transaction.RowCursor;
-import io.kindb.catalog.Row;
-import io.kindb.runtime.Promise;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.kindb.catalog.Keys;
-import io.kindb.kvclient.read.KeyValue;
-import io.kindb.kvclient.read.KeyReader;
-import io.kindb.kvclient.read.KeyRange;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.TermEntries;
+import io.kindb.catalog.TermQuery;
 import io.kindb.kvclient.read.KeyCursor;
-import java.util.Comparator;
-import java.util.Collections;
-import io.kindb.runtime.Bytes;
+import io.kindb.kvclient.read.KeyRange;
+import io.kindb.kvclient.read.KeyReader;
+import io.kindb.kvclient.read.KeyValue;
 import io.kindb.runtime.ByteWriter;
-import java.util.Arrays;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.RowCursor;
+import io.kindb.transaction.TermSearch;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Yields the rows of a {@link TermSearch}: the transaction's own, and then the committed ones. It reads those that the
- * {@link PostingLists} leave as candidates. If the lists are too long, it streams some that cover all matches, and
- * yields a row only for its first entry among them. So its memory is bounded.
+ * Yields the rows of a {@link TermSearch}: the transaction's own, and then the committed ones. It
+ * reads those that the {@link PostingLists} leave as candidates. If the lists are too long, it
+ * streams some that cover all matches, and yields a row only for its first entry among them. So its
+ * memory is bounded.
  */
 final class TermCursor implements RowCursor {
   private static final long ROW_OVERHEAD_BYTES = 200;
@@ -59,13 +60,17 @@ final class TermCursor implements RowCursor {
     table = search.table();
     visibleChangeCount = buffer.getSize();
     fetchSize = Math.clamp(search.expectedRowCount(), 1, KeyCursor.MAX_PAGE_SIZE);
-    boolean restrictsPrimaryKey = search.scopeValues().length == search.index().getKeyColumns().size();
-    rowKeyPrefix = restrictsPrimaryKey ? table.getPrimaryKeyCodec().encodePrefix(search.scopeValues()) : null;
+    boolean restrictsPrimaryKey =
+        search.scopeValues().length == search.index().getKeyColumns().size();
+    rowKeyPrefix =
+        restrictsPrimaryKey ? table.getPrimaryKeyCodec().encodePrefix(search.scopeValues()) : null;
     lists = new PostingLists(keys, search.query(), this::createRange);
     var ownRowsByKey = new TreeMap<byte[], Row>(Keys.LOGICAL_ORDER);
     if (visibleChangeCount > 0) {
       for (KeyRange range : lists.listCoveringRanges()) {
-        buffer.findRows(table, search.index(), range).rows().values().stream().filter(row -> isInScope(row.key())).forEach(row -> ownRowsByKey.put(row.key(), row));
+        buffer.findRows(table, search.index(), range).rows().values().stream()
+            .filter(row -> isInScope(row.key()))
+            .forEach(row -> ownRowsByKey.put(row.key(), row));
       }
     }
     ownRows = List.copyOf(ownRowsByKey.values());
@@ -73,22 +78,28 @@ final class TermCursor implements RowCursor {
 
   private KeyRange createRange(TermQuery.Term term) {
     if (rowKeyPrefix == null) {
-      return KeyRange.forPrefix(TermEntries.encodeSearchPrefix(search.index(), search.scopeValues(), term), table.getId());
+      return KeyRange.forPrefix(
+          TermEntries.encodeSearchPrefix(search.index(), search.scopeValues(), term),
+          table.getId());
     }
     var prefix = new ByteWriter();
     prefix.writeRaw(TermEntries.encodeSearchPrefix(search.index(), new Object[0], term));
     if (!term.isPrefix()) {
       prefix.writeRaw(rowKeyPrefix, Keys.HEADER_LENGTH, rowKeyPrefix.length - Keys.HEADER_LENGTH);
     }
-    return KeyRange.forPrefix(Keys.replacePartition(prefix.toByteArray(), Keys.getPartitionId(rowKeyPrefix)), table.getId());
+    return KeyRange.forPrefix(
+        Keys.replacePartition(prefix.toByteArray(), Keys.getPartitionId(rowKeyPrefix)),
+        table.getId());
   }
 
   @Override
   public Promise<List<Row>> fetchRows() {
-    var rows = new ArrayList<>(ownRows.subList(0, Math.min(ownRows.size(), KeyCursor.MAX_PAGE_SIZE)));
+    var rows =
+        new ArrayList<>(ownRows.subList(0, Math.min(ownRows.size(), KeyCursor.MAX_PAGE_SIZE)));
     ownRows = ownRows.subList(rows.size(), ownRows.size());
     rowBytes = 0;
-    return Promise.repeatWhile(() -> rows.isEmpty() ? advanceSearch(rows) : Promise.of(false)).map(_ -> rows);
+    return Promise.repeatWhile(() -> rows.isEmpty() ? advanceSearch(rows) : Promise.of(false))
+        .map(_ -> rows);
   }
 
   /** Takes one step, which may add to {@code rows}. Yields false at the end. */
@@ -102,44 +113,65 @@ final class TermCursor implements RowCursor {
     if (rangeCursor == null && rangeIndex + 1 < ranges.size()) {
       rangeCursor = KeyCursor.open(keys, ranges.get(++rangeIndex), search.isStableOrderRequired());
     }
-    return rangeCursor == null ? Promise.of(false) : rangeCursor.fetchKeys(fetchSize).map(page -> {
-      unreadEntries = selectEntries(page.stream());
-      rangeCursor = page.isEmpty() ? null : rangeCursor;
-      return true;
-    });
+    return rangeCursor == null
+        ? Promise.of(false)
+        : rangeCursor
+            .fetchKeys(fetchSize)
+            .map(
+                page -> {
+                  unreadEntries = selectEntries(page.stream());
+                  rangeCursor = page.isEmpty() ? null : rangeCursor;
+                  return true;
+                });
   }
 
   private Promise<Unit> startSearch(PostingLists postingLists) {
-    return postingLists.findCandidates().map(candidates -> {
-      if (candidates.isPresent()) {
-        unreadEntries = selectEntries(candidates.get().stream().sorted(Comparator.comparing(Keys::getEntrySuffix)).map(key -> new KeyValue(key, null)));
-      } else {
-        ranges = postingLists.listCoveringRanges();
-      }
-      lists = null;
-      return Unit.VALUE;
-    });
+    return postingLists
+        .findCandidates()
+        .map(
+            candidates -> {
+              if (candidates.isPresent()) {
+                unreadEntries =
+                    selectEntries(
+                        candidates.get().stream()
+                            .sorted(Comparator.comparing(Keys::getEntrySuffix))
+                            .map(key -> new KeyValue(key, null)));
+              } else {
+                ranges = postingLists.listCoveringRanges();
+              }
+              lists = null;
+              return Unit.VALUE;
+            });
   }
 
   private List<KeyValue> selectEntries(Stream<KeyValue> entries) {
-    return entries.filter(entry -> rowKeyPrefix == null || isInScope(getRowKey(entry.key()))).toList();
+    return entries
+        .filter(entry -> rowKeyPrefix == null || isInScope(getRowKey(entry.key())))
+        .toList();
   }
 
   private Promise<Unit> readRows(List<Row> rows) {
     List<KeyValue> entries = unreadEntries.subList(0, Math.min(fetchSize, unreadEntries.size()));
     fetchSize = Math.min(2 * fetchSize, KeyCursor.MAX_PAGE_SIZE);
-    return RowReader.fetchFirstRows(keys, entries, this::getRowKey).map(storedRows -> {
-      for (int position = 0; position < storedRows.size(); position++) {
-        byte[] entryKey = entries.get(position).key();
-        Row row = RowReader.decodeRow(table, getRowKey(entryKey), storedRows.get(position).value());
-        if (row != null && search.index().confirmEntry(entryKey, row) && buffer.findChange(row.key(), visibleChangeCount) == null && isFirstEntry(entryKey, row)) {
-          rows.add(row);
-          rowBytes += ROW_OVERHEAD_BYTES + storedRows.get(position).getSizeBytes();
-        }
-      }
-      unreadEntries = unreadEntries.subList(storedRows.size(), unreadEntries.size());
-      return Unit.VALUE;
-    });
+    return RowReader.fetchFirstRows(keys, entries, this::getRowKey)
+        .map(
+            storedRows -> {
+              for (int position = 0; position < storedRows.size(); position++) {
+                byte[] entryKey = entries.get(position).key();
+                Row row =
+                    RowReader.decodeRow(
+                        table, getRowKey(entryKey), storedRows.get(position).value());
+                if (row != null
+                    && search.index().confirmEntry(entryKey, row)
+                    && buffer.findChange(row.key(), visibleChangeCount) == null
+                    && isFirstEntry(entryKey, row)) {
+                  rows.add(row);
+                  rowBytes += ROW_OVERHEAD_BYTES + storedRows.get(position).getSizeBytes();
+                }
+              }
+              unreadEntries = unreadEntries.subList(storedRows.size(), unreadEntries.size());
+              return Unit.VALUE;
+            });
   }
 
   /** Returns whether the streamed ranges meet {@code row} first at {@code entryKey}. */
@@ -150,8 +182,10 @@ final class TermCursor implements RowCursor {
     List<byte[]> rowEntryKeys = search.index().computeEntryKeys(row);
     for (int index = 0; index <= rangeIndex; index++) {
       KeyRange range = ranges.get(index);
-      int position = -1 - Collections.binarySearch(rowEntryKeys, range.startKey(), Keys.LOGICAL_ORDER);
-      if (position < rowEntryKeys.size() && Keys.LOGICAL_ORDER.compare(rowEntryKeys.get(position), range.endKey()) < 0) {
+      int position =
+          -1 - Collections.binarySearch(rowEntryKeys, range.startKey(), Keys.LOGICAL_ORDER);
+      if (position < rowEntryKeys.size()
+          && Keys.LOGICAL_ORDER.compare(rowEntryKeys.get(position), range.endKey()) < 0) {
         return index == rangeIndex && Arrays.equals(rowEntryKeys.get(position), entryKey);
       }
     }
@@ -159,7 +193,14 @@ final class TermCursor implements RowCursor {
   }
 
   private boolean isInScope(byte[] rowKey) {
-    return rowKeyPrefix == null || Arrays.equals(rowKey, 0, Math.min(rowKey.length, rowKeyPrefix.length), rowKeyPrefix, 0, rowKeyPrefix.length);
+    return rowKeyPrefix == null
+        || Arrays.equals(
+            rowKey,
+            0,
+            Math.min(rowKey.length, rowKeyPrefix.length),
+            rowKeyPrefix,
+            0,
+            rowKeyPrefix.length);
   }
 
   private byte[] getRowKey(byte[] entryKey) {
@@ -168,6 +209,9 @@ final class TermCursor implements RowCursor {
 
   @Override
   public long getHeldBytes() {
-    return rowBytes + (long) Long.BYTES * ownRows.size() + KeyValue.estimateBytes(unreadEntries) + (rangeCursor == null ? 0 : rangeCursor.getBufferedBytes());
+    return rowBytes
+        + (long) Long.BYTES * ownRows.size()
+        + KeyValue.estimateBytes(unreadEntries)
+        + (rangeCursor == null ? 0 : rangeCursor.getBufferedBytes());
   }
 }

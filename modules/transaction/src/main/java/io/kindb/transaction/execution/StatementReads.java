@@ -1,6 +1,5 @@
 package io.kindb.transaction.execution;
 
-import io.kindb.transaction.TermSearch;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
@@ -18,6 +17,7 @@ import io.kindb.transaction.RowCursor;
 import io.kindb.transaction.RowReads;
 import io.kindb.transaction.ScanRange;
 import io.kindb.transaction.TargetFilter;
+import io.kindb.transaction.TermSearch;
 import io.kindb.transaction.UnlockedReads;
 import io.kindb.transaction.ValueCursor;
 import io.kindb.transaction.buffer.RowReader;
@@ -117,7 +117,8 @@ final class StatementReads implements RowReads {
   @Override
   public RowCursor searchRows(TermSearch search) {
     hasQueried = true;
-    return RowCursor.defer(prepareRead(search.table(), search.index()).map(_ -> reader.openCursor(search)));
+    return RowCursor.defer(
+        prepareRead(search.table(), search.index()).map(_ -> reader.openCursor(search)));
   }
 
   @Override
