@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * the index has a scalar part, and then the term. The scope determines their partition, and without
  * one they lie beside the row. So all entries of a row are in one partition.
  *
- * <p>A row with too many terms has only the {@linkplain #createOverflowTerm overflow term}, which every search reads.
+ * <p>A row with too many terms has only the {@linkplain #createOverflowTerm overflow term}, which
+ * every search reads.
  */
 public final class TermEntries {
   /** Each other term starts with the index of its part of the key. */
@@ -26,7 +27,9 @@ public final class TermEntries {
 
   private TermEntries() {}
 
-public static byte[] createOverflowTerm() { return createTerm(OVERFLOW_KEY_INDEX, new byte[0]); }
+  public static byte[] createOverflowTerm() {
+    return createTerm(OVERFLOW_KEY_INDEX, new byte[0]);
+  }
 
   public static byte[] createTerm(int keyIndex, byte[] content) {
     byte[] term = new byte[Math.min(1 + content.length, MAX_TERM_BYTES)];
@@ -65,7 +68,7 @@ public static byte[] createOverflowTerm() { return createTerm(OVERFLOW_KEY_INDEX
    * none.
    */
   public static byte[] encodeSearchPrefix(
-      IndexSchema index, @Nullable Object[] scope, TermQuery.Term term) {
+      IndexSchema index, @Nullable Object[] scope, TermFilter.Term term) {
     @Nullable Object[] values = Arrays.copyOf(scope, scope.length + 1);
     values[scope.length] = term.bytes();
     byte[] prefix = requireNonNull(index.getKeyCodec().encodePrefix(values));

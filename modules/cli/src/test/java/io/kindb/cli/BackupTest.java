@@ -379,7 +379,7 @@ class BackupTest {
         COPY pages FROM stdin;
         1\ttext
         \\.
-        CREATE INDEX ON pages USING gin (body);
+        CREATE INDEX ON pages USING gist (body);
         ALTER TABLE pages ADD PRIMARY KEY (id);
         CREATE TRIGGER touch BEFORE UPDATE ON pages FOR EACH ROW EXECUTE FUNCTION touch();
         """);

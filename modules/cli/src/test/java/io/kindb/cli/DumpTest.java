@@ -154,6 +154,22 @@ class DumpTest {
   }
 
   @Test
+  void restoresGinIndexes() throws Exception {
+    runSql(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, tenant_id int, body text, query tsquery,
+          words tsvector GENERATED ALWAYS AS (to_tsvector('english', body)) STORED);
+        CREATE INDEX ON t USING gin (tenant_id, words);
+        CREATE INDEX ON t USING gin (lower(body) gin_trgm_ops) WHERE id > 0;
+        INSERT INTO t VALUES (1, 1, 'It''s raining cats', 'cat:* & !dog'), (2, 1, 'Dogs', NULL)""");
+    assertSameAfterRestore(
+        """
+        SELECT concat((SELECT t FROM t WHERE tenant_id = 1 AND words @@ 'rain'),
+          (SELECT id FROM t WHERE lower(body) LIKE '%dog%' AND id > 0),
+          (SELECT string_agg(indexdef, '' ORDER BY indexname) FROM pg_indexes WHERE tablename = 't'))""");
+  }
+
+  @Test
   void restoresFunctionsAndTriggersWithoutFiringThem() throws Exception {
     runSql(
         """

@@ -242,7 +242,7 @@ class RestoreScriptTest {
       strings = {
         "BEGIN; INSERT INTO tasks VALUES (2)",
         "BEGIN;\nSAVEPOINT a;\nROLLBACK TO a",
-        "CREATE INDEX ON tasks USING gin (string_to_array(id::text, ';'))",
+        "CREATE INDEX ON tasks USING gist (string_to_array(id::text, ';'))",
         "DROP TABLE tasks;\nCREATE TABLE tasks (id int, address cidr)",
         "BEGIN;\nSAVEPOINT a;\nROLLBACK /* only */ TO a",
         "BEGIN; ALTER TABLE tasks RENAME TO old; ROLLBACK; ALTER TABLE tasks ADD address cidr",

@@ -2,7 +2,7 @@ package io.kindb.transaction;
 
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.TableSchema;
-import io.kindb.catalog.TermQuery;
+import io.kindb.catalog.TermFilter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +17,6 @@ public record TermSearch(
     TableSchema table,
     IndexSchema index,
     @Nullable Object[] scopeValues,
-    TermQuery query,
+    TermFilter query,
     boolean isStableOrderRequired,
     int expectedRowCount) {}

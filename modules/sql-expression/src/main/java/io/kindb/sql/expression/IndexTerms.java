@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kindb.catalog.TermEntries;
-import io.kindb.catalog.TermQuery;
+import io.kindb.catalog.TermFilter;
 import io.kindb.catalog.TermSource;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.runtime.ByteWriter;
@@ -87,17 +87,17 @@ public record IndexTerms(int keyIndex, TermSource source, SqlType type) {
   }
 
   /** Returns what {@code key operator operand} requires of the key's terms. */
-  public TermQuery createQuery(String operator, Object operand, EvaluationContext context) {
+  public TermFilter createQuery(String operator, Object operand, EvaluationContext context) {
     return switch (operator) {
       case "@@" -> convertQuery(TsQueryParser.parseText((String) operand));
       case "~~", "~~*" ->
-          TermQuery.requireAll(
+          TermFilter.requireAll(
               listTrigramTerms(Trigrams.collectRequiredTrigrams((String) operand)));
-      case "@>" -> TermQuery.requireAll(listContainedTerms(operand));
-      case "&&" -> TermQuery.requireAny(listContainedTerms(operand));
+      case "@>" -> TermFilter.requireAll(listContainedTerms(operand));
+      case "&&" -> TermFilter.requireAny(listContainedTerms(operand));
       case "?" -> createTerm(encodeJsonKey((String) operand));
-      case "?|" -> TermQuery.requireAny(listKeyTerms((List<?>) operand));
-      case "?&" -> TermQuery.requireAll(listKeyTerms((List<?>) operand));
+      case "?|" -> TermFilter.requireAny(listKeyTerms((List<?>) operand));
+      case "?&" -> TermFilter.requireAll(listKeyTerms((List<?>) operand));
       default ->
           requireSimilarity(
               Trigrams.collectTrigrams((String) operand),
@@ -106,51 +106,51 @@ public record IndexTerms(int keyIndex, TermSource source, SqlType type) {
   }
 
   /** No measure exceeds the share of the operand's trigrams that the key has. */
-  private TermQuery requireSimilarity(long[] trigrams, double threshold) {
+  private TermFilter requireSimilarity(long[] trigrams, double threshold) {
     int count = 0;
     while (count <= trigrams.length
         && (count == 0 ? 0 : (float) count / (float) trigrams.length) < threshold) {
       count++;
     }
-    return TermQuery.requireCount(count, listTrigramTerms(trigrams));
+    return TermFilter.requireCount(count, listTrigramTerms(trigrams));
   }
 
-  private TermQuery convertQuery(TsQuery query) {
+  private TermFilter convertQuery(TsQuery query) {
     return switch (query) {
-      case TsQuery.Empty _ -> TermQuery.NO_ROWS;
+      case TsQuery.Empty _ -> TermFilter.AtLeast.NO_ROWS;
       case TsQuery.Operand operand ->
-          new TermQuery.Term(
+          new TermFilter.Term(
               TermEntries.createTerm(keyIndex, operand.encodeLexeme()), operand.isPrefix());
-      case TsQuery.Not _ -> TermQuery.ALL_ROWS;
+      case TsQuery.Not _ -> TermFilter.AtLeast.ALL_ROWS;
       case TsQuery.Binary binary -> {
-        List<TermQuery> parts = List.of(convertQuery(binary.left()), convertQuery(binary.right()));
+        List<TermFilter> parts = List.of(convertQuery(binary.left()), convertQuery(binary.right()));
         yield binary.operator() == TsQuery.Operator.OR
-            ? TermQuery.requireAny(parts)
-            : TermQuery.requireAll(parts);
+            ? TermFilter.requireAny(parts)
+            : TermFilter.requireAll(parts);
       }
     };
   }
 
-  private List<TermQuery> listContainedTerms(Object operand) {
-    var terms = new ArrayList<TermQuery>();
+  private List<TermFilter> listContainedTerms(Object operand) {
+    var terms = new ArrayList<TermFilter>();
     new IndexTerms(keyIndex, source == TermSource.ELEMENTS ? source : TermSource.JSON_VALUES, type)
-        .visitTerms(operand, term -> terms.add(new TermQuery.Term(term, false)));
+        .visitTerms(operand, term -> terms.add(new TermFilter.Term(term, false)));
     return terms;
   }
 
-  private List<TermQuery> listTrigramTerms(long[] trigrams) {
+  private List<TermFilter> listTrigramTerms(long[] trigrams) {
     return LongStream.of(trigrams).mapToObj(trigram -> createTerm(encodeTrigram(trigram))).toList();
   }
 
-  private List<TermQuery> listKeyTerms(List<?> keys) {
+  private List<TermFilter> listKeyTerms(List<?> keys) {
     return keys.stream()
         .filter(Objects::nonNull)
         .map(key -> createTerm(encodeJsonKey((String) key)))
         .toList();
   }
 
-  private TermQuery createTerm(byte[] content) {
-    return new TermQuery.Term(TermEntries.createTerm(keyIndex, content), false);
+  private TermFilter createTerm(byte[] content) {
+    return new TermFilter.Term(TermEntries.createTerm(keyIndex, content), false);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.kindb.sql.expression;
 import static io.kindb.sql.type.SqlType.BIGINT;
 import static io.kindb.sql.type.SqlType.INTEGER;
 import static io.kindb.sql.type.SqlType.NUMERIC;
+import static io.kindb.sql.type.SqlType.SMALLINT;
 import static io.kindb.sql.type.SqlType.TEXT;
 
 import io.kindb.catalog.SqlException;
@@ -26,7 +27,7 @@ final class NumberTemplate {
     registry.addStable(
         Signature.of("to_char", TEXT, NUMERIC, TEXT),
         arguments -> formatNumber(arguments.getNumeric(0), arguments.getText(1)));
-    for (SqlType type : List.of(INTEGER, BIGINT)) {
+    for (SqlType type : List.of(SMALLINT, INTEGER, BIGINT)) {
       registry.addStable(
           Signature.of("to_char", TEXT, type, TEXT),
           arguments ->

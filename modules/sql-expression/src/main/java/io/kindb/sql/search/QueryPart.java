@@ -8,7 +8,7 @@ package io.kindb.sql.search;
  * @param trailingGap those after it. Both are the whole width of an empty part.
  */
 record QueryPart(TsQuery query, int leadingGap, int trailingGap) {
-  static final QueryPart STOP_WORD = of(TsQuery.EMPTY);
+  static final QueryPart STOP_WORD = of(TsQuery.Empty.INSTANCE);
 
   static QueryPart of(TsQuery query) {
     return new QueryPart(query, 0, 0);

@@ -106,7 +106,7 @@ public enum SearchConfiguration {
       TsQuery.Operand operand, TsQuery.Operator operator, LongConsumer stepCounter) {
     var chain =
         new LexemeListener() {
-          TsQuery query = TsQuery.EMPTY;
+          TsQuery query = TsQuery.Empty.INSTANCE;
           int lastPosition;
 
           @Override

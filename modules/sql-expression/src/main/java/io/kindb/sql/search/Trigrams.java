@@ -69,7 +69,7 @@ public final class Trigrams {
     int mask = (1 << CHARACTER_BITS) - 1;
     return new String(
         new int[] {
-          (int) (trigram >> 2 * CHARACTER_BITS),
+          (int) (trigram >> (2 * CHARACTER_BITS)),
           (int) (trigram >> CHARACTER_BITS) & mask,
           (int) trigram & mask
         },

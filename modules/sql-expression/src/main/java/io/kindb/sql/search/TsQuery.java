@@ -14,11 +14,6 @@ public sealed interface TsQuery {
 
   int MAX_DISTANCE = 1 << 14;
 
-  /**
-   * The query without lexemes, which matches nothing. It is no subexpression of a finished query.
-   */
-  TsQuery EMPTY = new Empty();
-
   /** In the order of their precedence. */
   enum Operator {
     OR,
@@ -26,7 +21,12 @@ public sealed interface TsQuery {
     PHRASE
   }
 
-  record Empty() implements TsQuery {}
+  /**
+   * The query without lexemes, which matches nothing. It is no subexpression of a finished query.
+   */
+  record Empty() implements TsQuery {
+    public static final TsQuery INSTANCE = new Empty();
+  }
 
   /** {@code weightMask} has a bit for each accepted weight, or is 0 for all. */
   record Operand(String lexeme, int weightMask, boolean isPrefix) implements TsQuery {

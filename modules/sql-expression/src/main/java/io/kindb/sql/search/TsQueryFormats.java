@@ -87,7 +87,7 @@ public final class TsQueryFormats {
   }
 
   public static TsQuery readBinary(ByteReader reader) {
-    return reader.readInt() == 0 ? TsQuery.EMPTY : readNode(reader, 0);
+    return reader.readInt() == 0 ? TsQuery.Empty.INSTANCE : readNode(reader, 0);
   }
 
   private static TsQuery readNode(ByteReader reader, int depth) {

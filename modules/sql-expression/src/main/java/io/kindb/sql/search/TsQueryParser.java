@@ -44,7 +44,9 @@ public final class TsQueryParser {
   static TsQuery parseText(String text, Function<TsQuery.Operand, TsQuery> normalizer) {
     var parser = new TsQueryParser(text, normalizer);
     TsQuery query =
-        parser.reader.skipSpaces() ? parser.readChain(TsQuery.Operator.OR).query() : TsQuery.EMPTY;
+        parser.reader.skipSpaces()
+            ? parser.readChain(TsQuery.Operator.OR).query()
+            : TsQuery.Empty.INSTANCE;
     if (parser.reader.skipSpaces()) {
       throw parser.reader.createSyntaxError();
     }

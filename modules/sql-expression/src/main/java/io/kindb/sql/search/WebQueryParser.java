@@ -21,13 +21,13 @@ final class WebQueryParser {
 
   static TsQuery parseText(String text, Function<String, TsQuery> normalizer) {
     var parser = new WebQueryParser(text, normalizer);
-    TsQuery alternatives = TsQuery.EMPTY;
-    TsQuery conjunction = TsQuery.EMPTY;
+    TsQuery alternatives = TsQuery.Empty.INSTANCE;
+    TsQuery conjunction = TsQuery.Empty.INSTANCE;
     do {
       conjunction = TsQuery.combine(TsQuery.Operator.AND, 0, conjunction, parser.readTerm());
       if (!parser.skipIgnored() || parser.acceptOr()) {
         alternatives = TsQuery.combine(TsQuery.Operator.OR, 0, alternatives, conjunction);
-        conjunction = TsQuery.EMPTY;
+        conjunction = TsQuery.Empty.INSTANCE;
       }
     } while (parser.offset < text.length());
     return alternatives;
@@ -41,7 +41,7 @@ final class WebQueryParser {
     TsQuery term =
         offset < text.length()
             ? normalizer.apply(text.charAt(offset) == '"' ? readQuoted() : readWord())
-            : TsQuery.EMPTY;
+            : TsQuery.Empty.INSTANCE;
     for (; negationCount > 0; negationCount--) {
       term = TsQuery.negate(term);
     }

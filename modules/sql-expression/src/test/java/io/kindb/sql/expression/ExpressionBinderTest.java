@@ -135,7 +135,7 @@ class ExpressionBinderTest {
         "'{{1}}'::int[]",
         "'10:00'::timetz",
         "'aa' ~ '(a)\\1'",
-        "to_tsvector('a')",
+        "ts_debug('a')",
         "'a' COLLATE \"de_DE\"",
         "'now'::date"
       })

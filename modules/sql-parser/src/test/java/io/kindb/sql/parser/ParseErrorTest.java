@@ -43,7 +43,7 @@ class ParseErrorTest {
       CREATE TABLE t (a int UNIQUE DEFERRABLE) => DEFERRABLE on a constraint other than a foreign key
       CREATE TABLE t (a int REFERENCES p ON DELETE SET DEFAULT) => the referential action SET DEFAULT
       CREATE TABLE t (a int REFERENCES p MATCH PARTIAL) => MATCH PARTIAL
-      CREATE INDEX ON t USING gin (a) => index access method "gin"
+      CREATE INDEX ON t USING gist (a) => index access method "gist"
       CREATE SEQUENCE s CYCLE => CYCLE
       ALTER TABLE t DISABLE TRIGGER ALL => DISABLE TRIGGER ALL
       """)

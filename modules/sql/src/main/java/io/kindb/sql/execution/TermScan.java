@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.IndexSchema;
-import io.kindb.catalog.TermQuery;
+import io.kindb.catalog.TermFilter;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.IndexTerms;
@@ -78,18 +78,18 @@ public record TermScan(
 
   private RowSource openForRow(
       Frame frame, @Nullable Object[] row, long rowLimit, Supplier<RowSource> fallbackOpener) {
-    var parts = new ArrayList<TermQuery>();
+    var parts = new ArrayList<TermFilter>();
     for (Condition condition : conditions) {
       Object operand = condition.operand.evaluate(row, frame);
-      TermQuery part =
+      TermFilter part =
           operand == null
-              ? TermQuery.NO_ROWS
+              ? TermFilter.AtLeast.NO_ROWS
               : condition.terms.createQuery(condition.operator, operand, frame);
-      parts.add(part.countTerms() <= MAX_TERM_COUNT ? part : TermQuery.ALL_ROWS);
+      parts.add(part.countTerms() <= MAX_TERM_COUNT ? part : TermFilter.AtLeast.ALL_ROWS);
     }
-    TermQuery query = TermQuery.requireAll(parts);
+    TermFilter query = TermFilter.requireAll(parts);
     if (query.countTerms() == 0) {
-      return query.equals(TermQuery.NO_ROWS)
+      return query.equals(TermFilter.AtLeast.NO_ROWS)
           ? RowSource.EMPTY
           : ConcatenatedSource.of(List.of(fallbackOpener), Supplier::get);
     }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.TermEntries;
-import io.kindb.catalog.TermQuery;
+import io.kindb.catalog.TermFilter;
 import io.kindb.kvclient.read.KeyCursor;
 import io.kindb.kvclient.read.KeyRange;
 import io.kindb.kvclient.read.KeyReader;
@@ -58,27 +58,28 @@ final class PostingLists {
     }
   }
 
-  private final TermQuery query;
+  private final TermFilter query;
   private final boolean hasOneTerm;
-  private final IdentityHashMap<TermQuery, PostingList> listsByTerm = new IdentityHashMap<>();
+  private final IdentityHashMap<TermFilter, PostingList> listsByTerm = new IdentityHashMap<>();
   private final List<PostingList> unfinishedLists = new ArrayList<>();
   private int entryCount;
 
-  PostingLists(KeyReader keys, TermQuery query, Function<TermQuery.Term, KeyRange> rangeFunction) {
-    hasOneTerm = query instanceof TermQuery.Term term && !term.isPrefix();
+  PostingLists(
+      KeyReader keys, TermFilter query, Function<TermFilter.Term, KeyRange> rangeFunction) {
+    hasOneTerm = query instanceof TermFilter.Term term && !term.isPrefix();
     this.query =
-        new TermQuery.AtLeast(
-            1, List.of(query, new TermQuery.Term(TermEntries.createOverflowTerm(), false)));
+        new TermFilter.AtLeast(
+            1, List.of(query, new TermFilter.Term(TermEntries.createOverflowTerm(), false)));
     addLists(this.query, term -> new PostingList(keys, rangeFunction.apply(term)));
   }
 
-  private void addLists(TermQuery node, Function<TermQuery.Term, PostingList> factory) {
+  private void addLists(TermFilter node, Function<TermFilter.Term, PostingList> factory) {
     switch (node) {
-      case TermQuery.Term term -> {
+      case TermFilter.Term term -> {
         unfinishedLists.add(factory.apply(term));
         listsByTerm.put(term, unfinishedLists.getLast());
       }
-      case TermQuery.AtLeast parent -> parent.parts().forEach(part -> addLists(part, factory));
+      case TermFilter.AtLeast parent -> parent.parts().forEach(part -> addLists(part, factory));
     }
   }
 
@@ -125,19 +126,19 @@ final class PostingLists {
   }
 
   /** Returns entries by their suffixes, or null if a row may match that is in no complete list. */
-  private @Nullable Map<ByteBuffer, byte[]> intersectLists(TermQuery node) {
+  private @Nullable Map<ByteBuffer, byte[]> intersectLists(TermFilter node) {
     if (!isDetermined(node)) {
       return null;
     }
     var entriesBySuffix = new LinkedHashMap<ByteBuffer, byte[]>();
-    if (!(node instanceof TermQuery.AtLeast(int count, List<TermQuery> parts))) {
+    if (!(node instanceof TermFilter.AtLeast(int count, List<TermFilter> parts))) {
       getList(node).entryKeys.forEach(key -> entriesBySuffix.put(Keys.getEntrySuffix(key), key));
       return entriesBySuffix;
     }
     var matchCounts = new HashMap<ByteBuffer, Integer>();
-    List<TermQuery> knownParts = parts.stream().filter(this::isDetermined).toList();
+    List<TermFilter> knownParts = parts.stream().filter(this::isDetermined).toList();
     int requiredCount = count - (parts.size() - knownParts.size());
-    for (TermQuery part : knownParts) {
+    for (TermFilter part : knownParts) {
       requireNonNull(intersectLists(part))
           .forEach(
               (suffix, key) -> {
@@ -150,8 +151,8 @@ final class PostingLists {
     return entriesBySuffix;
   }
 
-  private boolean isDetermined(TermQuery node) {
-    return node instanceof TermQuery.AtLeast(int count, List<TermQuery> parts)
+  private boolean isDetermined(TermFilter node) {
+    return node instanceof TermFilter.AtLeast(int count, List<TermFilter> parts)
         ? parts.stream().filter(part -> !isDetermined(part)).count() < count
         : getList(node).isComplete;
   }
@@ -163,8 +164,8 @@ final class PostingLists {
     return listCover(query).stream().map(list -> list.range).toList();
   }
 
-  private List<PostingList> listCover(TermQuery node) {
-    if (!(node instanceof TermQuery.AtLeast(int count, List<TermQuery> parts))) {
+  private List<PostingList> listCover(TermFilter node) {
+    if (!(node instanceof TermFilter.AtLeast(int count, List<TermFilter> parts))) {
       PostingList list = getList(node);
       return list.isComplete && list.entryKeys.isEmpty() ? List.of() : List.of(list);
     }
@@ -182,7 +183,7 @@ final class PostingLists {
         .toList();
   }
 
-  private PostingList getList(TermQuery term) {
+  private PostingList getList(TermFilter term) {
     return requireNonNull(listsByTerm.get(term));
   }
 }

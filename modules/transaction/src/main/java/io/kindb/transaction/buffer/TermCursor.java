@@ -4,7 +4,7 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.TermEntries;
-import io.kindb.catalog.TermQuery;
+import io.kindb.catalog.TermFilter;
 import io.kindb.kvclient.read.KeyCursor;
 import io.kindb.kvclient.read.KeyRange;
 import io.kindb.kvclient.read.KeyReader;
@@ -76,7 +76,7 @@ final class TermCursor implements RowCursor {
     ownRows = List.copyOf(ownRowsByKey.values());
   }
 
-  private KeyRange createRange(TermQuery.Term term) {
+  private KeyRange createRange(TermFilter.Term term) {
     if (rowKeyPrefix == null) {
       return KeyRange.forPrefix(
           TermEntries.encodeSearchPrefix(search.index(), search.scopeValues(), term),
@@ -176,7 +176,7 @@ final class TermCursor implements RowCursor {
 
   /** Returns whether the streamed ranges meet {@code row} first at {@code entryKey}. */
   private boolean isFirstEntry(byte[] entryKey, Row row) {
-    if (ranges.isEmpty() || (search.query() instanceof TermQuery.Term term && !term.isPrefix())) {
+    if (ranges.isEmpty() || (search.query() instanceof TermFilter.Term term && !term.isPrefix())) {
       return true;
     }
     List<byte[]> rowEntryKeys = search.index().computeEntryKeys(row);
