@@ -381,7 +381,7 @@ class BackupTest {
         \\.
         CREATE INDEX ON pages USING gist (body);
         ALTER TABLE pages ADD PRIMARY KEY (id);
-        CREATE TRIGGER touch BEFORE UPDATE ON pages FOR EACH ROW EXECUTE FUNCTION touch();
+        CREATE RULE keep AS ON DELETE TO pages DO INSTEAD NOTHING;
         """);
 
     TestCluster.Result result =

@@ -91,7 +91,7 @@ class DumpTest {
 
   @AfterEach
   void dropTables() throws Exception {
-    runSql("DROP SCHEMA IF EXISTS public CASCADE;\nCREATE SCHEMA public");
+    runSql("DROP SCHEMA IF EXISTS public, app CASCADE;\nCREATE SCHEMA public");
   }
 
   @Test

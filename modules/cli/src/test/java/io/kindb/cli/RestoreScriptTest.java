@@ -247,7 +247,7 @@ class RestoreScriptTest {
         "BEGIN;\nSAVEPOINT a;\nROLLBACK /* only */ TO a",
         "BEGIN; ALTER TABLE tasks RENAME TO old; ROLLBACK; ALTER TABLE tasks ADD address cidr",
         "BEGIN; COMMIT AND CHAIN; COMMIT",
-        "DO $$ DECLARE a int; BEGIN LOOP EXIT; END LOOP; END $$",
+        "DO LANGUAGE plperl $$ my $a; return; $$",
         "SELECT pg_catalog.lo_create('1')",
         "COPY tasks FROM stdin WITH (FORMAT csv);\n2\n\\.\nSELECT 1"
       })

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rows with enum, array, json, interval and time columns, while the enum gains labels and the table
- * gains and loses plain, partial and expression indexes. Each row repeats its label in the first
- * three, and labels sort as their texts do, so every query can check its own snapshot.
+ * gains and loses plain, partial, expression and GIN indexes. Each row repeats its label in the
+ * first three, and labels sort as their texts do, so every query can check its own snapshot.
  */
 final class DocumentWorkload implements Workload {
   private static final int DOCUMENT_COUNT = 40;
@@ -46,10 +46,14 @@ final class DocumentWorkload implements Workload {
           INSERT INTO archive.documents (state) VALUES ('l000')""",
           "DROP SCHEMA IF EXISTS archive CASCADE");
 
-  private static final List<String> ORDERED_INDEXES =
+  private static final List<String> VERSION_5_INDEXES =
       List.of(
           "CREATE INDEX IF NOT EXISTS documents_estimate ON documents (estimate, due) WITH (ordered = true)",
-          "CREATE INDEX IF NOT EXISTS documents_unassigned ON documents (slug) WITH (ordered = true) WHERE author_id IS NULL");
+          "CREATE INDEX IF NOT EXISTS documents_unassigned ON documents (slug) WITH (ordered = true) WHERE author_id IS NULL",
+          "CREATE INDEX IF NOT EXISTS documents_tags ON documents USING gin (tags)",
+          "CREATE INDEX IF NOT EXISTS documents_tags ON documents USING gin (author_id, tags, slug gin_trgm_ops)",
+          "CREATE INDEX IF NOT EXISTS documents_body ON documents USING gin (parent_id, (body::jsonb)) WHERE NOT archived",
+          "CREATE INDEX IF NOT EXISTS documents_body ON documents USING gin (to_tsvector('simple', slug || ' ' || tags[1]))");
 
   private static final Set<SqlState> WRITE_ERRORS =
       Set.of(SqlState.FOREIGN_KEY_VIOLATION, SqlState.UNIQUE_VIOLATION);
@@ -180,6 +184,7 @@ final class DocumentWorkload implements Workload {
           DECLARE document_cursor CURSOR FOR SELECT state::text, tags[1] FROM documents ORDER BY id;
           MOVE %d IN document_cursor; FETCH ALL FROM document_cursor"""
               .formatted(1 + choices.drawIndex(DOCUMENT_COUNT));
+      case 7 -> formatComparison(drawSearch(label));
       case 3, 4 ->
           formatComparison(
               choices
@@ -197,6 +202,17 @@ final class DocumentWorkload implements Workload {
     };
   }
 
+  private String drawSearch(String label) {
+    return choices
+        .drawText(
+            "tags @> '{%1$s}'",
+            "author_id = %2$d AND tags && '{%1$s,l000}'",
+            "author_id IN (0, %2$d) AND slug ILIKE 's1%%'",
+            "parent_id = %2$d AND NOT archived AND body::jsonb ? 'state'",
+            "to_tsvector('simple', slug || ' ' || tags[1]) @@ 's1:* | %1$s'")
+        .formatted(label, choices.drawIndex(AUTHOR_COUNT));
+  }
+
   /** OFFSET keeps {@code condition} out of the second scan, which therefore uses no index. */
   private static String formatComparison(String condition) {
     return """
@@ -207,8 +223,8 @@ final class DocumentWorkload implements Workload {
   }
 
   /** The statement is refused during a rolling upgrade. */
-  private Promise<Unit> createOrderedIndex(Client client) {
-    String sql = choices.drawElement(ORDERED_INDEXES);
+  private Promise<Unit> createVersion5Index(Client client) {
+    String sql = choices.drawElement(VERSION_5_INDEXES);
     return client
         .changeSchema(sql)
         .map(
@@ -222,8 +238,8 @@ final class DocumentWorkload implements Workload {
   }
 
   private Promise<Unit> changeSchema(Client client) {
-    if (choices.drawChance(20)) {
-      return createOrderedIndex(client);
+    if (choices.drawChance(35)) {
+      return createVersion5Index(client);
     }
     String label = "l%03d".formatted(choices.drawIndex(999));
     if (choices.drawChance(50) || acknowledgedLabels.contains(label)) {
