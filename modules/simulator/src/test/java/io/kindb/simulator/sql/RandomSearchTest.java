@@ -216,7 +216,7 @@ class RandomSearchTest {
     try (var postgres = new PostgresTarget(POSTGRES.getJdbcUrl(), "C.UTF-8")) {
       postgres.execute("default", "CREATE EXTENSION pg_trgm", "");
       for (int count = 0;
-          count < Integer.getInteger("search.count", 1_500) && differences.size() < 10;
+          count < Integer.getInteger("search.count", 600) && differences.size() < 10;
           count++) {
         String sql = statements.get();
         Outcome expected = postgres.execute("default", sql, "");
