@@ -36,6 +36,7 @@ public final class WorkScheduler {
   /** The other queues that are not empty, in round-robin order. */
   private final ArrayDeque<WorkQueue<Task>> backgroundQueues = new ArrayDeque<>();
 
+  private final LongReadQueue longReads;
   private boolean sliceScheduled;
   private boolean foregroundSeen;
   private long idleAtMillis = Long.MIN_VALUE;
@@ -44,6 +45,11 @@ public final class WorkScheduler {
   public WorkScheduler(EventLoop loop, IntConsumer costListener) {
     this.loop = loop;
     this.costListener = costListener;
+    longReads = new LongReadQueue(loop);
+  }
+
+  public LongReadQueue getLongReads() {
+    return longReads;
   }
 
   /** Runs {@code task} later, at the earliest at the end of this turn. */

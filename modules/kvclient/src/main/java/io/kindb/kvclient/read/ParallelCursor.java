@@ -67,6 +67,7 @@ final class ParallelCursor implements KeyCursor {
           .then(
               _ -> unfinishedCursors.isEmpty() ? Promise.done() : reader.requireGlobalTimestamp());
     }
+    reader.getWindow().recordRows(SMALL_RANGE_KEY_COUNT);
     return reader
         .requireGlobalTimestamp()
         .then(_ -> readRound(PARTITIONS_PER_ROUND, Math.min(expectedCount, maxKeysPerRound), keys));

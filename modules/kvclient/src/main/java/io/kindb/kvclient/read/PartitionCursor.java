@@ -41,9 +41,13 @@ final class PartitionCursor implements KeyCursor {
 
   @Override
   public Promise<List<KeyValue>> fetchKeys(int expectedCount) {
+    int pageSize =
+        expectedCount <= ReadWindow.YIELDING_PAGE_SIZE
+            ? expectedCount
+            : reader.getWindow().limitPageSize(expectedCount);
     Promise<List<KeyValue>> page =
         requiredBytes == 0
-            ? fetchPage(expectedCount, UNRESERVED_BYTES)
+            ? fetchPage(pageSize, UNRESERVED_BYTES)
             : reader
                 .getWindow()
                 .runRound(requiredBytes, () -> fetchPage(expectedCount, requiredBytes));

@@ -29,8 +29,16 @@ final class ReadWindow {
 
   private static final int MAX_ROUND_BYTES = 8 << 20;
 
+  /** A statement that reads more rows yields to short ones. */
+  private static final int MAX_SHORT_ROW_COUNT = 1_024;
+
+  private static final int YIELDING_ROUND_BYTES = 32 << 10;
+
+  static final int YIELDING_PAGE_SIZE = 512;
+
   private final KeyReader reader;
   private final EventLoop loop;
+  private long readRowCount;
   private int expectedRowBytes = INITIAL_ROW_BYTES;
 
   ReadWindow(KeyReader reader, EventLoop loop) {
@@ -40,6 +48,9 @@ final class ReadWindow {
 
   /** Returns the size of a round that would be of use for {@code desiredBytes}. */
   int computeRoundBytes(long desiredBytes) {
+    if (mustYield()) {
+      return YIELDING_ROUND_BYTES * loop.getScheduler().getLongReads().getRoundScale();
+    }
     if (desiredBytes <= UNRESERVED_BYTES) {
       return UNRESERVED_BYTES;
     }
@@ -52,6 +63,29 @@ final class ReadWindow {
 
   /** Runs {@code round}, whose responses have at most {@code byteCount}, under a reservation. */
   <T> Promise<T> runRound(long byteCount, Supplier<Promise<T>> round) {
+    return mustYield()
+        ? loop.getScheduler().getLongReads().runRound(() -> runReserved(byteCount, round))
+        : runReserved(byteCount, round);
+  }
+
+  /** Adds rows that the statement has read, or is about to. */
+  void recordRows(int rowCount) {
+    readRowCount += rowCount;
+  }
+
+  /** Returns how many of {@code desiredCount} keys one page of a partition may have now. */
+  int limitPageSize(int desiredCount) {
+    return loop.getScheduler().getLongReads().isContended()
+        ? Math.min(
+            desiredCount, YIELDING_PAGE_SIZE * loop.getScheduler().getLongReads().getRoundScale())
+        : desiredCount;
+  }
+
+  private boolean mustYield() {
+    return readRowCount > MAX_SHORT_ROW_COUNT && loop.getScheduler().getLongReads().isContended();
+  }
+
+  private <T> Promise<T> runReserved(long byteCount, Supplier<Promise<T>> round) {
     if (byteCount <= UNRESERVED_BYTES) {
       return round.get();
     }
@@ -90,6 +124,7 @@ final class ReadWindow {
 
   /** Yields the rows of as many of the first {@code keys} as one round holds, and at least one. */
   Promise<List<StoredRow>> readFirstRows(List<byte[]> keys) {
+    recordRows(keys.size());
     int rowBytes = expectedRowBytes;
     int roundBytes = Math.max(rowBytes, computeRoundBytes((long) rowBytes * keys.size()));
     var rows = new StoredRow[Math.min(keys.size(), roundBytes / rowBytes)];

@@ -131,7 +131,8 @@ class WideRowTest extends TwoClientTestBase {
 
     awaitResults(List.of(client.execute("DELETE FROM users")));
 
-    assertThat(peakBytes.get(MemoryClass.READS)).isBetween(1L, 10L << 20);
+    assertThat(peakBytes.get(MemoryClass.CASCADE_WRITES)).isBetween(1L, 10L << 20);
+    assertThat(peakBytes.get(MemoryClass.READS)).isLessThanOrEqualTo(10L << 20);
     assertThat(countRows("files WHERE owner_id IS NULL")).isEqualTo(ROW_COUNT);
   }
 

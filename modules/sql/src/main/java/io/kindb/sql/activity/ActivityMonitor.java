@@ -21,6 +21,8 @@ public final class ActivityMonitor {
   /** Bounds the counts of dropped indexes. The least recently scanned index is forgotten first. */
   private static final int MAX_INDEX_COUNT = 50_000;
 
+  private static final long MAX_SHORT_MICROS = 100_000;
+
   private final EventLoop loop;
   private final LongSupplier wallClockMicros;
   private final StatementStatistics statistics = new StatementStatistics();
@@ -53,6 +55,9 @@ public final class ActivityMonitor {
     statistics.getLatencies(kind).recordDuration(durationMicros);
     if (kind != StatementKind.OTHER) {
       history.recordDuration(endMicros, durationMicros);
+      if (durationMicros < MAX_SHORT_MICROS) {
+        loop.getScheduler().getLongReads().recordShortStatement(durationMicros);
+      }
     }
   }
 

@@ -1,0 +1,45 @@
+package io.kindb.simulator.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.TwoClientTestBase;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A scan asks for less at a time while its node serves short statements. */
+class LongReadTest extends TwoClientTestBase {
+  LongReadTest() {
+    super(SimulatedCluster.startWithOneLoop(1, 3, 8));
+  }
+
+  @Test
+  void scanYieldsOnlyBesideShortStatements() {
+    client.query("CREATE TABLE tasks (id int PRIMARY KEY, title text)");
+    client.query("INSERT INTO tasks SELECT n, md5(n::text) FROM generate_series(1, 40000) n");
+    simulation.runFor(1_000);
+    long aloneMillis = measureScanMillis();
+
+    SimulatedConnection reader = cluster.connect(0);
+    boolean[] isReading = {true};
+    Promise<Unit> reads =
+        Promise.repeatWhile(
+            () -> reader.execute("SELECT * FROM tasks WHERE id = 1").map(_ -> isReading[0]));
+    simulation.runFor(500);
+    long yieldingMillis = measureScanMillis();
+    isReading[0] = false;
+    simulation.await(reads);
+
+    assertThat(yieldingMillis).isBetween(2 * aloneMillis, 20 * aloneMillis);
+  }
+
+  /** Simulated work takes no time, so the duration counts the rounds. */
+  private long measureScanMillis() {
+    long startMillis = simulation.getNowMillis();
+    assertThat(client.query("SELECT count(title) FROM tasks")).containsExactly(List.of(40_000L));
+    return simulation.getNowMillis() - startMillis;
+  }
+}
