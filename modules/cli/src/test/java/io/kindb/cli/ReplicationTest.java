@@ -216,8 +216,9 @@ class ReplicationTest {
       JsonNode event = takeEvent(events);
       // Debezium may not have stored the offset of its last event.
       event = event.at("/op").asText().equals("u") ? takeEvent(events) : event;
+      assertThat(event.at("/before/tags")).hasToString("[\"a b\",\"é\"]");
+      event = takeEvent(events);
       assertThat(event.at("/op").asText() + event.at("/before/id")).isEqualTo("d1");
-      assertThat(takeEvent(events).at("/before/tags")).hasToString("[\"a b\",\"é\"]");
     }
   }
 

@@ -23,16 +23,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The limits of slots, and the statements on publications. */
-class ReplicationSlotTest {
-  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, 32);
-  private final Simulation simulation = cluster.getSimulation();
-  private final SimulatedConnection connection = cluster.connect(0);
-
+class ReplicationSlotTest extends SlotTestBase {
   @BeforeEach
-  void createSlot() {
+  void createTable() {
     connection.query(
         "CREATE TABLE items (id int PRIMARY KEY, body text); CREATE PUBLICATION feed FOR TABLE items");
-    connection.query("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')");
+    createSlot();
   }
 
   @Test
@@ -65,7 +61,7 @@ class ReplicationSlotTest {
     assertThatThrownBy(() -> readChanges(1, openSlot(1))).hasMessageContaining("invalidated");
     assertThat(cluster.listStoredRelationIds().first()).isNotNegative();
     connection.query("SELECT pg_drop_replication_slot('feed')");
-    connection.query("SELECT pg_create_logical_replication_slot('feed', 'pgoutput')");
+    createSlot();
     connection.query("DELETE FROM items WHERE id = 1");
     assertThat(readChanges(1, openSlot(1))).containsExactly("DELETE items 1");
   }
@@ -133,55 +129,5 @@ class ReplicationSlotTest {
                 assertThat(connection.awaitResult(sql).error().getSqlState().getCode())
                     .as(sql)
                     .isEqualTo(state));
-  }
-
-  private SlotReader openSlot(int nodeIndex) {
-    return runOnNode(
-        nodeIndex,
-        slots ->
-            slots.openSlot(
-                "feed",
-                DatabaseEntry.DEFAULT.id(),
-                new ReplicationSlot.Owner(0, nodeIndex),
-                List.of("feed"),
-                0));
-  }
-
-  private List<String> readChanges(int nodeIndex, SlotReader reader) {
-    var lines = new ArrayList<String>();
-    long endLsn = runOnNode(nodeIndex, ReplicationSlots::readCurrentLsn);
-    runOnNode(
-        nodeIndex,
-        _ ->
-            Promise.repeatWhile(
-                () ->
-                    reader
-                        .readTransactions(
-                            transaction -> {
-                              for (DecodedTransaction.Change change : transaction.changes()) {
-                                lines.add(
-                                    "%s %s %s"
-                                        .formatted(
-                                            change.getOperation(),
-                                            change.table().getTable().name(),
-                                            (change.newValue() == null
-                                                    ? change.decodeOldValues()
-                                                    : change.decodeNewValues())
-                                                [0]));
-                              }
-                              return Promise.done();
-                            })
-                        .map(lsn -> lsn < endLsn)));
-    return lines;
-  }
-
-  private <T> T runOnNode(int nodeIndex, Function<ReplicationSlots, Promise<T>> operation) {
-    var result = new Promise<T>();
-    EventLoop loop = cluster.getMachine(nodeIndex).getProcess().getEventLoop(0);
-    loop.execute(
-        () ->
-            Promise.start(() -> operation.apply(cluster.getNode(nodeIndex).getSlots(loop)))
-                .forwardTo(result));
-    return simulation.await(result);
   }
 }

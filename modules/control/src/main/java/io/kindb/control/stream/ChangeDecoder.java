@@ -1,5 +1,8 @@
 package io.kindb.control.stream;
 
+import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Publication;
@@ -28,6 +31,13 @@ final class ChangeDecoder {
   private final List<String> publicationNames;
   private final Runnable cancellationCheck;
   private final Map<Integer, Set<Publication.Operation>> operationsByTableId = new HashMap<>();
+
+  /** Null for a slot in plain commit order. */
+  private final @Nullable DeleteDelayer delayer;
+
+  /** Those of the start, until there is a schema. */
+  private List<DelayedDelete> initialDeletes;
+
   private @Nullable Schema schema;
 
   /** Never decreases, although the commits of two adjacent versions interleave (I14). */
@@ -35,19 +45,33 @@ final class ChangeDecoder {
 
   ChangeDecoder(
       SlotHold hold,
-      int databaseId,
+      ReplicationSlot slot,
       List<String> publicationNames,
-      long catalogVersion,
       Runnable cancellationCheck) {
     this.hold = hold;
-    this.databaseId = databaseId;
+    databaseId = slot.databaseId();
     this.publicationNames = publicationNames;
-    this.catalogVersion = catalogVersion;
+    catalogVersion = slot.position().catalogVersion();
+ delayer = slot.delaysDeletes() ? new DeleteDelayer() : null;
+ initialDeletes = slot.position().delayedDeletes();
     this.cancellationCheck = cancellationCheck;
   }
 
   long getCatalogVersion() {
     return catalogVersion;
+  }
+
+  /** Returns the size of {@link #listDelayedDeletes}. */
+  long getDelayedBytes() {
+    return delayer == null ? 0 : delayer.getSizeBytes();
+  }
+
+  long getHeapBytes() {
+    return delayer == null ? 0 : delayer.getHeapBytes();
+  }
+
+  List<DelayedDelete> listDelayedDeletes() {
+    return delayer == null || schema == null ? initialDeletes : delayer.listDeletes();
   }
 
   Promise<DecodedTransaction> decodeTransaction(LoggedTransaction transaction) {
@@ -76,11 +100,19 @@ final class ChangeDecoder {
     if (schema != null && version <= catalogVersion) {
       return Promise.of(schema);
     }
+    if (schema == null && !initialDeletes.isEmpty() && version > catalogVersion) {
+      return advanceSchema(catalogVersion).then(_ -> advanceSchema(version));
+    }
     catalogVersion = Math.max(catalogVersion, version);
     return hold.fetchSchema(catalogVersion, cancellationCheck)
         .map(
             fetched -> {
               schema = fetched;
+              if (delayer != null) {
+                delayer.changeSchema(fetched);
+                initialDeletes.forEach(delete -> delayer.addDelete(fetched.getTable(Keys.getRelationId(delete.key())), delete));
+                initialDeletes = List.of();
+              }
               operationsByTableId.clear();
               Catalog catalog = fetched.getCatalog(databaseId);
               catalog
@@ -125,16 +157,37 @@ final class ChangeDecoder {
 
   private Promise<DecodedTransaction> decodeRows(
       LoggedTransaction transaction, Schema current, List<TableSchema> truncatedTables) {
-    var orderer = new ChangeOrderer();
-    for (CommittedChange change : transaction.changes()) {
-      for (CommittedChange.Row row : change.rows()) {
-        int tableId = Keys.getRelationId(row.key());
-        if (operationsByTableId.containsKey(tableId)) {
-          orderer.addChange(
-              new Change(current.getTable(tableId), row.key(), row.oldValue(), row.newValue()));
+    var changes = new ArrayList<Change>();
+    boolean mayDelay = delayer != null && (!delayer.isEmpty() || transaction.hasTombstone());
+    long delayedLsn = transaction.commitLsn();
+    for (CommittedChange logged : transaction.changes()) {
+      for (CommittedChange.Row row : logged.rows()) {
+        TableSchema table = current.findTable(Keys.getRelationId(row.key()));
+        if (table == null || table.getTable().namespace().databaseId() != databaseId) {
+          continue;
+        }
+        if (mayDelay && row.newValue() == null && table.getTable().isVisible() && !table.getChildEdges().isEmpty()) {
+          requireNonNull(delayer).addDelete(
+              table,
+              new DelayedDelete(
+                  --delayedLsn,
+                  logged.transactionId(),
+                  row.key(),
+                  requireNonNull(row.oldValue()),
+                  row.hasTombstone(),
+                  isPublished(table, Publication.Operation.DELETE)));
+        } else {
+          changes.add(new Change(table, row.key(), row.oldValue(), row.newValue()));
         }
       }
     }
+    var orderer = new ChangeOrderer();
+    if (delayer != null) {
+      transaction.changes().forEach(logged -> logged.endedTombstoneKeys().forEach(delayer::endTombstone));
+      changes.stream().filter(change -> change.newValue() != null).forEach(delayer::acceptWrite);
+      delayer.takeReleasedDeletes(transaction.beginLsn()).forEach(orderer::addChange);
+    }
+    changes.stream().filter(change -> operationsByTableId.containsKey(change.table().getId())).forEach(orderer::addChange);
     return orderer
         .orderChanges(
             hold.gateway().loop(),
@@ -143,9 +196,9 @@ final class ChangeDecoder {
                     && isPublished(table, Publication.Operation.INSERT)
                     && isPublished(table, Publication.Operation.UPDATE))
         .map(
-            changes -> {
-              changes.removeIf(change -> !isPublished(change.table(), change.getOperation()));
-              return new DecodedTransaction(transaction, truncatedTables, changes);
+            ordered -> {
+              ordered.removeIf(change -> change.lsn() == 0 && !isPublished(change.table(), change.getOperation()));
+              return new DecodedTransaction(transaction, truncatedTables, ordered);
             });
   }
 }

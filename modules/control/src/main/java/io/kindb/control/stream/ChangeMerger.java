@@ -56,6 +56,7 @@ final class ChangeMerger {
   private final SlotHold hold;
   private final EventLoop loop;
   private final MemoryReservation reservation;
+  private final MemoryReservation decoderReservation;
   private final long targetBytes;
   private final int pageBytes;
   private final List<PartitionBuffer> buffers;
@@ -80,6 +81,7 @@ final class ChangeMerger {
     this.hold = hold;
     loop = hold.gateway().loop();
     reservation = loop.getMemoryBudget().createReservation(MemoryClass.WRITE_BUFFERS);
+    decoderReservation = loop.getMemoryBudget().createReservation(MemoryClass.PREPARED);
     targetBytes = Math.min(MAX_BUFFER_BYTES, reservation.getLimitBytes() / 16);
     buffers =
         IntStream.rangeClosed(1, hold.gateway().getLatestSchema().getPartitionCount())
@@ -91,9 +93,9 @@ final class ChangeMerger {
     lsn = start.lsn();
   }
 
-  /** Returns the position after the transactions that were yielded. */
-  StreamPosition getPosition(long catalogVersion) {
-    return new StreamPosition(returnedTimestamp, lsn, catalogVersion);
+  /** Returns the position after the transactions that were yielded, without a decoder's state. */
+  StreamPosition getPosition() {
+    return new StreamPosition(returnedTimestamp, lsn, 0, List.of());
   }
 
   /**
@@ -108,7 +110,13 @@ final class ChangeMerger {
     return ready.map(_ -> takeTransactions(Math.min(endTimestamp, resolvedTimestamp)));
   }
 
+  /** Counts memory of the stream's later stages, which cannot be refused. */
+  void setDecoderBytes(long byteCount) {
+    decoderReservation.forceResize(byteCount);
+  }
+
   void close() {
+    decoderReservation.close();
     closed = true;
     reservation.close();
   }

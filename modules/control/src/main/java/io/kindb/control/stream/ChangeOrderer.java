@@ -39,11 +39,11 @@ final class ChangeOrderer {
    */
   Promise<List<Change>> orderChanges(EventLoop loop, Predicate<TableSchema> canSplit) {
     return (updates.size() > 1 ? splitUpdates(loop, canSplit) : Promise.done())
-        .map(
+        .then(
             _ -> {
               deletes.addAll(updates);
               deletes.addAll(inserts);
-              return deletes;
+              return ReferenceOrder.sortChanges(loop, deletes);
             });
   }
 
@@ -54,20 +54,12 @@ final class ChangeOrderer {
             loop,
             updates,
             update -> {
-              for (IndexSchema index : update.table().getIndexes()) {
-                if (index.isUnique()
-                    && index.getIndex().state() == ElementState.PUBLIC
-                    && !index.isStale()
-                    && canSplit.test(update.table())) {
-                  byte[] oldKey = findUniqueKey(index, update.decodeOldValues());
-                  byte[] newKey = findUniqueKey(index, update.decodeNewValues());
-                  if (oldKey != null && !Arrays.equals(oldKey, newKey)) {
-                    releasersByKey.put(oldKey, update);
-                  }
-                  if (newKey != null && !Arrays.equals(oldKey, newKey)) {
-                    takenKeys.add(newKey);
-                  }
-                }
+              TableSchema table = update.table();
+              if (table.getIndexes().stream().anyMatch(IndexSchema::isUnique) && canSplit.test(table)) {
+                List<byte[]> oldKeys = RowKeys.listOwnKeys(table, update.decodeOldRow());
+                List<byte[]> newKeys = RowKeys.listOwnKeys(table, update.decodeNewRow());
+                RowKeys.subtractKeys(oldKeys, newKeys).forEach(key -> releasersByKey.put(key, update));
+                takenKeys.addAll(RowKeys.subtractKeys(newKeys, oldKeys));
               }
             })
         .map(
@@ -83,14 +75,5 @@ final class ChangeOrderer {
               updates.removeIf(update -> splitRowKeys.contains(update.key()));
               return unit;
             });
-  }
-
-  /** An old row may precede the index, whose expression can then fail for it. */
-  private static byte @Nullable [] findUniqueKey(IndexSchema index, @Nullable Object[] values) {
-    try {
-      return Edges.computeUniqueKey(index.getKeyCodec(), values);
-    } catch (SqlException _) {
-      return null;
-    }
   }
 }

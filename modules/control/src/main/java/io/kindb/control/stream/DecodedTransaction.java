@@ -1,5 +1,7 @@
 package io.kindb.control.stream;
 
+import io.kindb.catalog.Row;
+
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Publication;
@@ -9,28 +11,34 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The net effect of a transaction on the published tables, in an order that keeps their unique keys
- * valid: truncations, deletes, updates, inserts.
+ * valid, and its foreign keys as far as one exists. Truncations precede the changes.
  */
 public record DecodedTransaction(
     LoggedTransaction source, List<TableSchema> truncatedTables, List<Change> changes) {
   /**
    * One row, as stored values. {@code oldValue} is null for an insert, and {@code newValue} for a
    * delete.
+   *
+   * @param lsn 0, or that of a {@link DelayedDelete}
    */
   public record Change(
-      TableSchema table, byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue) {
+      TableSchema table, byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue, long lsn) {
+    Change(TableSchema table, byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue) {
+      this(table, key, oldValue, newValue, 0);
+    }
+
     public Publication.Operation getOperation() {
       return oldValue == null
           ? Publication.Operation.INSERT
           : newValue == null ? Publication.Operation.DELETE : Publication.Operation.UPDATE;
     }
 
-    public @Nullable Object[] decodeOldValues() {
-      return table.getRowCodec().decodeRow(key, requireNonNull(oldValue)).values();
+    public Row decodeOldRow() {
+      return table.getRowCodec().decodeRow(key, requireNonNull(oldValue));
     }
 
-    public @Nullable Object[] decodeNewValues() {
-      return table.getRowCodec().decodeRow(key, requireNonNull(newValue)).values();
+    public Row decodeNewRow() {
+      return table.getRowCodec().decodeRow(key, requireNonNull(newValue));
     }
   }
 

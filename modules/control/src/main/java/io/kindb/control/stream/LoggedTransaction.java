@@ -21,6 +21,10 @@ public record LoggedTransaction(
     return new LoggedTransaction(timestamp, beginLsn, beginLsn + 2 * rowCount + 2, changes);
   }
 
+  boolean hasTombstone() {
+    return changes.stream().flatMap(change -> change.rows().stream()).anyMatch(CommittedChange.Row::hasTombstone);
+  }
+
   public long getEndLsn() {
     return commitLsn + 1;
   }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A consumer's durable position in the stream.
  *
  * @param holderId identifies the slot, and its holds on the change logs
+ * @param delaysDeletes whether the stream keeps foreign keys valid (L6), or has plain commit order
  * @param position where decoding resumes; its LSN is at most {@code confirmedLsn}
  * @param confirmedLsn the transactions that have committed below it are not sent again
  * @param owner the session that has last acquired the slot and not released it, or null
@@ -18,6 +19,7 @@ public record ReplicationSlot(
     long holderId,
     int databaseId,
     boolean isTemporary,
+    boolean delaysDeletes,
     State state,
     StreamPosition position,
     long confirmedLsn,
@@ -44,12 +46,12 @@ public record ReplicationSlot(
 
   ReplicationSlot withState(State newState) {
     return new ReplicationSlot(
-        name, holderId, databaseId, isTemporary, newState, position, confirmedLsn, owner, snapshot);
+        name, holderId, databaseId, isTemporary, delaysDeletes, newState, position, confirmedLsn, owner, snapshot);
   }
 
   ReplicationSlot withOwner(@Nullable Owner newOwner) {
     return new ReplicationSlot(
-        name, holderId, databaseId, isTemporary, state, position, confirmedLsn, newOwner, snapshot);
+        name, holderId, databaseId, isTemporary, delaysDeletes, state, position, confirmedLsn, newOwner, snapshot);
   }
 
   ReplicationSlot withPosition(
@@ -58,7 +60,7 @@ public record ReplicationSlot(
         name,
         holderId,
         databaseId,
-        isTemporary,
+        isTemporary, delaysDeletes,
         state,
         newPosition,
         newConfirmedLsn,

@@ -1,5 +1,7 @@
 package io.kindb.control.stream;
 
+import java.util.HashMap;
+
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -78,9 +80,17 @@ public final class ReplicationSlots {
 
   /**
    * Yields an LSN that a consumer reaches only after every transaction that was acknowledged before
-   * the call.
+   * the call, apart from the deletes that a running cascade delays.
    */
   public Promise<Long> readCurrentLsn() {
+    return (hasPublication() ? EndedCascades.awaitRemoval(gateway) : Promise.done()).then(_ -> readGlobalTimestamp());
+  }
+
+  private boolean hasPublication() {
+    return gateway.getLatestSchema().getCatalog().streamObjects(Publication.class).findAny().isPresent();
+  }
+
+  private Promise<Long> readGlobalTimestamp() {
     return InternalRows.executeWithRetries(
         gateway,
         _ -> {
@@ -100,6 +110,7 @@ public final class ReplicationSlots {
       String name,
       int databaseId,
       boolean isTemporary,
+      boolean delaysDeletes,
       Owner owner,
       Supplier<Promise<PinnedSnapshot>> snapshotTaker,
       Runnable cancellationCheck) {
@@ -119,8 +130,9 @@ public final class ReplicationSlots {
             gateway.loop().getRandom().nextLong(),
             databaseId,
             isTemporary,
+            delaysDeletes,
             State.CREATING,
-            new StreamPosition(0, 0, 0),
+            new StreamPosition(0, 0, 0, List.of()),
             0,
             owner,
             null);
@@ -180,7 +192,7 @@ public final class ReplicationSlots {
                                                         new StreamPosition(
                                                             start.timestamp(),
                                                             start.lsn(),
-                                                            snapshot.catalogVersion()),
+                                                            snapshot.catalogVersion(), List.of()),
                                                         start.lsn(),
                                                         snapshot)))));
   }
@@ -190,7 +202,7 @@ public final class ReplicationSlots {
    * so they are counted on from the most advanced slot (L5).
    */
   private Promise<StreamPosition> derivePosition(long timestamp, Runnable cancellationCheck) {
-    var unreadableSlots = new ArrayList<ReplicationSlot>();
+    var unreadableTimestampsByHolderId = new HashMap<Long, Long>();
     return Promise.repeatUntilPresent(
         () ->
             store
@@ -202,13 +214,13 @@ public final class ReplicationSlots {
                               .filter(
                                   slot ->
                                       slot.state() == State.READY
-                                          && !unreadableSlots.contains(slot))
+                                          && !Objects.equals(unreadableTimestampsByHolderId.get(slot.holderId()), slot.position().timestamp()))
                               .max(Comparator.comparingLong(slot -> slot.position().timestamp()))
                               .orElse(null);
                       if (reference == null) {
-                        return Promise.of(Optional.of(new StreamPosition(timestamp, timestamp, 0)));
+                        return Promise.of(Optional.of(new StreamPosition(timestamp, timestamp, 0, List.of())));
                       }
-                      unreadableSlots.add(reference);
+                      unreadableTimestampsByHolderId.put(reference.holderId(), reference.position().timestamp());
                       return skipChanges(
                               reference,
                               reference.position(),
@@ -231,11 +243,11 @@ public final class ReplicationSlots {
     return Promise.repeatWhile(
             () -> {
               cancellationCheck.run();
-              return merger.getPosition(0).timestamp() == endTimestamp
+              return merger.getPosition().timestamp() == endTimestamp
                   ? Promise.of(false)
                   : merger.readTransactions(endTimestamp).map(_ -> true);
             })
-        .map(_ -> merger.getPosition(0))
+        .map(_ -> merger.getPosition())
         .andFinally(merger::close);
   }
 
@@ -289,12 +301,7 @@ public final class ReplicationSlots {
         .then(
             _ ->
                 isResponsible.getAsBoolean()
-                        && gateway
-                            .getLatestSchema()
-                            .getCatalog()
-                            .streamObjects(Publication.class)
-                            .findAny()
-                            .isPresent()
+                        && hasPublication()
                     ? removeAbandonedSlots()
                         .then(_ -> listSlots())
                         .then(slots -> Parallel.forEach(slots, 1, this::probeIdleSlot))

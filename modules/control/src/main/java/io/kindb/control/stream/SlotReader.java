@@ -19,6 +19,14 @@ public final class SlotReader {
   private static final long HOLD_ADVANCE_INTERVAL_MILLIS = 10_000;
   private static final int MAX_UNCONFIRMED_POSITION_COUNT = 10_000;
 
+  /** A position with more delayed deletes is not stored, so the holds wait for their cascade. */
+  private static final long MAX_POSITION_BYTES = 512 << 10;
+
+  /** Limits the writes, and the memory, of the positions that have delayed deletes. */
+  private static final long POSITION_BYTES_PER_MILLI = 32;
+
+  private static final long MAX_UNCONFIRMED_BYTES = 2 << 20;
+
   private final SlotStore store;
   private final SlotHold hold;
   private final ReplicationSlot acquired;
@@ -33,6 +41,8 @@ public final class SlotReader {
   private long decodedLsn;
 
   private long nextAdvanceMillis;
+  private long lastPositionMillis;
+  private long unconfirmedBytes;
 
   SlotReader(
       SlotStore store,
@@ -48,12 +58,7 @@ public final class SlotReader {
     startLsn = Math.max(requestedLsn, confirmedLsn);
     merger = new ChangeMerger(hold, confirmedPosition);
     decoder =
-        new ChangeDecoder(
-            hold,
-            acquired.databaseId(),
-            publicationNames,
-            confirmedPosition.catalogVersion(),
-            merger::checkOpen);
+        new ChangeDecoder(hold, acquired, publicationNames, merger::checkOpen);
   }
 
   /**
@@ -82,11 +87,20 @@ public final class SlotReader {
   }
 
   private long recordPosition() {
-    if (unconfirmedPositions.size() == MAX_UNCONFIRMED_POSITION_COUNT) {
-      unconfirmedPositions.removeLast();
+    StreamPosition position = merger.getPosition();
+    decodedLsn = position.lsn();
+    merger.setDecoderBytes(decoder.getHeapBytes());
+    long nowMillis = hold.gateway().loop().getMonotonicMillis();
+    long maxBytes = Math.min(MAX_POSITION_BYTES, (nowMillis - lastPositionMillis) * POSITION_BYTES_PER_MILLI);
+    if (decoder.getDelayedBytes() <= maxBytes) {
+      lastPositionMillis = nowMillis;
+      if (unconfirmedPositions.size() == MAX_UNCONFIRMED_POSITION_COUNT || unconfirmedBytes > MAX_UNCONFIRMED_BYTES) {
+        unconfirmedBytes -= unconfirmedPositions.removeLast().computeDelayedBytes();
+      }
+      unconfirmedPositions.add(
+          new StreamPosition(position.timestamp(), position.lsn(), decoder.getCatalogVersion(), decoder.listDelayedDeletes()));
+      unconfirmedBytes += unconfirmedPositions.getLast().computeDelayedBytes();
     }
-    unconfirmedPositions.add(merger.getPosition(decoder.getCatalogVersion()));
-    decodedLsn = unconfirmedPositions.getLast().lsn();
     return decodedLsn;
   }
 
@@ -106,6 +120,7 @@ public final class SlotReader {
     while (!unconfirmedPositions.isEmpty()
         && unconfirmedPositions.getFirst().lsn() <= confirmedLsn) {
       confirmedPosition = unconfirmedPositions.removeFirst();
+ unconfirmedBytes -= confirmedPosition.computeDelayedBytes();
     }
   }
 

@@ -1,9 +1,16 @@
 package io.kindb.control.stream;
 
+import java.util.List;
+
 /**
  * The point after all transactions that have committed up to {@code timestamp}.
  *
  * @param lsn at least the end LSN of each of those, and below every LSN of a later one
  * @param catalogVersion the least version that decodes the later ones
+ * @param delayedDeletes the deletes of those transactions that the stream has yet to send
  */
-public record StreamPosition(long timestamp, long lsn, long catalogVersion) {}
+public record StreamPosition(long timestamp, long lsn, long catalogVersion, List<DelayedDelete> delayedDeletes) {
+  long computeDelayedBytes() {
+    return delayedDeletes.stream().mapToLong(DelayedDelete::computeSizeBytes).sum();
+  }
+}

@@ -1,5 +1,7 @@
 package io.kindb.partition.leader;
 
+import java.util.Set;
+
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.partition.lock.LockOwner;
@@ -235,11 +237,13 @@ public final class PendingMutation {
     if (!leadership.state.getChangeLog().needsRows()) {
       return;
     }
+    Set<byte[]> tombstoneKeys = KeyMap.createLookupSet();
+    mutation.tombstones().forEach(tombstone -> tombstoneKeys.add(tombstone.rowKey()));
     var beforeImages = new ArrayList<Mutation.BeforeImage>(rowsByKey.size());
     for (Write write : mutation.writes()) {
       byte[] storedValue = rowsByKey.get(write.key());
       if (storedValue != null) {
-        beforeImages.add(new Mutation.BeforeImage(write.key(), storedValue));
+        beforeImages.add(new Mutation.BeforeImage(write.key(), storedValue, tombstoneKeys.contains(write.key())));
       }
     }
     mutation = mutation.withDetails(new Mutation.Details(catalogVersion, beforeImages));

@@ -1,5 +1,7 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.runtime.Bytes;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,18 +10,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param transactionId the transaction, or the delete that has caused the steps
  * @param cascadeId the delete that has caused the steps, or null for a client's transaction
+ * @param endedTombstoneKeys the deleted rows whose descendants are now all gone
  */
 public record CommittedChange(
     long timestamp,
     TransactionId transactionId,
     long catalogVersion,
     @Nullable TransactionId cascadeId,
-    List<Row> rows) {
-  /** Stored values. {@code oldValue} is null for an insert, and {@code newValue} for a delete. */
-  public record Row(byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue) {}
+    List<Row> rows,
+ List<byte[]> endedTombstoneKeys) {
+  /**
+   * Stored values. {@code oldValue} is null for an insert, and {@code newValue} for a delete.
+   *
+   * @param hasTombstone whether the children of a deleted row follow in later changes
+   */
+  public record Row(byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue, boolean hasTombstone) {}
+
+  /** Returns a change without rows, which precedes the others of its timestamp. */
+  public static CommittedChange createTombstoneEnd(long timestamp, List<byte[]> rowKeys) {
+    return new CommittedChange(timestamp, new TransactionId(0, 0), 0, null, List.of(), rowKeys);
+  }
 
   public long computeSizeBytes() {
-    long byteCount = 0;
+    long byteCount = Bytes.sumLengths(endedTombstoneKeys);
     for (Row row : rows) {
       byteCount +=
           row.key.length

@@ -35,8 +35,8 @@ public record Mutation(
     }
   }
 
-  /** A row as it was before the mutation. */
-  public record BeforeImage(byte[] key, byte[] storedValue) {}
+  /** A row as it was before the mutation, which leaves a tombstone if {@code hasTombstone}. */
+  public record BeforeImage(byte[] key, byte[] storedValue, boolean hasTombstone) {}
 
   /**
    * An update of the row {@code key} under a lock that excludes key sharing.

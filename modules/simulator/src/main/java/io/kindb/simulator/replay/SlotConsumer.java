@@ -33,6 +33,7 @@ final class SlotConsumer {
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final String namePrefix;
+  private final boolean delaysDeletes;
   private final Consumer<DecodedTransaction> listener;
   private @Nullable ReplicationSlot slot;
 
@@ -42,7 +43,8 @@ final class SlotConsumer {
   private long lsn;
   private boolean isLost;
 
-  SlotConsumer(SimulatedCluster cluster, String namePrefix, Consumer<DecodedTransaction> listener) {
+  SlotConsumer(SimulatedCluster cluster, String namePrefix, boolean delaysDeletes, Consumer<DecodedTransaction> listener) {
+ this.delaysDeletes = delaysDeletes;
     this.cluster = cluster;
     this.namePrefix = namePrefix;
     this.listener = listener;
@@ -119,6 +121,7 @@ final class SlotConsumer {
             namePrefix + number,
             DatabaseEntry.DEFAULT.id(),
             /* isTemporary= */ false,
+ delaysDeletes,
             owner,
             () -> transaction.takeSnapshot(settings, /* isShared= */ false),
             () -> checkCurrent(number))

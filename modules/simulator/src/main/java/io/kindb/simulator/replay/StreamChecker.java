@@ -1,5 +1,9 @@
 package io.kindb.simulator.replay;
 
+import java.util.stream.Collectors;
+import java.util.Map;
+import io.kindb.catalog.Row;
+
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -26,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds every table from a replication slot. Each change must find its old row, and the result
- * must be the stored tables. A second slot, created under the faults, must have exactly the
- * transactions after its snapshot, with the same LSNs (L5).
+ * must be the stored tables. Every commit must leave the foreign keys valid (L6). A second slot in plain
+ * commit order, created under the faults, must have exactly the changes after its snapshot, with the same LSNs (L5).
  */
 public final class StreamChecker {
   static final String PUBLICATION_NAME = "everything";
@@ -35,20 +39,11 @@ public final class StreamChecker {
   private static final long MAX_SECOND_SLOT_DELAY_MILLIS = 10_000;
   private static final long CATCH_UP_TIMEOUT_MILLIS = 60_000;
 
-  private record Commit(long timestamp, long lsn, int changeCount) {
-    static Commit of(DecodedTransaction transaction) {
-      return new Commit(
-          transaction.source().timestamp(),
-          transaction.source().commitLsn(),
-          transaction.changes().size());
-    }
-  }
-
   private final SimulatedCluster cluster;
   private final SlotConsumer firstConsumer;
   private final SlotConsumer secondConsumer;
-  private final List<Commit> firstCommits = new ArrayList<>();
-  private final List<Commit> secondCommits = new ArrayList<>();
+  private final List<DecodedTransaction> firstCommits = new ArrayList<>();
+  private final List<DecodedTransaction> secondCommits = new ArrayList<>();
 
   /** Null for a deleted row. */
   private final NavigableMap<byte[], byte @Nullable []> valuesByKey = new TreeMap<>(Bytes.ORDER);
@@ -56,14 +51,16 @@ public final class StreamChecker {
   /** The rows that rewrites have copied, which no stream carries. */
   private final NavigableMap<byte[], byte[]> copiedValuesByKey = new TreeMap<>(Bytes.ORDER);
 
+  private final StreamReferenceChecker references = new StreamReferenceChecker(this::listRows);
+
   private EventLoop.@Nullable Timer secondSlotTimer;
 
   public StreamChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
-    firstConsumer = new SlotConsumer(cluster, "first", this::applyTransaction);
+    firstConsumer = new SlotConsumer(cluster, "first", /* delaysDeletes= */ true, this::applyTransaction);
     secondConsumer =
         new SlotConsumer(
-            cluster, "second", transaction -> secondCommits.add(Commit.of(transaction)));
+            cluster, "second", /* delaysDeletes= */ false, secondCommits::add);
   }
 
   /** Must precede the first write. */
@@ -113,15 +110,68 @@ public final class StreamChecker {
             Keys.createRelationPrefix(partitionId, table.getId()));
       }
     }
-    long snapshotTimestamp = requireNonNull(secondConsumer.findSlot()).position().timestamp();
-    List<Commit> expected =
-        firstCommits.stream().filter(commit -> commit.timestamp > snapshotTimestamp).toList();
-    checkInvariant(
-        secondConsumer.isLost() || expected.equals(secondCommits),
-        "the second slot has %s instead of %s",
-        secondCommits,
-        expected);
+    if (!secondConsumer.isLost()) {
+ compareSlots();
+ }
     return firstCommits.size();
+  }
+
+  /** Returns how many deletes an insert or update has released while a row referenced them. */
+  public int countEarlyDeletes() {
+    return references.getEarlyDeleteCount();
+  }
+
+  public long countDelayedDeletes() {
+    return firstCommits.stream()
+        .mapToLong(commit -> commit.changes().stream().filter(change -> change.lsn() != 0).count())
+        .sum();
+  }
+
+  /** A delayed delete has an LSN of the transaction in which the second slot must have it. */
+  private void compareSlots() {
+    var unmatchedKeysByLsn = new TreeMap<Long, List<String>>();
+    for (DecodedTransaction commit : secondCommits) {
+      unmatchedKeysByLsn.put(
+          commit.source().commitLsn(),
+          commit.changes().stream().map(StreamChecker::describeChange).collect(Collectors.toCollection(ArrayList::new)));
+    }
+    long startLsn = requireNonNull(secondConsumer.findSlot()).position().lsn();
+    for (DecodedTransaction commit : firstCommits) {
+      for (DecodedTransaction.Change change : commit.changes()) {
+        long lsn = change.lsn() != 0 ? change.lsn() : commit.source().commitLsn();
+        Map.Entry<Long, List<String>> match = unmatchedKeysByLsn.ceilingEntry(lsn);
+        checkInvariant(
+            lsn <= startLsn
+                || (match != null && (change.lsn() != 0 || match.getKey() == lsn) && match.getValue().remove(describeChange(change))),
+            "the second slot lacks %s at lsn=%d",
+            describeChange(change),
+            lsn);
+      }
+    }
+    unmatchedKeysByLsn.values().removeIf(List::isEmpty);
+    checkInvariant(unmatchedKeysByLsn.isEmpty(), "only the second slot has %s", unmatchedKeysByLsn);
+  }
+
+  private static String describeChange(DecodedTransaction.Change change) {
+    return change.getOperation() + " " + Bytes.formatHex(change.key());
+  }
+
+  /** Lists the rows that the consumer has of {@code table} at {@code timestamp}. */
+  private List<Row> listRows(TableSchema table, long timestamp) {
+    var rows = new ArrayList<Row>();
+    for (int partitionId = 1; partitionId <= cluster.getLatestSchema().getPartitionCount(); partitionId++) {
+      byte[] prefix = Keys.createRelationPrefix(partitionId, table.getId());
+      byte[] endKey = Bytes.computePrefixEnd(prefix);
+      var values = new TreeMap<byte[], byte @Nullable []>(copiedValuesByKey.subMap(prefix, endKey));
+      values.putAll(valuesByKey.subMap(prefix, endKey));
+      values.forEach(
+          (key, value) -> {
+            if (value != null && RowCodec.getVersion(value) <= timestamp) {
+              rows.add(table.getRowCodec().decodeRow(key, value));
+            }
+          });
+    }
+    return rows;
   }
 
   private void checkRows(StorageReader storage, byte[] prefix) {
@@ -138,11 +188,12 @@ public final class StreamChecker {
   }
 
   private void applyTransaction(DecodedTransaction transaction) {
-    firstCommits.add(Commit.of(transaction));
+    firstCommits.add(transaction);
     for (DecodedTransaction.Change change : transaction.changes()) {
       checkRow(change.key(), change.oldValue());
       valuesByKey.put(change.key(), change.newValue());
     }
+    references.checkCommit(transaction);
   }
 
   private void checkRow(byte[] key, byte @Nullable [] actual) {

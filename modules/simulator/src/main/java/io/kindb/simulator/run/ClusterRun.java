@@ -228,6 +228,8 @@ public final class ClusterRun {
             transactionCount > 0 || statistics.getCount(RunStatistics.FULL_DISK) > 0,
             "a slot was lost without a full disk");
         statistics.addCount("transaction read from a slot", transactionCount);
+        statistics.addCount("delete that a slot has delayed", streamChecker.countDelayedDeletes());
+        statistics.addCount("delete that a slot has sent before a child's", streamChecker.countEarlyDeletes());
         statistics.countEvent(
             transactionCount > 0 ? "seeds rebuilt from a slot" : "seeds with a lost slot");
       }

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * snapshots.
  */
 final class ReplicationCommands implements SessionSlots {
+  private static final String ORDER_SETTING = "kindb.stream_order";
   private static final long DROP_POLL_INTERVAL_MILLIS = 200;
 
   /** The others allow messages that KinDB has no occasion to send. */
@@ -134,12 +135,27 @@ final class ReplicationCommands implements SessionSlots {
             create.name(),
             state.getNameScope().databaseId(),
             create.isTemporary(),
+            // A subscriber ends the slot of a table's copy at any LSN, and would lose a delayed delete.
+            action != SnapshotAction.USE && delaysDeletes(),
             owner,
             () ->
                 sessionTransaction != null
                     ? sessionTransaction.takeSnapshot(settings, /* isShared= */ false)
                     : takeOwnSnapshot(settings, action == SnapshotAction.EXPORT),
             cancellation::throwIfCancelled);
+  }
+
+  private boolean delaysDeletes() {
+    String order = state.findSetting(ORDER_SETTING);
+    return switch (order) {
+      case null -> true;
+      case "", "foreign_keys" -> true;
+      case "commit" -> false;
+      default ->
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "%s must be foreign_keys or commit, but is \"%s\"".formatted(ORDER_SETTING, order));
+    };
   }
 
   private Promise<PinnedSnapshot> takeOwnSnapshot(StatementSettings settings, boolean exports) {

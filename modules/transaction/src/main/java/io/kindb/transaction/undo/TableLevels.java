@@ -1,5 +1,7 @@
 package io.kindb.transaction.undo;
 
+import io.kindb.catalog.StrongComponents;
+
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;

@@ -48,7 +48,7 @@ final class ChangeCollector {
     if (endTimestamp == afterTimestamp || entry.oldestVoteTimestamp() > endTimestamp) {
       return false;
     }
-    PartitionFormat.decodeEffects(version, entry.command(), this::addEffect);
+    PartitionFormat.decodeEffects(version, entry.command(), effect -> addEffect(entry.timestamp(), effect));
     // Every change up to this timestamp has its rows in this entry or an earlier one.
     if (entry.timestamp() > afterTimestamp && entry.timestamp() < endTimestamp) {
       sizeBytes += entry.command().length;
@@ -67,7 +67,7 @@ final class ChangeCollector {
     return new PartitionResponse.Changes(changes, endTimestamp, hasMore);
   }
 
-  private void addEffect(Effect effect) {
+  private void addEffect(long entryTimestamp, Effect effect) {
     switch (effect) {
       case Effect.Commit commit ->
           addChange(commit.timestamp(), commit.id(), null, commit.mutation());
@@ -88,7 +88,15 @@ final class ChangeCollector {
                   .readMutation());
         }
       }
+      case Effect.Cleanup cleanup -> addTombstoneEnd(entryTimestamp, cleanup.tombstoneKeys());
+      case Effect.DequeueTombstones dequeue -> addTombstoneEnd(entryTimestamp, dequeue.removedRowKeys());
       default -> {}
+    }
+  }
+
+  private void addTombstoneEnd(long timestamp, List<byte[]> rowKeys) {
+    if (isInPage(timestamp) && !rowKeys.isEmpty()) {
+      changes.add(CommittedChange.createTombstoneEnd(timestamp, rowKeys));
     }
   }
 
@@ -102,20 +110,20 @@ final class ChangeCollector {
       return;
     }
     Mutation.Details details = requireNonNull(mutation.details(), "a held mutation has no details");
-    Map<byte[], byte[]> oldValuesByKey = KeyMap.createLookupMap();
-    details.beforeImages().forEach(image -> oldValuesByKey.put(image.key(), image.storedValue()));
+    Map<byte[], Mutation.BeforeImage> imagesByKey = KeyMap.createLookupMap();
+    details.beforeImages().forEach(image -> imagesByKey.put(image.key(), image));
     var rows = new ArrayList<CommittedChange.Row>();
     for (Write write : mutation.writes()) {
-      byte[] oldValue = oldValuesByKey.get(write.key());
+      Mutation.BeforeImage image = imagesByKey.get(write.key());
       if (write instanceof Write.PutRow(byte[] key, byte[] payload)) {
         rows.add(
-            new CommittedChange.Row(key, oldValue, RowCodec.createStoredValue(timestamp, payload)));
-      } else if (oldValue != null) {
-        rows.add(new CommittedChange.Row(write.key(), oldValue, null));
+            new CommittedChange.Row(key, image == null ? null : image.storedValue(), RowCodec.createStoredValue(timestamp, payload), /* hasTombstone= */ false));
+      } else if (image != null) {
+        rows.add(new CommittedChange.Row(write.key(), image.storedValue(), null, image.hasTombstone()));
       }
     }
     if (!rows.isEmpty()) {
-      changes.add(new CommittedChange(timestamp, id, details.catalogVersion(), cascadeId, rows));
+      changes.add(new CommittedChange(timestamp, id, details.catalogVersion(), cascadeId, rows, List.of()));
     }
   }
 }

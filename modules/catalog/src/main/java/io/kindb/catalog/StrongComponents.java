@@ -1,4 +1,4 @@
-package io.kindb.transaction.undo;
+package io.kindb.catalog;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Tarjan's algorithm, with its own stack, since a chain of rows can be long. */
-final class StrongComponents {
+public final class StrongComponents {
   private static final int UNVISITED = 0;
   private static final int ASSIGNED = Integer.MAX_VALUE;
 
@@ -17,7 +17,7 @@ final class StrongComponents {
    *
    * @param dependencies the indexes of the nodes that each node depends on
    */
-  static List<int[]> sortComponents(int[][] dependencies) {
+  public static List<int[]> sortComponents(int[][] dependencies) {
     var components = new ArrayList<int[]>();
     int[] numbers = new int[dependencies.length];
     int[] lowLinks = new int[dependencies.length];

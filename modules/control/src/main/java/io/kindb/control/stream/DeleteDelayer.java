@@ -1,0 +1,261 @@
+package io.kindb.control.stream;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import io.kindb.partition.state.KeyMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
+import java.util.Set;
+import io.kindb.catalog.TableSchema;
+import io.kindb.partition.protocol.TransactionId;
+import static java.util.Objects.requireNonNull;
+import io.kindb.control.stream.DecodedTransaction.Change;
+
+/**
+ * Holds back the DELETE of a row until no other row of the consumer references it (L6).
+ *
+ * <p>A deleted row is <i>pinned</i> while it has a tombstone. If a blocking key references its table,
+ * it is pinned while its delete has any tombstone, since that cascade may exempt a reference. A row
+ * is delayed exactly while a pinned row leads to it through references of delayed rows.
+ *
+ * <p>Invariant: the state depends only on the log, and a {@link StreamPosition} has all of it.
+ */
+final class DeleteDelayer {
+  /** The same on every node, so that each sends the same stream. */
+  private static final long MAX_HEAP_BYTES = 48 << 20;
+
+  private static final int HEAP_BYTES_PER_ROW = 400;
+
+  private static final class Node {
+    final TableSchema table;
+
+    /** Its primary and UNIQUE keys. */
+    final List<byte[]> ownKeys;
+
+    final List<byte[]> parentKeys;
+    DelayedDelete delete;
+    boolean isReleased;
+
+    Node(TableSchema table, DelayedDelete delete) {
+      this.table = table;
+      this.delete = delete;
+      Row row = table.getRowCodec().decodeRow(delete.key(), delete.storedValue());
+      ownKeys = RowKeys.listOwnKeys(table, row);
+      parentKeys = RowKeys.listParentKeys(table, row);
+    }
+  }
+
+  private static final class Cascade {
+    final Set<Node> pinnedNodes = new LinkedHashSet<>(0);
+    int tombstoneCount;
+  }
+
+  /** From the oldest. */
+  private final Set<Node> nodes = new LinkedHashSet<>();
+
+  private final Map<byte[], Node> nodesByOwnKey = KeyMap.createLookupMap();
+  private final Map<byte[], Set<Node>> childrenByParentKey = KeyMap.createLookupMap();
+  private final Map<TransactionId, Cascade> cascadesById = new HashMap<>();
+
+  /** The rows that the current transaction may have made releasable. */
+  private final ArrayDeque<Node> candidates = new ArrayDeque<>();
+
+  private final List<Node> releasedNodes = new ArrayList<>();
+  private long sizeBytes;
+
+  boolean isEmpty() {
+    return nodes.isEmpty();
+  }
+
+  /** Returns the size of {@link #listDeletes}. */
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  long getHeapBytes() {
+    return sizeBytes + (long) HEAP_BYTES_PER_ROW * nodes.size();
+  }
+
+  List<DelayedDelete> listDeletes() {
+    return nodes.stream().map(node -> node.delete).toList();
+  }
+
+  /** Must precede the transaction's {@link #acceptWrite}. */
+  void addDelete(TableSchema table, DelayedDelete delete) {
+    var node = new Node(table, delete);
+    node.ownKeys.forEach(this::releaseHolder);
+    nodes.add(node);
+    sizeBytes += delete.computeSizeBytes();
+    node.ownKeys.forEach(key -> nodesByOwnKey.put(key, node));
+    node.parentKeys.forEach(
+        key -> childrenByParentKey.computeIfAbsent(key, _ -> new LinkedHashSet<>(2)).add(node));
+    if (delete.hasTombstone()) {
+      cascadesById.computeIfAbsent(delete.deleteId(), _ -> new Cascade()).tombstoneCount++;
+    }
+    candidates.add(node);
+  }
+
+  void endTombstone(byte[] rowKey) {
+    Node node = nodesByOwnKey.get(rowKey);
+    if (node != null && node.delete.hasTombstone()) {
+      clearTombstone(node);
+      candidates.add(node);
+    }
+  }
+
+  /** Releases the rows whose keys an insert or update takes, or whose parent key it changes. */
+  void acceptWrite(Change change) {
+    TableSchema table = change.table();
+    if (nodes.isEmpty() || table.getChildEdges().isEmpty()) {
+      return;
+    }
+    List<byte[]> newKeys = RowKeys.listOwnKeys(table, change.decodeNewRow());
+    newKeys.forEach(this::releaseHolder);
+    if (change.oldValue() != null) {
+      for (byte[] key : RowKeys.subtractKeys(RowKeys.listOwnKeys(table, change.decodeOldRow()), newKeys)) {
+        releaseWithChildren(childrenByParentKey.getOrDefault(key, Set.of()));
+      }
+    }
+  }
+
+  /** Releases the rows of the tables that {@code schema} no longer has, and converts the others. */
+  void changeSchema(Schema schema) {
+    releaseWithChildren(
+        nodes.stream().filter(node -> schema.findTable(node.table.getId()) == null).toList());
+    List<Node> oldNodes = List.copyOf(nodes);
+    nodes.clear();
+    nodesByOwnKey.clear();
+    childrenByParentKey.clear();
+    cascadesById.clear();
+    candidates.clear();
+    sizeBytes = 0;
+    oldNodes.forEach(node -> addDelete(schema.getTable(node.table.getId()), node.delete));
+  }
+
+  /** Ends the transaction at {@code beginLsn}, and returns the published deletes that it sends, from the oldest. */
+  List<Change> takeReleasedDeletes(long beginLsn) {
+    releaseCandidates();
+    while (getHeapBytes() > MAX_HEAP_BYTES) {
+      releaseNode(nodes.iterator().next());
+      releaseCandidates();
+    }
+    if (releasedNodes.isEmpty()) {
+      return List.of();
+    }
+    List<Change> changes =
+        releasedNodes.stream()
+            .filter(node -> node.delete.isPublished())
+            .sorted(Comparator.comparingLong(node -> node.delete.lsn()))
+            .map(node -> new Change(node.table, node.delete.key(), node.delete.storedValue(), null, node.delete.lsn() < beginLsn ? node.delete.lsn() : 0))
+            .toList();
+    releasedNodes.clear();
+    return changes;
+  }
+
+  private void releaseCandidates() {
+    while (!candidates.isEmpty()) {
+      Node candidate = candidates.remove();
+      if (!candidate.isReleased) {
+        findUnpinnedDescendants(candidate).forEach(this::releaseNode);
+      }
+    }
+  }
+
+  /** Returns {@code root} and all rows that lead to it, or none if one of them is pinned. */
+  private Set<Node> findUnpinnedDescendants(Node root) {
+    if (isPinned(root)) {
+      return Set.of();
+    }
+    var descendants = new LinkedHashSet<>(List.of(root));
+    var path = new ArrayDeque<>(List.of(iterateChildren(root)));
+    while (!path.isEmpty()) {
+      if (!path.getLast().hasNext()) {
+        path.removeLast();
+        continue;
+      }
+      Node child = path.getLast().next();
+      if (isPinned(child)) {
+        return Set.of();
+      }
+      if (descendants.add(child)) {
+        path.add(iterateChildren(child));
+      }
+    }
+    return descendants;
+  }
+
+  /** A row that its cascade pins becomes a candidate again at the end of that. */
+  private boolean isPinned(Node node) {
+    if (node.delete.hasTombstone()) {
+      return true;
+    }
+    Cascade cascade = cascadesById.get(node.delete.deleteId());
+    if (cascade == null
+        || node.table.getChildEdges().stream().noneMatch(edge -> edge.getDeleteBehavior().isBlocking())) {
+      return false;
+    }
+    cascade.pinnedNodes.add(node);
+    return true;
+  }
+
+  private Iterator<Node> iterateChildren(Node parent) {
+    List<Set<Node>> childSets =
+        parent.ownKeys.stream().map(childrenByParentKey::get).filter(Objects::nonNull).toList();
+    return childSets.size() == 1
+        ? childSets.getFirst().iterator()
+        : childSets.stream().flatMap(Set::stream).iterator();
+  }
+
+  private void releaseHolder(byte[] key) {
+    Node holder = nodesByOwnKey.get(key);
+    if (holder != null) {
+      releaseWithChildren(List.of(holder));
+    }
+  }
+
+  private void releaseWithChildren(Collection<Node> roots) {
+    var remaining = new ArrayDeque<>(roots);
+    while (!remaining.isEmpty()) {
+      Node node = remaining.remove();
+      if (!node.isReleased) {
+        iterateChildren(node).forEachRemaining(remaining::add);
+        releaseNode(node);
+      }
+    }
+  }
+
+  private void releaseNode(Node node) {
+    node.isReleased = true;
+    nodes.remove(node);
+    releasedNodes.add(node);
+    sizeBytes -= node.delete.computeSizeBytes();
+    node.ownKeys.forEach(nodesByOwnKey::remove);
+    if (node.delete.hasTombstone()) {
+      clearTombstone(node);
+    }
+    for (byte[] key : node.parentKeys) {
+      childrenByParentKey.computeIfPresent(key, (_, children) -> children.remove(node) && children.isEmpty() ? null : children);
+      Node parent = nodesByOwnKey.get(key);
+      if (parent != null) {
+        candidates.add(parent);
+      }
+    }
+  }
+
+  private void clearTombstone(Node node) {
+    node.delete = node.delete.withoutTombstone();
+    Cascade cascade = requireNonNull(cascadesById.get(node.delete.deleteId()));
+    if (--cascade.tombstoneCount == 0) {
+      cascadesById.remove(node.delete.deleteId());
+      candidates.addAll(cascade.pinnedNodes);
+    }
+  }
+}

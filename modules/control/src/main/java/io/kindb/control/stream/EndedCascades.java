@@ -1,0 +1,66 @@
+package io.kindb.control.stream;
+
+import io.kindb.kvclient.Gateway;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.kindb.runtime.Parallel;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.runtime.Promise;
+import java.util.Set;
+import io.kindb.partition.protocol.TransactionId;
+import java.util.TreeSet;
+import io.kindb.runtime.Unit;
+
+/**
+ * Waits for the tombstones of the cascades that have ended. They are removed shortly after a delete
+ * is acknowledged, and only then does a stream send their rows.
+ */
+final class EndedCascades {
+  private static final long POLL_MILLIS = 50;
+
+  private EndedCascades() {}
+
+  /** The partitions answer at different times, so a second round confirms which cascades run. */
+  static Promise<Unit> awaitRemoval(Gateway gateway) {
+    return listCascades(gateway)
+        .then(
+            firstRound -> {
+              Set<TransactionId> endedIds = collectCascadeIds(firstRound);
+              removeRunningIds(firstRound, endedIds);
+              int[] roundCount = {1};
+              return Promise.repeatWhile(
+                  () ->
+                      endedIds.isEmpty()
+                          ? Promise.of(false)
+                          : gateway
+                              .loop()
+                              .sleep(POLL_MILLIS)
+                              .then(_ -> listCascades(gateway))
+                              .map(
+                                  round -> {
+                                    endedIds.retainAll(collectCascadeIds(round));
+                                    if (++roundCount[0] == 2) {
+                                      removeRunningIds(round, endedIds);
+                                    }
+                                    return true;
+                                  }));
+            });
+  }
+
+  private static Promise<List<PartitionResponse.Tombstones>> listCascades(Gateway gateway) {
+    return Parallel.map(
+        IntStream.rangeClosed(1, gateway.getLatestSchema().getPartitionCount()).boxed().toList(),
+        id -> gateway.router().sendOrRefuse(id, new PartitionRequest.ListTombstones()));
+  }
+
+  private static Set<TransactionId> collectCascadeIds(List<PartitionResponse.Tombstones> round) {
+    var ids = new TreeSet<TransactionId>();
+    round.forEach(response -> ids.addAll(response.cascadeIds()));
+    return ids;
+  }
+
+  private static void removeRunningIds(List<PartitionResponse.Tombstones> round, Set<TransactionId> ids) {
+    round.forEach(response -> response.roots().forEach(root -> ids.remove(root.tombstone().cascadeId())));
+  }
+}

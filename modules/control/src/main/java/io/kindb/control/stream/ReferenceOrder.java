@@ -1,0 +1,93 @@
+package io.kindb.control.stream;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.kindb.runtime.EventLoop;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.kindb.partition.state.KeyMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import io.kindb.runtime.Promise;
+import io.kindb.catalog.Row;
+import io.kindb.kvclient.Slices;
+import java.util.stream.Stream;
+import io.kindb.catalog.StrongComponents;
+import io.kindb.catalog.TableSchema;
+import io.kindb.control.stream.DecodedTransaction.Change;
+
+/**
+ * Sorts the changes of one transaction for a consumer that checks foreign keys row by row: a key is
+ * taken before it is referenced, and given up after its references and before it is taken again.
+ * Changes that form a cycle keep their order, in which the unique keys are valid.
+ */
+final class ReferenceOrder {
+  private record KeyChanges(List<byte[]> takenKeys, List<byte[]> releasedKeys, List<byte[]> addedReferences) {}
+
+  private final List<KeyChanges> keyChanges = new ArrayList<>();
+  private final Map<byte[], Integer> takersByKey = KeyMap.createLookupMap();
+  private final Map<byte[], Integer> releasersByKey = KeyMap.createLookupMap();
+  private final Map<byte[], IntArrayList> formerChildrenByKey = KeyMap.createLookupMap();
+
+  private ReferenceOrder() {}
+
+  /** Yields a mutable list. */
+  static Promise<List<Change>> sortChanges(EventLoop loop, List<Change> changes) {
+    if (!hasParentAndChild(changes)) {
+      return Promise.of(changes);
+    }
+    var order = new ReferenceOrder();
+    return Slices.forEach(loop, changes, order::addChange)
+        .map(
+            _ -> {
+              var sorted = new ArrayList<Change>(changes.size());
+              int[][] dependencies = order.keyChanges.stream().map(order::listDependencies).toArray(int[][]::new);
+              for (int[] component : StrongComponents.sortComponents(dependencies)) {
+                Arrays.stream(component).sorted().forEach(index -> sorted.add(changes.get(index)));
+              }
+              return sorted;
+            });
+  }
+
+  private static boolean hasParentAndChild(List<Change> changes) {
+    if (changes.size() < 2) {
+      return false;
+    }
+    var tables = new LinkedHashSet<TableSchema>();
+    changes.forEach(change -> tables.add(change.table()));
+    return tables.stream()
+        .flatMap(table -> table.getParentEdges().stream())
+        .anyMatch(edge -> tables.contains(edge.getParent()));
+  }
+
+  private void addChange(Change change) {
+    TableSchema table = change.table();
+    Row oldRow = change.oldValue() == null ? null : change.decodeOldRow();
+    Row newRow = change.newValue() == null ? null : change.decodeNewRow();
+    List<byte[]> oldKeys = oldRow == null ? List.of() : RowKeys.listOwnKeys(table, oldRow);
+    List<byte[]> newKeys = newRow == null ? List.of() : RowKeys.listOwnKeys(table, newRow);
+    List<byte[]> oldReferences = oldRow == null ? List.of() : RowKeys.listParentKeys(table, oldRow);
+    List<byte[]> newReferences = newRow == null ? List.of() : RowKeys.listParentKeys(table, newRow);
+    int index = keyChanges.size();
+    var keys =
+        new KeyChanges(
+            RowKeys.subtractKeys(newKeys, oldKeys),
+            RowKeys.subtractKeys(oldKeys, newKeys),
+            RowKeys.subtractKeys(newReferences, oldReferences));
+    keyChanges.add(keys);
+    keys.takenKeys.forEach(key -> takersByKey.put(key, index));
+    keys.releasedKeys.forEach(key -> releasersByKey.put(key, index));
+    RowKeys.subtractKeys(oldReferences, newReferences)
+        .forEach(key -> formerChildrenByKey.computeIfAbsent(key, _ -> new IntArrayList(2)).add(index));
+  }
+
+  private int[] listDependencies(KeyChanges keys) {
+    var indexes = new IntArrayList(2);
+    Stream.concat(keys.takenKeys.stream().map(releasersByKey::get), keys.addedReferences.stream().map(takersByKey::get))
+        .filter(Objects::nonNull)
+        .forEach(index -> indexes.add((int) index));
+    keys.releasedKeys.stream().map(formerChildrenByKey::get).filter(Objects::nonNull).forEach(indexes::addAll);
+    return indexes.toIntArray();
+  }
+}

@@ -1,0 +1,63 @@
+package io.kindb.control.stream;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.kindb.catalog.Edge;
+import io.kindb.transaction.constraint.Edges;
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.IndexSchema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.TableSchema;
+
+/** The keys of a row that constrain the order of changes. */
+final class RowKeys {
+  private RowKeys() {}
+
+  /** Returns the primary key and the UNIQUE keys. */
+  static List<byte[]> listOwnKeys(TableSchema table, Row row) {
+    var keys = new ArrayList<byte[]>(2);
+    keys.add(row.key());
+    for (IndexSchema index : table.getIndexes()) {
+      byte[] key = findUniqueKey(index, row);
+      if (key != null) {
+        keys.add(key);
+      }
+    }
+    return keys;
+  }
+
+  /** Returns the keys that the row references, in the form of {@link #listOwnKeys}. */
+  static List<byte[]> listParentKeys(TableSchema table, Row row) {
+    var keys = new ArrayList<byte[]>(2);
+    for (Edge edge : table.getParentEdges()) {
+      byte[] key = Edges.computeParentKey(edge, row);
+      if (key != null) {
+        keys.add(key);
+      }
+    }
+    return keys;
+  }
+
+  static List<byte[]> subtractKeys(List<byte[]> keys, List<byte[]> otherKeys) {
+    return otherKeys.isEmpty()
+        ? keys
+        : keys.stream()
+            .filter(key -> otherKeys.stream().noneMatch(other -> Arrays.equals(key, other)))
+            .toList();
+  }
+
+  /** An old row may precede the index, whose expression can then fail for it. */
+  private static byte @Nullable [] findUniqueKey(IndexSchema index, Row row) {
+    if (!index.isUnique() || index.getIndex().state() != ElementState.PUBLIC || index.isStale()) {
+      return null;
+    }
+    try {
+      return Edges.computeUniqueKey(index.getKeyCodec(), row.values());
+    } catch (SqlException _) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.kindb.simulator.replay;
+
+import java.util.Arrays;
+import java.util.function.BiFunction;
+import io.kindb.runtime.Bytes;
+import io.kindb.control.stream.DecodedTransaction;
+import io.kindb.catalog.Edge;
+import io.kindb.transaction.constraint.Edges;
+import io.kindb.catalog.ForeignKey;
+import java.util.LinkedHashSet;
+import java.util.List;
+import io.kindb.catalog.Row;
+import java.util.Set;
+import io.kindb.catalog.TableSchema;
+import java.util.TreeSet;
+import static io.kindb.runtime.Invariants.checkInvariant;
+
+/** Checks, by scanning a consumer's tables, that a commit has left no row without its parent (L6). */
+final class StreamReferenceChecker {
+  private final BiFunction<TableSchema, Long, List<Row>> rowLister;
+
+  /** The parent keys that were deleted early, which is the stated exception. */
+  private final Set<byte[]> earlyKeys = new TreeSet<>(Bytes.ORDER);
+
+  /** {@code rowLister} yields the consumer's rows of a table at a timestamp. */
+  StreamReferenceChecker(BiFunction<TableSchema, Long, List<Row>> rowLister) {
+    this.rowLister = rowLister;
+  }
+
+  int getEarlyDeleteCount() {
+    return earlyKeys.size();
+  }
+
+  void checkCommit(DecodedTransaction transaction) {
+    var edges = new LinkedHashSet<Edge>();
+    for (DecodedTransaction.Change change : transaction.changes()) {
+      edges.addAll(change.table().getParentEdges());
+      edges.addAll(change.table().getChildEdges());
+    }
+    for (Edge edge : edges) {
+      if (edge.getForeignKey().validated()
+          && edge.getForeignKey().state() == ForeignKey.State.PUBLIC
+          && edge.getChild().getTable().isVisible()
+          && edge.getParent().getTable().isVisible()) {
+        checkEdge(edge, transaction);
+      }
+    }
+  }
+
+  private void checkEdge(Edge edge, DecodedTransaction transaction) {
+    long timestamp = transaction.source().timestamp();
+    var parentKeys = new TreeSet<>(Bytes.ORDER);
+    rowLister.apply(edge.getParent(), timestamp).forEach(row -> parentKeys.addAll(Edges.listReferencedKeys(edge.getParent(), row)));
+    for (Row child : rowLister.apply(edge.getChild(), timestamp)) {
+      byte[] key = Edges.computeParentKey(edge, child);
+      if (key != null && !parentKeys.contains(key) && !earlyKeys.contains(key)) {
+        checkInvariant(
+            isReleasedByWrite(edge, key, transaction),
+            "at lsn=%d the stream leaves %s of %s without its parent on %s",
+            transaction.source().commitLsn(),
+            Arrays.toString(child.values()),
+            edge.getChild().getTable().name(),
+            edge.getForeignKey().name());
+        earlyKeys.add(key);
+      }
+    }
+  }
+
+  /** Only the write of a referenced table can need the key or the parent of a delayed row. */
+  private static boolean isReleasedByWrite(Edge edge, byte[] key, DecodedTransaction transaction) {
+    return transaction.changes().stream()
+            .anyMatch(change -> change.newValue() != null && !change.table().getChildEdges().isEmpty())
+        && transaction.changes().stream()
+            .filter(change -> change.newValue() == null && change.table().getId() == edge.getParent().getId())
+            .flatMap(change -> Edges.listReferencedKeys(change.table(), change.decodeOldRow()).stream())
+            .anyMatch(released -> Arrays.equals(released, key));
+  }
+}

@@ -1,0 +1,135 @@
+package io.kindb.simulator;
+
+import org.junit.jupiter.api.BeforeEach;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.control.stream.ReplicationSlots;
+import io.kindb.control.stream.SlotReader;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** The order in which a slot keeps its consumer's foreign keys valid (L6). */
+class StreamOrderTest extends SlotTestBase {
+  @BeforeEach
+  void createTables() {
+    connection.query(
+        """
+        CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE);
+        CREATE TABLE projects (id int PRIMARY KEY, owner_id int REFERENCES users ON DELETE SET NULL);
+        CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE);
+        CREATE TABLE comments (id int PRIMARY KEY, task_id int REFERENCES tasks ON DELETE CASCADE);
+        CREATE PUBLICATION feed FOR ALL TABLES""");
+    connection.query(
+        """
+        INSERT INTO users VALUES (1, 'a'); INSERT INTO projects VALUES (1, 1);
+        INSERT INTO tasks VALUES (2, 1); INSERT INTO comments VALUES (3, 2)""");
+    createSlot();
+  }
+
+  @Test
+  void acknowledgedCascadePrecedesTheCurrentLsnWithItsChildrenFirst() {
+    connection.query("DELETE FROM projects");
+
+    assertThat(readChanges(1, openSlot(1)))
+        .containsExactly("DELETE comments 3", "DELETE tasks 2", "DELETE projects 1");
+  }
+
+  @Test
+  void settingSelectsPlainCommitOrder() {
+    connection.query("SELECT pg_drop_replication_slot('feed'); SET kindb.stream_order = 'other'");
+    assertThatThrownBy(this::createSlot).hasMessageContaining("must be foreign_keys or commit");
+    connection.query("SET kindb.stream_order = 'commit'");
+    createSlot();
+    connection.query("DELETE FROM projects");
+
+    assertThat(readChanges(1, openSlot(1)))
+        .containsExactly("DELETE projects 1", "DELETE tasks 2", "DELETE comments 3");
+  }
+
+  @Test
+  void delayedDeletesSurviveAConfirmationAndDelayTheirParents() {
+    deleteWithStalledCascade("DELETE FROM projects");
+    connection.query("DELETE FROM users");
+    connection.query("INSERT INTO users VALUES (5, 'b')");
+    SlotReader reader = openSlot(1);
+    assertThat(readChanges(1, reader)).containsExactly("INSERT users 5");
+    simulation.runFor(1_000);
+    assertThat(readChanges(1, reader)).isEmpty();
+    runOnNode(
+        1,
+        _ -> {
+          reader.confirmLsn(Long.MAX_VALUE);
+          return reader.close();
+        });
+    assertThat(runOnNode(1, ReplicationSlots::listSlots).getFirst().position().delayedDeletes()).hasSize(2);
+    finishCascade();
+
+    assertThat(readChanges(2, openSlot(2)))
+        .containsExactly("DELETE comments 3", "DELETE tasks 2", "DELETE projects 1", "DELETE users 1");
+  }
+
+  @Test
+  void reusedKeyEndsTheDelayOfItsRow() {
+    deleteWithStalledCascade("DELETE FROM projects");
+    connection.query("DELETE FROM users");
+    connection.query("INSERT INTO users VALUES (5, 'a')");
+    finishCascade();
+
+    assertThat(readChanges(1, openSlot(1)))
+        .containsExactly(
+            "DELETE projects 1", "DELETE users 1", "INSERT users 5", "DELETE comments 3", "DELETE tasks 2");
+  }
+
+  @Test
+  void rowUnderANoActionKeyWaitsForItsWholeCascade() {
+    connection.query(
+        """
+        CREATE TABLE labels (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE);
+        ALTER TABLE comments ADD label_id int REFERENCES labels""");
+    connection.query("INSERT INTO labels VALUES (4, 1); UPDATE comments SET label_id = 4");
+    connection.query("DELETE FROM projects");
+
+    assertThat(readChanges(1, openSlot(1)))
+        .containsSubsequence("DELETE comments 3", "DELETE labels 4", "DELETE projects 1");
+  }
+
+  @Test
+  void cycleIsDeletedInOneTransaction() {
+    connection.query("ALTER TABLE projects ADD lead_id int REFERENCES comments ON DELETE CASCADE");
+    connection.query("UPDATE projects SET lead_id = 3");
+    connection.query("DELETE FROM projects");
+
+    assertThat(readTransactions(1, openSlot(1)).getLast())
+        .containsExactlyInAnyOrder("DELETE comments 3", "DELETE tasks 2", "DELETE projects 1");
+  }
+
+  @Test
+  void changesOfATransactionKeepImmediateKeysValid() {
+    connection.query(
+        """
+        BEGIN; INSERT INTO projects VALUES (7); INSERT INTO tasks VALUES (8, 7);
+        UPDATE comments SET task_id = 8; DELETE FROM tasks WHERE id = 2; DELETE FROM projects WHERE id = 1; COMMIT""");
+
+    assertThat(readChanges(1, openSlot(1)))
+        .containsExactly(
+            "INSERT projects 7", "INSERT tasks 8", "UPDATE comments 3", "DELETE tasks 2", "DELETE projects 1");
+  }
+
+  private void deleteWithStalledCascade(String delete) {
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.ApplySteps
+                ? 1_000_000
+                : 0);
+    connection.query("SET cascade_wait = 0");
+    connection.query(delete);
+  }
+
+  private void finishCascade() {
+    simulation.setCallDelay(_ -> 0);
+    while (!connection.query("TABLE kindb.cascades").isEmpty()) {
+      simulation.runFor(100);
+    }
+  }
+}
