@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the change logs of one event loop's replicas within their share of the disk, by releasing
+ * Keeps the change logs of a node within their share of the disk, on one event loop, by releasing
  * the oldest holds. So a reader that has stopped never blocks writes. It gets an error instead
  * (L4).
  */
@@ -25,10 +25,16 @@ final class ChangeLogLimiter {
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final Map<Integer, PartitionReplica> replicasById;
+  private final ChangeLogSizes sizes;
   private long nextCheckMillis;
+  private long limitBytes = Long.MAX_VALUE;
 
   ChangeLogLimiter(
-      NodeRuntime runtime, EventLoop loop, Map<Integer, PartitionReplica> replicasById) {
+      NodeRuntime runtime,
+      EventLoop loop,
+      Map<Integer, PartitionReplica> replicasById,
+      ChangeLogSizes sizes) {
+    this.sizes = sizes;
     this.runtime = runtime;
     this.loop = loop;
     this.replicasById = replicasById;
@@ -37,25 +43,32 @@ final class ChangeLogLimiter {
   void handleTick() {
     if (loop.getMonotonicMillis() >= nextCheckMillis) {
       nextCheckMillis = loop.getMonotonicMillis() + CHECK_INTERVAL_MILLIS;
-      if (sumRetainedBytes() > 0) {
+      if (sizes.updateSize(loop.getIndex(), sumRetainedBytes()) > 0) {
         loop.executeBlocking(runtime.getDisk()::getFreeBytes).onValue(this::releaseExcess);
       }
     }
   }
 
-  long sumRetainedBytes() {
+  /** Keeps the entries that no reader needs, but that are not trimmed yet, far below the limit. */
+  long computeMaxUntrimmedBytes() {
+    return limitBytes / 4 / runtime.getEventLoops().size() / Math.max(1, replicasById.size());
+  }
+
+  private long sumRetainedBytes() {
     return replicasById.values().stream()
         .mapToLong(replica -> replica.getChangeLog().getRetainedBytes())
         .sum();
   }
 
+  /** Each loop releases its part of the node's excess. */
   private void releaseExcess(long freeBytes) {
-    long excessBytes =
-        sumRetainedBytes()
-            - Math.max(0, freeBytes) / FREE_SPACE_DIVISOR / runtime.getEventLoops().size();
-    if (excessBytes <= 0) {
+    limitBytes = Math.max(0, freeBytes) / FREE_SPACE_DIVISOR;
+    long loopBytes = sumRetainedBytes();
+    long nodeBytes = sizes.updateSize(loop.getIndex(), loopBytes);
+    if (nodeBytes <= limitBytes) {
       return;
     }
+    long excessBytes = (long) Math.ceil(loopBytes * (1 - (double) limitBytes / nodeBytes));
     var replicas = new ArrayList<>(replicasById.entrySet());
     replicas.sort(
         Comparator.comparingLong(entry -> -entry.getValue().getChangeLog().getRetainedBytes()));

@@ -72,7 +72,8 @@ public final class PartitionHost implements StateMachine.Factory {
       TransactionResolver resolver,
       CascadeExecutor cascadeExecutor,
       FollowedTerms followedTerms,
-      DeleteBudget deleteBudget) {}
+      DeleteBudget deleteBudget,
+      ChangeLogSizes changeLogSizes) {}
 
   /**
    * The unfinished work that the replicas hold. All counts return to 0 in an idle cluster.
@@ -146,7 +147,7 @@ public final class PartitionHost implements StateMachine.Factory {
     startTimestamp = runtime.getClock().nextTimestamp();
     followedTerms = services.followedTerms;
     followerBacklog = new FollowerBacklog(loop);
-    changeLogLimiter = new ChangeLogLimiter(runtime, loop, replicasById);
+    changeLogLimiter = new ChangeLogLimiter(runtime, loop, replicasById, services.changeLogSizes);
     staleEntryBudget =
         new StaleEntryStore.Budget(
             computeStaleEntryLimit(runtime.getMemoryBudget().getCapacityBytes()));
@@ -272,6 +273,10 @@ public final class PartitionHost implements StateMachine.Factory {
 
   FollowedTerms getFollowedTerms() {
     return followedTerms;
+  }
+
+  ChangeLogLimiter getChangeLogLimiter() {
+    return changeLogLimiter;
   }
 
   FollowerBacklog getFollowerBacklog() {

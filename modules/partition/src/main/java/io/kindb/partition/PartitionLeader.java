@@ -94,7 +94,12 @@ final class PartitionLeader {
     sequences = new SequenceAllocator(leadership);
     changeLog =
         new ChangeLogHandler(
-            leadership, cascades.thresholds().memoryLimitBytes(), this::awaitEvaluatedAttempts);
+            leadership,
+            () ->
+                Math.min(
+                    cascades.thresholds().memoryLimitBytes(),
+                    host.getChangeLogLimiter().computeMaxUntrimmedBytes()),
+            this::awaitEvaluatedAttempts);
     deleteLog =
         new DeleteLogHandler(
             leadership,

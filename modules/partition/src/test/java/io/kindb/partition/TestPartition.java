@@ -79,7 +79,8 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
                 this,
                 this,
                 new FollowedTerms(),
-                new DeleteBudget(process.getMemoryBudget())),
+                new DeleteBudget(process.getMemoryBudget()),
+                new ChangeLogSizes(process.getEventLoops().size())),
             CascadeThresholds.DEFAULT);
     machine = host.createStateMachine(this, null);
     machine.onLeadershipGained();

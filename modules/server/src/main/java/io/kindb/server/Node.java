@@ -13,6 +13,7 @@ import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.recovery.ParticipantRecovery;
+import io.kindb.partition.ChangeLogSizes;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.cascade.DeleteBudget;
@@ -94,6 +95,7 @@ public final class Node implements AutoCloseable {
     control.getRemoval().onValue(_ -> exit.complete(new Exit.Removed()));
     sql = new SqlLayer(runtime, schemas, control);
     var followedTerms = new FollowedTerms();
+    var changeLogSizes = new ChangeLogSizes(runtime.getEventLoops().size());
     var deleteBudget = new DeleteBudget(runtime.getMemoryBudget());
     for (EventLoop loop : runtime.getEventLoops()) {
       Gateway gateway = Gateway.create(loop, runtime, control.getClusterView(), followedTerms);
@@ -103,7 +105,8 @@ public final class Node implements AutoCloseable {
               new ParticipantRecovery(gateway),
               new CascadeDriver(gateway),
               followedTerms,
-              deleteBudget);
+              deleteBudget,
+              changeLogSizes);
       gateways.add(gateway);
       partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));
       partitionHosts.getLast().setLeaderLocator(gateway.router()::findBatchNodeId);

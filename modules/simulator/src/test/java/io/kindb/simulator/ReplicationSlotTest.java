@@ -3,21 +3,11 @@ package io.kindb.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kindb.catalog.DatabaseEntry;
-import io.kindb.control.stream.DecodedTransaction;
-import io.kindb.control.stream.ReplicationSlot;
-import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.control.stream.SlotReader;
-import io.kindb.runtime.EventLoop;
-import io.kindb.runtime.Promise;
-import io.kindb.simulator.cluster.SimulatedCluster;
-import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.SimulatedNode;
-import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +54,40 @@ class ReplicationSlotTest extends SlotTestBase {
     createSlot();
     connection.query("DELETE FROM items WHERE id = 1");
     assertThat(readChanges(1, openSlot(1))).containsExactly("DELETE items 1");
+  }
+
+  /** All writes go to one partition, and so to one of the node's event loops. */
+  @Test
+  void slotIsInvalidatedOnlyAboveAnEighthOfTheFreeSpace() {
+    connection.query("INSERT INTO items VALUES (1)");
+    setFreeBytes(64 << 20);
+    for (int count = 0; count < 14; count++) {
+      connection.query("UPDATE items SET body = repeat('%d', 250000)".formatted(count % 10));
+      setFreeBytes(64 << 20);
+    }
+    assertThat(readStatusAfterCleanup()).isEqualTo("reserved");
+
+    setFreeBytes(48 << 20);
+    assertThat(readStatusAfterCleanup()).isEqualTo("lost");
+  }
+
+  @Test
+  void slotThatKeepsUpSurvivesOnASmallDisk() {
+    connection.query("INSERT INTO items SELECT generate_series(1, 100)");
+    SlotReader reader = openSlot(1);
+    for (int count = 0; count < 20; count++) {
+      connection.query("UPDATE items SET body = repeat('%d', 5000)".formatted(count % 10));
+      setFreeBytes(64 << 20);
+      readChanges(1, reader);
+      simulation.runFor(10_000);
+      runOnNode(
+          1,
+          _ -> {
+            reader.confirmLsn(Long.MAX_VALUE);
+            return reader.storePosition();
+          });
+    }
+    assertThat(readStatusAfterCleanup()).isEqualTo("reserved");
   }
 
   @Test
@@ -129,5 +153,18 @@ class ReplicationSlotTest extends SlotTestBase {
                 assertThat(connection.awaitResult(sql).error().getSqlState().getCode())
                     .as(sql)
                     .isEqualTo(state));
+  }
+
+  private void setFreeBytes(long freeBytes) {
+    for (int index = 0; index < cluster.getNodeCount(); index++) {
+      SimulatedNode machine = cluster.getMachine(index);
+      machine.setDiskCapacityBytes(0);
+      machine.setDiskCapacityBytes(freeBytes - machine.getProcess().getDisk().getFreeBytes());
+    }
+  }
+
+  private Object readStatusAfterCleanup() {
+    simulation.runFor(40_000);
+    return connection.query("SELECT wal_status FROM pg_replication_slots").getFirst().getFirst();
   }
 }

@@ -1,18 +1,18 @@
 package io.kindb.simulator;
 
-import java.util.ArrayList;
 import io.kindb.catalog.DatabaseEntry;
 import io.kindb.control.stream.DecodedTransaction;
-import io.kindb.runtime.EventLoop;
-import java.util.function.Function;
-import java.util.List;
-import io.kindb.runtime.Promise;
 import io.kindb.control.stream.ReplicationSlot;
 import io.kindb.control.stream.ReplicationSlots;
+import io.kindb.control.stream.SlotReader;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
-import io.kindb.control.stream.SlotReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 
 /** A cluster with the slot and the publication {@code feed}, which a subclass creates. */
 abstract class SlotTestBase {
@@ -52,8 +52,8 @@ abstract class SlotTestBase {
                     reader
                         .readTransactions(
                             transaction -> {
- var lines = new ArrayList<String>();
- transactions.add(lines);
+                              var lines = new ArrayList<String>();
+                              transactions.add(lines);
                               for (DecodedTransaction.Change change : transaction.changes()) {
                                 lines.add(
                                     "%s %s %s"

@@ -1,12 +1,13 @@
 package io.kindb.simulator;
 
-import org.junit.jupiter.api.BeforeEach;
-import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.control.stream.ReplicationSlots;
-import io.kindb.control.stream.SlotReader;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kindb.control.stream.ReplicationSlots;
+import io.kindb.control.stream.SlotReader;
+import io.kindb.partition.protocol.PartitionRequest;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** The order in which a slot keeps its consumer's foreign keys valid (L6). */
 class StreamOrderTest extends SlotTestBase {
@@ -61,11 +62,13 @@ class StreamOrderTest extends SlotTestBase {
           reader.confirmLsn(Long.MAX_VALUE);
           return reader.close();
         });
-    assertThat(runOnNode(1, ReplicationSlots::listSlots).getFirst().position().delayedDeletes()).hasSize(2);
+    assertThat(runOnNode(1, ReplicationSlots::listSlots).getFirst().position().delayedDeletes())
+        .hasSize(2);
     finishCascade();
 
     assertThat(readChanges(2, openSlot(2)))
-        .containsExactly("DELETE comments 3", "DELETE tasks 2", "DELETE projects 1", "DELETE users 1");
+        .containsExactly(
+            "DELETE comments 3", "DELETE tasks 2", "DELETE projects 1", "DELETE users 1");
   }
 
   @Test
@@ -77,7 +80,11 @@ class StreamOrderTest extends SlotTestBase {
 
     assertThat(readChanges(1, openSlot(1)))
         .containsExactly(
-            "DELETE projects 1", "DELETE users 1", "INSERT users 5", "DELETE comments 3", "DELETE tasks 2");
+            "DELETE projects 1",
+            "DELETE users 1",
+            "INSERT users 5",
+            "DELETE comments 3",
+            "DELETE tasks 2");
   }
 
   @Test
@@ -112,7 +119,11 @@ class StreamOrderTest extends SlotTestBase {
 
     assertThat(readChanges(1, openSlot(1)))
         .containsExactly(
-            "INSERT projects 7", "INSERT tasks 8", "UPDATE comments 3", "DELETE tasks 2", "DELETE projects 1");
+            "INSERT projects 7",
+            "INSERT tasks 8",
+            "UPDATE comments 3",
+            "DELETE tasks 2",
+            "DELETE projects 1");
   }
 
   private void deleteWithStalledCascade(String delete) {

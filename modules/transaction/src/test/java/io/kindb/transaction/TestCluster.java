@@ -7,6 +7,7 @@ import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.PartitionRouter;
 import io.kindb.kvclient.recovery.ParticipantRecovery;
+import io.kindb.partition.ChangeLogSizes;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.cascade.CascadeExecutor;
@@ -96,7 +97,8 @@ final class TestCluster {
             new ParticipantRecovery(gateway),
             createDriver(gateway),
             followedTerms,
-            new DeleteBudget(process.getMemoryBudget()));
+            new DeleteBudget(process.getMemoryBudget()),
+            new ChangeLogSizes(process.getEventLoops().size()));
     var host = new PartitionHost(process, loop, schemas, services, CascadeThresholds.DEFAULT);
 
     hostsByNodeId.put(nodeId, host);

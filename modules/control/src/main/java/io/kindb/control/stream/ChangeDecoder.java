@@ -1,6 +1,5 @@
 package io.kindb.control.stream;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -14,6 +13,7 @@ import io.kindb.control.job.CommitDecision;
 import io.kindb.control.stream.DecodedTransaction.Change;
 import io.kindb.partition.protocol.CommittedChange;
 import io.kindb.runtime.Promise;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -52,8 +52,8 @@ final class ChangeDecoder {
     databaseId = slot.databaseId();
     this.publicationNames = publicationNames;
     catalogVersion = slot.position().catalogVersion();
- delayer = slot.delaysDeletes() ? new DeleteDelayer() : null;
- initialDeletes = slot.position().delayedDeletes();
+    delayer = slot.delaysDeletes() ? new DeleteDelayer() : null;
+    initialDeletes = slot.position().delayedDeletes();
     this.cancellationCheck = cancellationCheck;
   }
 
@@ -110,7 +110,10 @@ final class ChangeDecoder {
               schema = fetched;
               if (delayer != null) {
                 delayer.changeSchema(fetched);
-                initialDeletes.forEach(delete -> delayer.addDelete(fetched.getTable(Keys.getRelationId(delete.key())), delete));
+                initialDeletes.forEach(
+                    delete ->
+                        delayer.addDelete(
+                            fetched.getTable(Keys.getRelationId(delete.key())), delete));
                 initialDeletes = List.of();
               }
               operationsByTableId.clear();
@@ -166,16 +169,20 @@ final class ChangeDecoder {
         if (table == null || table.getTable().namespace().databaseId() != databaseId) {
           continue;
         }
-        if (mayDelay && row.newValue() == null && table.getTable().isVisible() && !table.getChildEdges().isEmpty()) {
-          requireNonNull(delayer).addDelete(
-              table,
-              new DelayedDelete(
-                  --delayedLsn,
-                  logged.transactionId(),
-                  row.key(),
-                  requireNonNull(row.oldValue()),
-                  row.hasTombstone(),
-                  isPublished(table, Publication.Operation.DELETE)));
+        if (mayDelay
+            && row.newValue() == null
+            && table.getTable().isVisible()
+            && !table.getChildEdges().isEmpty()) {
+          requireNonNull(delayer)
+              .addDelete(
+                  table,
+                  new DelayedDelete(
+                      --delayedLsn,
+                      logged.transactionId(),
+                      row.key(),
+                      requireNonNull(row.oldValue()),
+                      row.hasTombstone(),
+                      isPublished(table, Publication.Operation.DELETE)));
         } else {
           changes.add(new Change(table, row.key(), row.oldValue(), row.newValue()));
         }
@@ -183,11 +190,15 @@ final class ChangeDecoder {
     }
     var orderer = new ChangeOrderer();
     if (delayer != null) {
-      transaction.changes().forEach(logged -> logged.endedTombstoneKeys().forEach(delayer::endTombstone));
+      transaction
+          .changes()
+          .forEach(logged -> logged.endedTombstoneKeys().forEach(delayer::endTombstone));
       changes.stream().filter(change -> change.newValue() != null).forEach(delayer::acceptWrite);
       delayer.takeReleasedDeletes(transaction.beginLsn()).forEach(orderer::addChange);
     }
-    changes.stream().filter(change -> operationsByTableId.containsKey(change.table().getId())).forEach(orderer::addChange);
+    changes.stream()
+        .filter(change -> operationsByTableId.containsKey(change.table().getId()))
+        .forEach(orderer::addChange);
     return orderer
         .orderChanges(
             hold.gateway().loop(),
@@ -197,7 +208,9 @@ final class ChangeDecoder {
                     && isPublished(table, Publication.Operation.UPDATE))
         .map(
             ordered -> {
-              ordered.removeIf(change -> change.lsn() == 0 && !isPublished(change.table(), change.getOperation()));
+              ordered.removeIf(
+                  change ->
+                      change.lsn() == 0 && !isPublished(change.table(), change.getOperation()));
               return new DecodedTransaction(transaction, truncatedTables, ordered);
             });
   }

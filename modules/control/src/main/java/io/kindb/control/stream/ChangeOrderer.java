@@ -1,8 +1,6 @@
 package io.kindb.control.stream;
 
-import io.kindb.catalog.ElementState;
 import io.kindb.catalog.IndexSchema;
-import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.stream.DecodedTransaction.Change;
 import io.kindb.kvclient.Slices;
@@ -10,14 +8,11 @@ import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.transaction.constraint.Edges;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the net effect of one transaction for a consumer that checks unique keys row by row. An
@@ -55,10 +50,12 @@ final class ChangeOrderer {
             updates,
             update -> {
               TableSchema table = update.table();
-              if (table.getIndexes().stream().anyMatch(IndexSchema::isUnique) && canSplit.test(table)) {
+              if (table.getIndexes().stream().anyMatch(IndexSchema::isUnique)
+                  && canSplit.test(table)) {
                 List<byte[]> oldKeys = RowKeys.listOwnKeys(table, update.decodeOldRow());
                 List<byte[]> newKeys = RowKeys.listOwnKeys(table, update.decodeNewRow());
-                RowKeys.subtractKeys(oldKeys, newKeys).forEach(key -> releasersByKey.put(key, update));
+                RowKeys.subtractKeys(oldKeys, newKeys)
+                    .forEach(key -> releasersByKey.put(key, update));
                 takenKeys.addAll(RowKeys.subtractKeys(newKeys, oldKeys));
               }
             })

@@ -1,10 +1,9 @@
 package io.kindb.control.stream;
 
-import io.kindb.catalog.Row;
-
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Publication;
+import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,11 @@ public record DecodedTransaction(
    * @param lsn 0, or that of a {@link DelayedDelete}
    */
   public record Change(
-      TableSchema table, byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue, long lsn) {
+      TableSchema table,
+      byte[] key,
+      byte @Nullable [] oldValue,
+      byte @Nullable [] newValue,
+      long lsn) {
     Change(TableSchema table, byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue) {
       this(table, key, oldValue, newValue, 0);
     }

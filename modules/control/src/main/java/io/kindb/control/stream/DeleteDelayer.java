@@ -1,30 +1,32 @@
 package io.kindb.control.stream;
 
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.control.stream.DecodedTransaction.Change;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.KeyMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
-import io.kindb.partition.state.KeyMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.kindb.catalog.Row;
-import io.kindb.catalog.Schema;
 import java.util.Set;
-import io.kindb.catalog.TableSchema;
-import io.kindb.partition.protocol.TransactionId;
-import static java.util.Objects.requireNonNull;
-import io.kindb.control.stream.DecodedTransaction.Change;
 
 /**
  * Holds back the DELETE of a row until no other row of the consumer references it (L6).
  *
- * <p>A deleted row is <i>pinned</i> while it has a tombstone. If a blocking key references its table,
- * it is pinned while its delete has any tombstone, since that cascade may exempt a reference. A row
- * is delayed exactly while a pinned row leads to it through references of delayed rows.
+ * <p>A deleted row is <i>pinned</i> while it has a tombstone. If a blocking key references its
+ * table, it is pinned while its delete has any tombstone, since that cascade may exempt a
+ * reference. A row is delayed exactly while a pinned row leads to it through references of delayed
+ * rows.
  *
  * <p>Invariant: the state depends only on the log, and a {@link StreamPosition} has all of it.
  */
@@ -120,7 +122,8 @@ final class DeleteDelayer {
     List<byte[]> newKeys = RowKeys.listOwnKeys(table, change.decodeNewRow());
     newKeys.forEach(this::releaseHolder);
     if (change.oldValue() != null) {
-      for (byte[] key : RowKeys.subtractKeys(RowKeys.listOwnKeys(table, change.decodeOldRow()), newKeys)) {
+      for (byte[] key :
+          RowKeys.subtractKeys(RowKeys.listOwnKeys(table, change.decodeOldRow()), newKeys)) {
         releaseWithChildren(childrenByParentKey.getOrDefault(key, Set.of()));
       }
     }
@@ -140,7 +143,10 @@ final class DeleteDelayer {
     oldNodes.forEach(node -> addDelete(schema.getTable(node.table.getId()), node.delete));
   }
 
-  /** Ends the transaction at {@code beginLsn}, and returns the published deletes that it sends, from the oldest. */
+  /**
+   * Ends the transaction at {@code beginLsn}, and returns the published deletes that it sends, from
+   * the oldest.
+   */
   List<Change> takeReleasedDeletes(long beginLsn) {
     releaseCandidates();
     while (getHeapBytes() > MAX_HEAP_BYTES) {
@@ -154,7 +160,14 @@ final class DeleteDelayer {
         releasedNodes.stream()
             .filter(node -> node.delete.isPublished())
             .sorted(Comparator.comparingLong(node -> node.delete.lsn()))
-            .map(node -> new Change(node.table, node.delete.key(), node.delete.storedValue(), null, node.delete.lsn() < beginLsn ? node.delete.lsn() : 0))
+            .map(
+                node ->
+                    new Change(
+                        node.table,
+                        node.delete.key(),
+                        node.delete.storedValue(),
+                        null,
+                        node.delete.lsn() < beginLsn ? node.delete.lsn() : 0))
             .toList();
     releasedNodes.clear();
     return changes;
@@ -199,7 +212,8 @@ final class DeleteDelayer {
     }
     Cascade cascade = cascadesById.get(node.delete.deleteId());
     if (cascade == null
-        || node.table.getChildEdges().stream().noneMatch(edge -> edge.getDeleteBehavior().isBlocking())) {
+        || node.table.getChildEdges().stream()
+            .noneMatch(edge -> edge.getDeleteBehavior().isBlocking())) {
       return false;
     }
     cascade.pinnedNodes.add(node);
@@ -242,7 +256,8 @@ final class DeleteDelayer {
       clearTombstone(node);
     }
     for (byte[] key : node.parentKeys) {
-      childrenByParentKey.computeIfPresent(key, (_, children) -> children.remove(node) && children.isEmpty() ? null : children);
+      childrenByParentKey.computeIfPresent(
+          key, (_, children) -> children.remove(node) && children.isEmpty() ? null : children);
       Node parent = nodesByOwnKey.get(key);
       if (parent != null) {
         candidates.add(parent);

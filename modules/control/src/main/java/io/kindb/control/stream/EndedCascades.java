@@ -1,16 +1,16 @@
 package io.kindb.control.stream;
 
 import io.kindb.kvclient.Gateway;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.kindb.runtime.Parallel;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.runtime.Promise;
-import java.util.Set;
 import io.kindb.partition.protocol.TransactionId;
-import java.util.TreeSet;
+import io.kindb.runtime.Parallel;
+import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * Waits for the tombstones of the cascades that have ended. They are removed shortly after a delete
@@ -60,7 +60,9 @@ final class EndedCascades {
     return ids;
   }
 
-  private static void removeRunningIds(List<PartitionResponse.Tombstones> round, Set<TransactionId> ids) {
-    round.forEach(response -> response.roots().forEach(root -> ids.remove(root.tombstone().cascadeId())));
+  private static void removeRunningIds(
+      List<PartitionResponse.Tombstones> round, Set<TransactionId> ids) {
+    round.forEach(
+        response -> response.roots().forEach(root -> ids.remove(root.tombstone().cascadeId())));
   }
 }

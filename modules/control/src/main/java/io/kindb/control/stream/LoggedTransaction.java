@@ -22,7 +22,9 @@ public record LoggedTransaction(
   }
 
   boolean hasTombstone() {
-    return changes.stream().flatMap(change -> change.rows().stream()).anyMatch(CommittedChange.Row::hasTombstone);
+    return changes.stream()
+        .flatMap(change -> change.rows().stream())
+        .anyMatch(CommittedChange.Row::hasTombstone);
   }
 
   public long getEndLsn() {

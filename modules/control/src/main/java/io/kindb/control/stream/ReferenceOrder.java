@@ -1,21 +1,21 @@
 package io.kindb.control.stream;
 
+import io.kindb.catalog.Row;
+import io.kindb.catalog.StrongComponents;
+import io.kindb.catalog.TableSchema;
+import io.kindb.control.stream.DecodedTransaction.Change;
+import io.kindb.kvclient.Slices;
+import io.kindb.partition.state.KeyMap;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.kindb.runtime.EventLoop;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import io.kindb.partition.state.KeyMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.kindb.runtime.Promise;
-import io.kindb.catalog.Row;
-import io.kindb.kvclient.Slices;
 import java.util.stream.Stream;
-import io.kindb.catalog.StrongComponents;
-import io.kindb.catalog.TableSchema;
-import io.kindb.control.stream.DecodedTransaction.Change;
 
 /**
  * Sorts the changes of one transaction for a consumer that checks foreign keys row by row: a key is
@@ -23,7 +23,8 @@ import io.kindb.control.stream.DecodedTransaction.Change;
  * Changes that form a cycle keep their order, in which the unique keys are valid.
  */
 final class ReferenceOrder {
-  private record KeyChanges(List<byte[]> takenKeys, List<byte[]> releasedKeys, List<byte[]> addedReferences) {}
+  private record KeyChanges(
+      List<byte[]> takenKeys, List<byte[]> releasedKeys, List<byte[]> addedReferences) {}
 
   private final List<KeyChanges> keyChanges = new ArrayList<>();
   private final Map<byte[], Integer> takersByKey = KeyMap.createLookupMap();
@@ -42,7 +43,8 @@ final class ReferenceOrder {
         .map(
             _ -> {
               var sorted = new ArrayList<Change>(changes.size());
-              int[][] dependencies = order.keyChanges.stream().map(order::listDependencies).toArray(int[][]::new);
+              int[][] dependencies =
+                  order.keyChanges.stream().map(order::listDependencies).toArray(int[][]::new);
               for (int[] component : StrongComponents.sortComponents(dependencies)) {
                 Arrays.stream(component).sorted().forEach(index -> sorted.add(changes.get(index)));
               }
@@ -79,15 +81,21 @@ final class ReferenceOrder {
     keys.takenKeys.forEach(key -> takersByKey.put(key, index));
     keys.releasedKeys.forEach(key -> releasersByKey.put(key, index));
     RowKeys.subtractKeys(oldReferences, newReferences)
-        .forEach(key -> formerChildrenByKey.computeIfAbsent(key, _ -> new IntArrayList(2)).add(index));
+        .forEach(
+            key -> formerChildrenByKey.computeIfAbsent(key, _ -> new IntArrayList(2)).add(index));
   }
 
   private int[] listDependencies(KeyChanges keys) {
     var indexes = new IntArrayList(2);
-    Stream.concat(keys.takenKeys.stream().map(releasersByKey::get), keys.addedReferences.stream().map(takersByKey::get))
+    Stream.concat(
+            keys.takenKeys.stream().map(releasersByKey::get),
+            keys.addedReferences.stream().map(takersByKey::get))
         .filter(Objects::nonNull)
         .forEach(index -> indexes.add((int) index));
-    keys.releasedKeys.stream().map(formerChildrenByKey::get).filter(Objects::nonNull).forEach(indexes::addAll);
+    keys.releasedKeys.stream()
+        .map(formerChildrenByKey::get)
+        .filter(Objects::nonNull)
+        .forEach(indexes::addAll);
     return indexes.toIntArray();
   }
 }

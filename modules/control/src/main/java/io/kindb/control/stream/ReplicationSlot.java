@@ -46,12 +46,30 @@ public record ReplicationSlot(
 
   ReplicationSlot withState(State newState) {
     return new ReplicationSlot(
-        name, holderId, databaseId, isTemporary, delaysDeletes, newState, position, confirmedLsn, owner, snapshot);
+        name,
+        holderId,
+        databaseId,
+        isTemporary,
+        delaysDeletes,
+        newState,
+        position,
+        confirmedLsn,
+        owner,
+        snapshot);
   }
 
   ReplicationSlot withOwner(@Nullable Owner newOwner) {
     return new ReplicationSlot(
-        name, holderId, databaseId, isTemporary, delaysDeletes, state, position, confirmedLsn, newOwner, snapshot);
+        name,
+        holderId,
+        databaseId,
+        isTemporary,
+        delaysDeletes,
+        state,
+        position,
+        confirmedLsn,
+        newOwner,
+        snapshot);
   }
 
   ReplicationSlot withPosition(
@@ -60,7 +78,8 @@ public record ReplicationSlot(
         name,
         holderId,
         databaseId,
-        isTemporary, delaysDeletes,
+        isTemporary,
+        delaysDeletes,
         state,
         newPosition,
         newConfirmedLsn,

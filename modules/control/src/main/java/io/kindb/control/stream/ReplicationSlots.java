@@ -1,7 +1,5 @@
 package io.kindb.control.stream;
 
-import java.util.HashMap;
-
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -20,8 +18,8 @@ import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -83,11 +81,17 @@ public final class ReplicationSlots {
    * the call, apart from the deletes that a running cascade delays.
    */
   public Promise<Long> readCurrentLsn() {
-    return (hasPublication() ? EndedCascades.awaitRemoval(gateway) : Promise.done()).then(_ -> readGlobalTimestamp());
+    return (hasPublication() ? EndedCascades.awaitRemoval(gateway) : Promise.done())
+        .then(_ -> readGlobalTimestamp());
   }
 
   private boolean hasPublication() {
-    return gateway.getLatestSchema().getCatalog().streamObjects(Publication.class).findAny().isPresent();
+    return gateway
+        .getLatestSchema()
+        .getCatalog()
+        .streamObjects(Publication.class)
+        .findAny()
+        .isPresent();
   }
 
   private Promise<Long> readGlobalTimestamp() {
@@ -192,7 +196,8 @@ public final class ReplicationSlots {
                                                         new StreamPosition(
                                                             start.timestamp(),
                                                             start.lsn(),
-                                                            snapshot.catalogVersion(), List.of()),
+                                                            snapshot.catalogVersion(),
+                                                            List.of()),
                                                         start.lsn(),
                                                         snapshot)))));
   }
@@ -214,13 +219,17 @@ public final class ReplicationSlots {
                               .filter(
                                   slot ->
                                       slot.state() == State.READY
-                                          && !Objects.equals(unreadableTimestampsByHolderId.get(slot.holderId()), slot.position().timestamp()))
+                                          && !Objects.equals(
+                                              unreadableTimestampsByHolderId.get(slot.holderId()),
+                                              slot.position().timestamp()))
                               .max(Comparator.comparingLong(slot -> slot.position().timestamp()))
                               .orElse(null);
                       if (reference == null) {
-                        return Promise.of(Optional.of(new StreamPosition(timestamp, timestamp, 0, List.of())));
+                        return Promise.of(
+                            Optional.of(new StreamPosition(timestamp, timestamp, 0, List.of())));
                       }
-                      unreadableTimestampsByHolderId.put(reference.holderId(), reference.position().timestamp());
+                      unreadableTimestampsByHolderId.put(
+                          reference.holderId(), reference.position().timestamp());
                       return skipChanges(
                               reference,
                               reference.position(),
@@ -300,8 +309,7 @@ public final class ReplicationSlots {
         .sleep(CLEANUP_INTERVAL_MILLIS)
         .then(
             _ ->
-                isResponsible.getAsBoolean()
-                        && hasPublication()
+                isResponsible.getAsBoolean() && hasPublication()
                     ? removeAbandonedSlots()
                         .then(_ -> listSlots())
                         .then(slots -> Parallel.forEach(slots, 1, this::probeIdleSlot))

@@ -1,16 +1,16 @@
 package io.kindb.control.stream;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.kindb.catalog.Edge;
-import io.kindb.transaction.constraint.Edges;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.IndexSchema;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
+import io.kindb.transaction.constraint.Edges;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The keys of a row that constrain the order of changes. */
 final class RowKeys {

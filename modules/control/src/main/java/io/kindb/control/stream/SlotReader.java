@@ -57,8 +57,7 @@ public final class SlotReader {
     confirmedLsn = acquired.confirmedLsn();
     startLsn = Math.max(requestedLsn, confirmedLsn);
     merger = new ChangeMerger(hold, confirmedPosition);
-    decoder =
-        new ChangeDecoder(hold, acquired, publicationNames, merger::checkOpen);
+    decoder = new ChangeDecoder(hold, acquired, publicationNames, merger::checkOpen);
   }
 
   /**
@@ -91,14 +90,20 @@ public final class SlotReader {
     decodedLsn = position.lsn();
     merger.setDecoderBytes(decoder.getHeapBytes());
     long nowMillis = hold.gateway().loop().getMonotonicMillis();
-    long maxBytes = Math.min(MAX_POSITION_BYTES, (nowMillis - lastPositionMillis) * POSITION_BYTES_PER_MILLI);
+    long maxBytes =
+        Math.min(MAX_POSITION_BYTES, (nowMillis - lastPositionMillis) * POSITION_BYTES_PER_MILLI);
     if (decoder.getDelayedBytes() <= maxBytes) {
       lastPositionMillis = nowMillis;
-      if (unconfirmedPositions.size() == MAX_UNCONFIRMED_POSITION_COUNT || unconfirmedBytes > MAX_UNCONFIRMED_BYTES) {
+      if (unconfirmedPositions.size() == MAX_UNCONFIRMED_POSITION_COUNT
+          || unconfirmedBytes > MAX_UNCONFIRMED_BYTES) {
         unconfirmedBytes -= unconfirmedPositions.removeLast().computeDelayedBytes();
       }
       unconfirmedPositions.add(
-          new StreamPosition(position.timestamp(), position.lsn(), decoder.getCatalogVersion(), decoder.listDelayedDeletes()));
+          new StreamPosition(
+              position.timestamp(),
+              position.lsn(),
+              decoder.getCatalogVersion(),
+              decoder.listDelayedDeletes()));
       unconfirmedBytes += unconfirmedPositions.getLast().computeDelayedBytes();
     }
     return decodedLsn;
@@ -120,7 +125,7 @@ public final class SlotReader {
     while (!unconfirmedPositions.isEmpty()
         && unconfirmedPositions.getFirst().lsn() <= confirmedLsn) {
       confirmedPosition = unconfirmedPositions.removeFirst();
- unconfirmedBytes -= confirmedPosition.computeDelayedBytes();
+      unconfirmedBytes -= confirmedPosition.computeDelayedBytes();
     }
   }
 

@@ -9,7 +9,8 @@ import java.util.List;
  * @param catalogVersion the least version that decodes the later ones
  * @param delayedDeletes the deletes of those transactions that the stream has yet to send
  */
-public record StreamPosition(long timestamp, long lsn, long catalogVersion, List<DelayedDelete> delayedDeletes) {
+public record StreamPosition(
+    long timestamp, long lsn, long catalogVersion, List<DelayedDelete> delayedDeletes) {
   long computeDelayedBytes() {
     return delayedDeletes.stream().mapToLong(DelayedDelete::computeSizeBytes).sum();
   }

@@ -15,6 +15,7 @@ import io.kindb.control.CatalogEditor;
 import io.kindb.control.ControlOptions;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.recovery.ParticipantRecovery;
+import io.kindb.partition.ChangeLogSizes;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
@@ -110,7 +111,8 @@ final class TestNode {
               new ParticipantRecovery(loopGateway),
               new CascadeDriver(loopGateway),
               followedTerms,
-              deleteBudget);
+              deleteBudget,
+              new ChangeLogSizes(process.getEventLoops().size()));
       gateways.add(loopGateway);
       partitionHosts.add(
           new PartitionHost(process, loop, schemas, services, CascadeThresholds.DEFAULT));

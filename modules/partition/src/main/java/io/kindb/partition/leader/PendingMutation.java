@@ -1,7 +1,5 @@
 package io.kindb.partition.leader;
 
-import java.util.Set;
-
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.partition.lock.LockOwner;
@@ -25,6 +23,7 @@ import io.kindb.storage.NonBlockingReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A mutation on the leader, from its evaluation under locks until it is applied or aborted. */
@@ -243,7 +242,9 @@ public final class PendingMutation {
     for (Write write : mutation.writes()) {
       byte[] storedValue = rowsByKey.get(write.key());
       if (storedValue != null) {
-        beforeImages.add(new Mutation.BeforeImage(write.key(), storedValue, tombstoneKeys.contains(write.key())));
+        beforeImages.add(
+            new Mutation.BeforeImage(
+                write.key(), storedValue, tombstoneKeys.contains(write.key())));
       }
     }
     mutation = mutation.withDetails(new Mutation.Details(catalogVersion, beforeImages));

@@ -1,7 +1,6 @@
 package io.kindb.partition.protocol;
 
 import io.kindb.runtime.Bytes;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +17,14 @@ public record CommittedChange(
     long catalogVersion,
     @Nullable TransactionId cascadeId,
     List<Row> rows,
- List<byte[]> endedTombstoneKeys) {
+    List<byte[]> endedTombstoneKeys) {
   /**
    * Stored values. {@code oldValue} is null for an insert, and {@code newValue} for a delete.
    *
    * @param hasTombstone whether the children of a deleted row follow in later changes
    */
-  public record Row(byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue, boolean hasTombstone) {}
+  public record Row(
+      byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue, boolean hasTombstone) {}
 
   /** Returns a change without rows, which precedes the others of its timestamp. */
   public static CommittedChange createTombstoneEnd(long timestamp, List<byte[]> rowKeys) {

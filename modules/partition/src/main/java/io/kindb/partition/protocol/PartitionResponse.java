@@ -262,7 +262,10 @@ public sealed interface PartitionResponse {
   record ChildEntries(List<List<byte[]>> entryKeysByPrefix) implements PartitionResponse {}
 
   @Tag(18)
-  record Tombstones(List<TombstoneStatus> roots, List<CascadeProgress> progress, @Since(5) List<TransactionId> cascadeIds)
+  record Tombstones(
+      List<TombstoneStatus> roots,
+      List<CascadeProgress> progress,
+      @Since(5) List<TransactionId> cascadeIds)
       implements PartitionResponse {}
 
   @Tag(19)

@@ -43,8 +43,12 @@ final class SlotConsumer {
   private long lsn;
   private boolean isLost;
 
-  SlotConsumer(SimulatedCluster cluster, String namePrefix, boolean delaysDeletes, Consumer<DecodedTransaction> listener) {
- this.delaysDeletes = delaysDeletes;
+  SlotConsumer(
+      SimulatedCluster cluster,
+      String namePrefix,
+      boolean delaysDeletes,
+      Consumer<DecodedTransaction> listener) {
+    this.delaysDeletes = delaysDeletes;
     this.cluster = cluster;
     this.namePrefix = namePrefix;
     this.listener = listener;
@@ -121,7 +125,7 @@ final class SlotConsumer {
             namePrefix + number,
             DatabaseEntry.DEFAULT.id(),
             /* isTemporary= */ false,
- delaysDeletes,
+            delaysDeletes,
             owner,
             () -> transaction.takeSnapshot(settings, /* isShared= */ false),
             () -> checkCurrent(number))

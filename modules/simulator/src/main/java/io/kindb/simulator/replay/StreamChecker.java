@@ -1,13 +1,10 @@
 package io.kindb.simulator.replay;
 
-import java.util.stream.Collectors;
-import java.util.Map;
-import io.kindb.catalog.Row;
-
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.Row;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
@@ -24,14 +21,17 @@ import io.kindb.storage.StorageReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds every table from a replication slot. Each change must find its old row, and the result
- * must be the stored tables. Every commit must leave the foreign keys valid (L6). A second slot in plain
- * commit order, created under the faults, must have exactly the changes after its snapshot, with the same LSNs (L5).
+ * must be the stored tables. Every commit must leave the foreign keys valid (L6). A second slot in
+ * plain commit order, created under the faults, must have exactly the changes after its snapshot,
+ * with the same LSNs (L5).
  */
 public final class StreamChecker {
   static final String PUBLICATION_NAME = "everything";
@@ -57,10 +57,10 @@ public final class StreamChecker {
 
   public StreamChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
-    firstConsumer = new SlotConsumer(cluster, "first", /* delaysDeletes= */ true, this::applyTransaction);
+    firstConsumer =
+        new SlotConsumer(cluster, "first", /* delaysDeletes= */ true, this::applyTransaction);
     secondConsumer =
-        new SlotConsumer(
-            cluster, "second", /* delaysDeletes= */ false, secondCommits::add);
+        new SlotConsumer(cluster, "second", /* delaysDeletes= */ false, secondCommits::add);
   }
 
   /** Must precede the first write. */
@@ -111,9 +111,13 @@ public final class StreamChecker {
       }
     }
     if (!secondConsumer.isLost()) {
- compareSlots();
- }
+      compareSlots();
+    }
     return firstCommits.size();
+  }
+
+  public boolean hasLostSlot() {
+    return firstConsumer.isLost() || secondConsumer.isLost();
   }
 
   /** Returns how many deletes an insert or update has released while a row referenced them. */
@@ -133,7 +137,9 @@ public final class StreamChecker {
     for (DecodedTransaction commit : secondCommits) {
       unmatchedKeysByLsn.put(
           commit.source().commitLsn(),
-          commit.changes().stream().map(StreamChecker::describeChange).collect(Collectors.toCollection(ArrayList::new)));
+          commit.changes().stream()
+              .map(StreamChecker::describeChange)
+              .collect(Collectors.toCollection(ArrayList::new)));
     }
     long startLsn = requireNonNull(secondConsumer.findSlot()).position().lsn();
     for (DecodedTransaction commit : firstCommits) {
@@ -142,7 +148,9 @@ public final class StreamChecker {
         Map.Entry<Long, List<String>> match = unmatchedKeysByLsn.ceilingEntry(lsn);
         checkInvariant(
             lsn <= startLsn
-                || (match != null && (change.lsn() != 0 || match.getKey() == lsn) && match.getValue().remove(describeChange(change))),
+                || (match != null
+                    && (change.lsn() != 0 || match.getKey() == lsn)
+                    && match.getValue().remove(describeChange(change))),
             "the second slot lacks %s at lsn=%d",
             describeChange(change),
             lsn);
@@ -159,7 +167,9 @@ public final class StreamChecker {
   /** Lists the rows that the consumer has of {@code table} at {@code timestamp}. */
   private List<Row> listRows(TableSchema table, long timestamp) {
     var rows = new ArrayList<Row>();
-    for (int partitionId = 1; partitionId <= cluster.getLatestSchema().getPartitionCount(); partitionId++) {
+    for (int partitionId = 1;
+        partitionId <= cluster.getLatestSchema().getPartitionCount();
+        partitionId++) {
       byte[] prefix = Keys.createRelationPrefix(partitionId, table.getId());
       byte[] endKey = Bytes.computePrefixEnd(prefix);
       var values = new TreeMap<byte[], byte @Nullable []>(copiedValuesByKey.subMap(prefix, endKey));

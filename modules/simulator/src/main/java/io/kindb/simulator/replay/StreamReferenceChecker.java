@@ -1,21 +1,24 @@
 package io.kindb.simulator.replay;
 
-import java.util.Arrays;
-import java.util.function.BiFunction;
-import io.kindb.runtime.Bytes;
-import io.kindb.control.stream.DecodedTransaction;
-import io.kindb.catalog.Edge;
-import io.kindb.transaction.constraint.Edges;
-import io.kindb.catalog.ForeignKey;
-import java.util.LinkedHashSet;
-import java.util.List;
-import io.kindb.catalog.Row;
-import java.util.Set;
-import io.kindb.catalog.TableSchema;
-import java.util.TreeSet;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
-/** Checks, by scanning a consumer's tables, that a commit has left no row without its parent (L6). */
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.control.stream.DecodedTransaction;
+import io.kindb.runtime.Bytes;
+import io.kindb.transaction.constraint.Edges;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+
+/**
+ * Checks, by scanning a consumer's tables, that a commit has left no row without its parent (L6).
+ */
 final class StreamReferenceChecker {
   private final BiFunction<TableSchema, Long, List<Row>> rowLister;
 
@@ -50,7 +53,9 @@ final class StreamReferenceChecker {
   private void checkEdge(Edge edge, DecodedTransaction transaction) {
     long timestamp = transaction.source().timestamp();
     var parentKeys = new TreeSet<>(Bytes.ORDER);
-    rowLister.apply(edge.getParent(), timestamp).forEach(row -> parentKeys.addAll(Edges.listReferencedKeys(edge.getParent(), row)));
+    rowLister
+        .apply(edge.getParent(), timestamp)
+        .forEach(row -> parentKeys.addAll(Edges.listReferencedKeys(edge.getParent(), row)));
     for (Row child : rowLister.apply(edge.getChild(), timestamp)) {
       byte[] key = Edges.computeParentKey(edge, child);
       if (key != null && !parentKeys.contains(key) && !earlyKeys.contains(key)) {
@@ -69,10 +74,14 @@ final class StreamReferenceChecker {
   /** Only the write of a referenced table can need the key or the parent of a delayed row. */
   private static boolean isReleasedByWrite(Edge edge, byte[] key, DecodedTransaction transaction) {
     return transaction.changes().stream()
-            .anyMatch(change -> change.newValue() != null && !change.table().getChildEdges().isEmpty())
+            .anyMatch(
+                change -> change.newValue() != null && !change.table().getChildEdges().isEmpty())
         && transaction.changes().stream()
-            .filter(change -> change.newValue() == null && change.table().getId() == edge.getParent().getId())
-            .flatMap(change -> Edges.listReferencedKeys(change.table(), change.decodeOldRow()).stream())
+            .filter(
+                change ->
+                    change.newValue() == null && change.table().getId() == edge.getParent().getId())
+            .flatMap(
+                change -> Edges.listReferencedKeys(change.table(), change.decodeOldRow()).stream())
             .anyMatch(released -> Arrays.equals(released, key));
   }
 }

@@ -48,8 +48,12 @@ public final class ClusterRun {
   private static final long CASCADE_DEADLINE_MILLIS = 60_000;
   private static final long POLL_MILLIS = 100;
 
+  /** Below the reserve, so it refuses new data. An eighth of it still holds the change logs. */
+  private static final long NEARLY_FULL_DISK_BYTES = 120 << 20;
+
   private final Scenario scenario;
   private final int replicaCount;
+  private final long fullDiskCapacityBytes;
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final RunStatistics statistics = new RunStatistics();
@@ -100,7 +104,8 @@ public final class ClusterRun {
             ? new BackupRun(cluster, changeChecker, statistics)
             : null;
     simulation.setPacingForced(sizes.nextInt(4) == 0);
-    faults = new FaultInjector(cluster, replicaCount, statistics);
+    fullDiskCapacityBytes = streamChecker != null && seed % 5 != 0 ? NEARLY_FULL_DISK_BYTES : 0;
+    faults = new FaultInjector(cluster, replicaCount, fullDiskCapacityBytes, statistics);
     workloads = WorkloadMix.drawWorkloads(scenario, cluster, faults, statistics);
     workloads.forEach(
         workload -> statistics.countEvent("seeds with " + workload.getClass().getSimpleName()));
@@ -225,11 +230,13 @@ public final class ClusterRun {
       if (streamChecker != null) {
         int transactionCount = streamChecker.checkTables(connection, changeChecker);
         checkInvariant(
-            transactionCount > 0 || statistics.getCount(RunStatistics.FULL_DISK) > 0,
-            "a slot was lost without a full disk");
+            !streamChecker.hasLostSlot()
+                || (fullDiskCapacityBytes == 0 && statistics.getCount(RunStatistics.FULL_DISK) > 0),
+            "a slot was lost, although every disk has had space for its log");
         statistics.addCount("transaction read from a slot", transactionCount);
         statistics.addCount("delete that a slot has delayed", streamChecker.countDelayedDeletes());
-        statistics.addCount("delete that a slot has sent before a child's", streamChecker.countEarlyDeletes());
+        statistics.addCount(
+            "delete that a slot has sent before a child's", streamChecker.countEarlyDeletes());
         statistics.countEvent(
             transactionCount > 0 ? "seeds rebuilt from a slot" : "seeds with a lost slot");
       }

@@ -40,6 +40,7 @@ final class FaultInjector {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final RunStatistics statistics;
+  private final long fullDiskCapacityBytes;
   private final List<IntConsumer> wakeListeners = new ArrayList<>();
   private final NetworkConditions baseConditions;
   private final int initialNodeCount;
@@ -50,7 +51,12 @@ final class FaultInjector {
   private int decommissionedIndex = -1;
   private boolean stopped;
 
-  FaultInjector(SimulatedCluster cluster, int replicaCount, RunStatistics statistics) {
+  FaultInjector(
+      SimulatedCluster cluster,
+      int replicaCount,
+      long fullDiskCapacityBytes,
+      RunStatistics statistics) {
+    this.fullDiskCapacityBytes = fullDiskCapacityBytes;
     this.cluster = cluster;
     this.statistics = statistics;
     simulation = cluster.getSimulation();
@@ -190,7 +196,7 @@ final class FaultInjector {
       case 20 ->
           injectTemporaryFault(
               RunStatistics.FULL_DISK,
-              () -> machine.setDiskCapacityBytes(0),
+              () -> machine.setDiskCapacityBytes(fullDiskCapacityBytes),
               () -> machine.setDiskCapacityBytes(SimulatedNode.DEFAULT_DISK_CAPACITY_BYTES));
       default -> IntStream.range(0, cluster.getNodeCount()).forEach(this::crashNode);
     }

@@ -90,7 +90,9 @@ public final class PgOutputEncoder {
 
   public void writeChange(DecodedTransaction.Change change) {
     Relation relation = describeTable(change.table());
-    beginMessage(change.oldValue() == null ? 'I' : change.newValue() == null ? 'D' : 'U', change.lsn() != 0 ? change.lsn() : ++lsn);
+    beginMessage(
+        change.oldValue() == null ? 'I' : change.newValue() == null ? 'D' : 'U',
+        change.lsn() != 0 ? change.lsn() : ++lsn);
     writer.writeInt(change.table().getId());
     if (change.oldValue() != null && (relation.hasFullIdentity || change.newValue() == null)) {
       writeTuple(relation.hasFullIdentity ? 'O' : 'K', relation, change.decodeOldRow().values());

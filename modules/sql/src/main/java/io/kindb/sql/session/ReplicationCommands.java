@@ -135,7 +135,8 @@ final class ReplicationCommands implements SessionSlots {
             create.name(),
             state.getNameScope().databaseId(),
             create.isTemporary(),
-            // A subscriber ends the slot of a table's copy at any LSN, and would lose a delayed delete.
+            // A subscriber ends the slot of a table's copy at any LSN, and would lose a delayed
+            // delete.
             action != SnapshotAction.USE && delaysDeletes(),
             owner,
             () ->

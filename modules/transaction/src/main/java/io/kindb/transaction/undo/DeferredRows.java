@@ -1,11 +1,10 @@
 package io.kindb.transaction.undo;
 
-import io.kindb.catalog.StrongComponents;
-
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.StrongComponents;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.protocol.DeletePage;
 import io.kindb.transaction.constraint.Edges;

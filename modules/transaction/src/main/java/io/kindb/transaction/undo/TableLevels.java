@@ -1,9 +1,8 @@
 package io.kindb.transaction.undo;
 
-import io.kindb.catalog.StrongComponents;
-
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.StrongComponents;
 import io.kindb.catalog.TableSchema;
 import java.util.ArrayList;
 import java.util.Arrays;

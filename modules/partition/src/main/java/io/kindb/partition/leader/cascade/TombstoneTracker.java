@@ -315,14 +315,17 @@ public final class TombstoneTracker {
         new PartitionResponse.Tombstones(
             runningRoots.stream().map(ActiveTombstone::getStatus).toList(),
             List.copyOf(progressByCascadeId.values()),
-            leadership.hasFeature(ClusterFeature.LOGICAL_REPLICATION) ? listCascadeIds() : List.of()));
+            leadership.hasFeature(ClusterFeature.LOGICAL_REPLICATION)
+                ? listCascadeIds()
+                : List.of()));
   }
 
   /** Includes the cascades that are complete, but whose tombstones are not removed yet. */
   private List<TransactionId> listCascadeIds() {
     return Stream.concat(
             leadership.state.getTombstones().stream().map(Tombstone::cascadeId),
-            leadership.state.getSpillStore().getCascades().stream().map(spilled -> spilled.address().id()))
+            leadership.state.getSpillStore().getCascades().stream()
+                .map(spilled -> spilled.address().id()))
         .distinct()
         .toList();
   }

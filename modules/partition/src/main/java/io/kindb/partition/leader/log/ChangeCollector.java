@@ -48,7 +48,8 @@ final class ChangeCollector {
     if (endTimestamp == afterTimestamp || entry.oldestVoteTimestamp() > endTimestamp) {
       return false;
     }
-    PartitionFormat.decodeEffects(version, entry.command(), effect -> addEffect(entry.timestamp(), effect));
+    PartitionFormat.decodeEffects(
+        version, entry.command(), effect -> addEffect(entry.timestamp(), effect));
     // Every change up to this timestamp has its rows in this entry or an earlier one.
     if (entry.timestamp() > afterTimestamp && entry.timestamp() < endTimestamp) {
       sizeBytes += entry.command().length;
@@ -89,7 +90,8 @@ final class ChangeCollector {
         }
       }
       case Effect.Cleanup cleanup -> addTombstoneEnd(entryTimestamp, cleanup.tombstoneKeys());
-      case Effect.DequeueTombstones dequeue -> addTombstoneEnd(entryTimestamp, dequeue.removedRowKeys());
+      case Effect.DequeueTombstones dequeue ->
+          addTombstoneEnd(entryTimestamp, dequeue.removedRowKeys());
       default -> {}
     }
   }
@@ -117,13 +119,19 @@ final class ChangeCollector {
       Mutation.BeforeImage image = imagesByKey.get(write.key());
       if (write instanceof Write.PutRow(byte[] key, byte[] payload)) {
         rows.add(
-            new CommittedChange.Row(key, image == null ? null : image.storedValue(), RowCodec.createStoredValue(timestamp, payload), /* hasTombstone= */ false));
+            new CommittedChange.Row(
+                key,
+                image == null ? null : image.storedValue(),
+                RowCodec.createStoredValue(timestamp, payload),
+                /* hasTombstone= */ false));
       } else if (image != null) {
-        rows.add(new CommittedChange.Row(write.key(), image.storedValue(), null, image.hasTombstone()));
+        rows.add(
+            new CommittedChange.Row(write.key(), image.storedValue(), null, image.hasTombstone()));
       }
     }
     if (!rows.isEmpty()) {
-      changes.add(new CommittedChange(timestamp, id, details.catalogVersion(), cascadeId, rows, List.of()));
+      changes.add(
+          new CommittedChange(timestamp, id, details.catalogVersion(), cascadeId, rows, List.of()));
     }
   }
 }

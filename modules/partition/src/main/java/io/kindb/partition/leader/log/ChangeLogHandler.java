@@ -13,6 +13,7 @@ import io.kindb.storage.StorageReader;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Answers the requests for a partition's {@link ChangeLog}. Worker threads read its entries. */
@@ -29,20 +30,22 @@ public final class ChangeLogHandler {
   private final Leadership leadership;
   private final ChangeLog log;
   private final int partitionId;
-  private final long minTrimmedBytes;
+  private final LongSupplier maxUntrimmedBytes;
   private final Supplier<Promise<Unit>> transactionBarrier;
 
   /**
-   * @param memoryLimitBytes makes a small node trim in smaller steps
+   * @param maxUntrimmedBytes makes a node with little memory or disk space trim in smaller steps
    * @param transactionBarrier completes when every transaction that has voted so far has ended
    */
   public ChangeLogHandler(
-      Leadership leadership, long memoryLimitBytes, Supplier<Promise<Unit>> transactionBarrier) {
+      Leadership leadership,
+      LongSupplier maxUntrimmedBytes,
+      Supplier<Promise<Unit>> transactionBarrier) {
     this.leadership = leadership;
     this.transactionBarrier = transactionBarrier;
     log = leadership.state.getChangeLog();
     partitionId = leadership.getPartitionId();
-    minTrimmedBytes = Math.clamp(memoryLimitBytes, MAX_IDLE_BYTES, MIN_TRIMMED_BYTES);
+    this.maxUntrimmedBytes = maxUntrimmedBytes;
   }
 
   /** A reader of rows starts after the outcomes of the votes that the log lacks. */
@@ -66,6 +69,8 @@ public final class ChangeLogHandler {
       return Promise.of(PartitionResponse.DONE);
     }
     boolean isDue = request.timestamp() - hold.timestamp() >= MAX_TRIM_INTERVAL;
+    long minTrimmedBytes =
+        Math.clamp(maxUntrimmedBytes.getAsLong(), MAX_IDLE_BYTES, MIN_TRIMMED_BYTES);
     long minOffset = hold.offset() + (isDue ? MAX_IDLE_BYTES : minTrimmedBytes);
     if (endOffset < minOffset) {
       return Promise.of(PartitionResponse.DONE);
