@@ -26,4 +26,4 @@ Three nodes of one loop, 256 partitions, pgbench and a pgjdbc consumer, all on t
 
 Of 130 simulator seeds, 19 rebuilt every table from a slot. In 13 the slot was invalidated, which the checker now accepts only after a full-disk fault. One seed showed that `AppliedChangeChecker` expected a scan without a snapshot to wait for a proposed range removal.
 
-**Open.** The order that keeps a consumer's foreign keys valid (L6); polls batched by node; spilling a transaction that exceeds the reader's memory.
+**Open.** Polls batched by node; spilling a transaction that exceeds the reader's memory.

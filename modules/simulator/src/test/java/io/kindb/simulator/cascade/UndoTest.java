@@ -213,6 +213,29 @@ class UndoTest extends TwoClientTestBase {
     assertThat(client.query("SELECT * FROM kindb.check")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoFiresNoTrigger(boolean cascadesInTransaction) {
+    client.query(
+        """
+        ALTER TABLE tasks ADD updated_at timestamptz;
+        CREATE TABLE events (name text);
+        CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated_at := now(); RETURN NEW; END';
+        CREATE FUNCTION log_event() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO events VALUES (TG_OP); RETURN NULL; END';
+        CREATE TRIGGER touch BEFORE UPDATE ON tasks FOR EACH ROW EXECUTE FUNCTION touch();
+        CREATE TRIGGER log_event AFTER INSERT %s ON tasks FOR EACH ROW EXECUTE FUNCTION log_event()"""
+            .formatted(cascadesInTransaction ? "OR UPDATE OR DELETE" : ""));
+    client.query("DELETE FROM workspaces WHERE id = 1");
+    String query =
+        "SELECT (SELECT count(*) FROM events), max(updated_at) FROM tasks WHERE project_id = 3";
+    List<List<Object>> afterDelete = client.query(query);
+
+    assertThat(undoDelete(findNewestId(), true)).allMatch(line -> line.startsWith("restored"));
+    assertThat(countRows("tasks WHERE assignee_id = 1 + id % 2")).isEqualTo(30);
+    assertThat(client.query(query)).isEqualTo(afterDelete);
+    assertThat(afterDelete.getFirst()).doesNotContainNull();
+  }
+
   @Test
   void chainsAndCyclesAreRestoredAcrossBatches() {
     client.query(

@@ -1,0 +1,17 @@
+# A stream order that keeps foreign keys valid
+
+**Problem.** KinDB deletes a parent before its children, so a consumer that enforces foreign keys could apply no cascade. Within a transaction, the stream had all deletes, then updates, then inserts, which also violates immediate keys.
+
+The rejected options were reasoned about, and not built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| When a delete is sent | When its tombstone has ended, and no delayed row references it | At the end of its cascade: memory grows with the cascade, and keys are reused meanwhile more often. One stream transaction until no cascade is open: under steady traffic it never closes |
+| NO ACTION diamonds | Rows under a blocking key wait for their whole cascade | Tombstones alone, as first designed: such a row has none, although a doomed row still references it |
+| A write that needs a delayed row's key | Send that row first, and accept a missing parent | Keeping the output transaction open, as first designed: a subscriber's table copy can end inside it |
+| LSNs | A delayed delete keeps a spare LSN of its own transaction. The end of a tombstone is an empty transaction | Counting released rows: commit LSNs would depend on what a slot has seen, and slots would differ |
+| Resuming | The stored position has the delayed rows | Decoding again from the oldest delayed row. That is wrong: a row can be held by one that was released before the confirmation, so the replay releases it early, below the confirmed LSN, and it is lost |
+| A subscriber's table copy | Its slot delays nothing | The same order: a new slot has not seen the earlier rows, so it can delay a row that the main slot has already released, and neither sends it |
+| Too many delayed rows | Send the oldest, at a fixed limit | An error, which would stop a subscriber that checks no key. A limit that follows the node's memory, with which a resumed stream would differ |
+
+A delete is acknowledged up to 200 ms before its tombstones are removed. `pg_current_wal_lsn()` therefore waits for the tombstones of ended cascades; otherwise the way back to PostgreSQL could miss the last delete.
