@@ -33,6 +33,7 @@ final class Page {
 
   private static final Kind[] KINDS = Kind.values();
   private static final int SLOT_BYTES = 8;
+private static final int SLOTS_PER_CACHE_LINE = 8;
   private static final int SLOT_OFFSET_POSITION = 4;
   private static final int SLOT_FLAGS_POSITION = 6;
   private static final int RECORD_HEADER_BYTES = 4;
@@ -110,8 +111,16 @@ final class Page {
     for (int position = prefixLength; position < prefixLength + Integer.BYTES; position++) {
       head = (head << Byte.SIZE) | (position < key.length ? key[position] & 0xFF : 0);
     }
-    int low = 0;
-    for (int high = count; low < high; ) {
+    // The loads of a binary search depend on each other. These do not, so their misses overlap.
+int lowerCount = 0;
+int notHigherCount = 0;
+for (int index = 0; index < count; index += SLOTS_PER_CACHE_LINE) {
+  int order = Integer.compareUnsigned(buffer.getInt(getSlot(index)), head);
+  lowerCount += order < 0 ? 1 : 0;
+notHigherCount += order <= 0 ? 1 : 0;
+}
+int low = Math.max(0, (lowerCount - 1) * SLOTS_PER_CACHE_LINE + 1);
+for (int high = Math.min(count, notHigherCount * SLOTS_PER_CACHE_LINE); low < high; ) {
       int middle = (low + high) >>> 1;
       int order = Integer.compareUnsigned(buffer.getInt(getSlot(middle)), head);
       order = order != 0 ? order : compareKey(middle, key, prefixLength);
