@@ -21,9 +21,10 @@ import java.util.stream.Stream;
 final class LeaderBalancer {
   /**
    * A node takes runs of consecutive partitions. Partitions are dealt to event loops by id, so with
-   * strict rotation a node could lead partitions on only one of its loops.
+   * strict rotation a node could lead partitions on only one of its loops. The common loop counts
+   * divide this length, and for the others the order of the nodes rotates.
    */
-  private static final int RUN_LENGTH = 8;
+  private static final int RUN_LENGTH = 12;
 
   private final List<List<Integer>> replicas;
   private final int[] leaders;
@@ -83,16 +84,13 @@ final class LeaderBalancer {
   }
 
   private void assignInRuns(int runLength) {
-    for (int partition = 0; partition < leaders.length; partition++) {
-      if (leaders[partition] < 0) {
-        setLeader(
-            partition,
-            Collections.min(
-                replicas.get(partition),
-                Comparator.comparingInt(node -> getLoad(node) / runLength)));
-      }
-    }
-  }
+int nodeCount = partitionsByLeader.size();
+Comparator<Integer> order = Comparator.<Integer>comparingInt(node -> getLoad(node) / runLength)
+   .thenComparingInt(node -> runLength == 1 ? 0 : (node + getLoad(node) / runLength) % nodeCount);
+for (int partition = 0; partition < leaders.length; partition++) {
+if (leaders[partition] < 0) {
+setLeader(partition, Collections.min(replicas.get(partition), order));
+} } }
 
   private void equalizeLoads() {
     boolean changed = true;
