@@ -67,14 +67,7 @@ public final class RowCodec {
       return storedValue.length;
     }
     var reader = new ByteReader(storedValue);
-    reader.skip(2 * Long.BYTES);
-    if (reader.readByte() == FORMAT_CHANGED_STAMPS) {
-      reader.skip(Long.BYTES);
-      for (int count = reader.readVarInt(); count > 0; count--) {
-        reader.readVarInt();
-        reader.skip(Long.BYTES);
-      }
-    }
+    skipStamps(reader);
     int storedCount = Math.min(reader.readVarInt(), dataTypes.length);
     return Math.clamp(storedValue.length + missingSuffixLengths[storedCount], 0, Integer.MAX_VALUE);
   }
@@ -167,8 +160,7 @@ public final class RowCodec {
     long keyStamp = reader.readLong();
     int format = reader.readByte();
     if (format == FORMAT_UNCHANGED_STAMPS) {
-      return new Row(
-          key, version, keyStamp, keyStamp, Row.NO_STAMPS, readValues(reader, storedValue));
+      return new Row(key, version, keyStamp, keyStamp, Row.NO_STAMPS, readAllValues(reader));
     }
     checkInvariant(format == FORMAT_CHANGED_STAMPS, "unknown row format=%d", format);
     long creationStamp = reader.readLong();
@@ -184,13 +176,7 @@ public final class RowCodec {
       }
     }
     return new Row(
-        key,
-        version,
-        keyStamp,
-        creationStamp,
-        columnStamps,
-        readValues(reader, storedValue),
-        backfillStamp);
+        key, version, keyStamp, creationStamp, columnStamps, readAllValues(reader), backfillStamp);
   }
 
   /** Returns {@code values} as this version reads a stored row that has more or fewer columns. */
@@ -243,18 +229,47 @@ public final class RowCodec {
     }
   }
 
-  private @Nullable Object[] readValues(ByteReader reader, byte[] storedValue) {
+  /** Decodes the columns that {@code isNeeded} selects by id, and sets the others to any value. */
+  void decodeColumns(byte[] storedValue, boolean[] isNeeded, @Nullable Object[] values) {
+    var reader = new ByteReader(storedValue);
+    skipStamps(reader);
+    readValues(reader, isNeeded, values);
+  }
+
+  private static void skipStamps(ByteReader reader) {
+    reader.skip(2 * Long.BYTES);
+    if (reader.readByte() == FORMAT_CHANGED_STAMPS) {
+      reader.skip(Long.BYTES);
+      for (int count = reader.readVarInt(); count > 0; count--) {
+        reader.readVarInt();
+        reader.skip(Long.BYTES);
+      }
+    }
+  }
+
+  private @Nullable Object[] readAllValues(ByteReader reader) {
+    @Nullable Object[] values = new Object[dataTypes.length];
+    readValues(reader, null, values);
+    return values;
+  }
+
+  /** A null {@code isNeeded} selects all columns. */
+  private void readValues(
+      ByteReader reader, boolean @Nullable [] isNeeded, @Nullable Object[] values) {
+    byte[] storedValue = reader.getBuffer();
     int storedCount = reader.readVarInt();
     int bitmapOffset = reader.skip(Math.ceilDiv(storedCount, Byte.SIZE));
-    @Nullable Object[] values = new Object[dataTypes.length];
-    for (int columnId = 0; columnId < values.length; columnId++) {
+    for (int columnId = 0; columnId < dataTypes.length; columnId++) {
       if (columnId >= storedCount) {
         values[columnId] = missingValues[columnId];
       } else if ((storedValue[bitmapOffset + columnId / Byte.SIZE] & (1 << (columnId % Byte.SIZE)))
-          == 0) {
+          != 0) {
+        values[columnId] = null;
+      } else if (isNeeded == null || isNeeded[columnId]) {
         values[columnId] = ValueCodec.readValue(reader, dataTypes[columnId]);
+      } else {
+        ValueCodec.skipValue(reader, dataTypes[columnId]);
       }
     }
-    return values;
   }
 }

@@ -2,10 +2,10 @@ package io.kindb.catalog;
 
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
-import java.nio.ByteBuffer;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenCustomHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -59,14 +59,15 @@ public record RowProjection(List<Column> columns, int[] columnIds, List<Conditio
       result.writeVarInt(storedValues.size());
       return new Result(result.toByteArray(), storedValues.size(), 0);
     }
-    var codec = new RowCodec(columns.subList(0, countDecodedColumns()));
+    boolean[] isNeeded = selectNeededColumns();
+    var codec = new RowCodec(columns.subList(0, isNeeded.length));
+    @Nullable Object[] values = new Object[isNeeded.length];
     var scratch = new ByteWriter();
-    var countsByTuple = new LinkedHashMap<ByteBuffer, Integer>();
+    var countsByTuple = new Object2IntLinkedOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
     int rowCount = 0;
     int byteCount = 0;
     for (; rowCount < storedValues.size(); rowCount++) {
-      byte[] storedValue = storedValues.get(rowCount);
-      @Nullable Object[] values = codec.decodeRow(storedValue, storedValue).values();
+      codec.decodeColumns(storedValues.get(rowCount), isNeeded, values);
       if (!satisfiesConditions(columns, conditions, values, scratch)) {
         continue;
       }
@@ -77,14 +78,14 @@ public record RowProjection(List<Column> columns, int[] columnIds, List<Conditio
       } else if (scratch.getSize() > MAX_MERGED_TUPLE_BYTES) {
         result.writeVarInt(1);
         result.writeRaw(scratch.getBuffer(), 0, scratch.getSize());
-      } else if (countsByTuple.merge(ByteBuffer.wrap(scratch.toByteArray()), 1, Integer::sum) > 1) {
+      } else if (countsByTuple.addTo(scratch.toByteArray(), 1) > 0) {
         byteCount -= scratch.getSize();
       }
     }
     countsByTuple.forEach(
         (tuple, tupleCount) -> {
           result.writeVarInt(tupleCount);
-          result.writeRaw(tuple.array(), tuple.arrayOffset(), tuple.limit());
+          result.writeRaw(tuple);
         });
     return new Result(result.toByteArray(), rowCount, byteCount);
   }
@@ -113,12 +114,15 @@ public record RowProjection(List<Column> columns, int[] columnIds, List<Conditio
   /**
    * Values are stored in the order of their ids, so those after the last needed one are skipped.
    */
-  private int countDecodedColumns() {
-    return 1
-        + IntStream.concat(
-                IntStream.of(columnIds), conditions.stream().mapToInt(Condition::columnId))
-            .max()
-            .orElseThrow();
+  private boolean[] selectNeededColumns() {
+    int[] neededIds =
+        IntStream.concat(IntStream.of(columnIds), conditions.stream().mapToInt(Condition::columnId))
+            .toArray();
+    boolean[] isNeeded = new boolean[1 + IntStream.of(neededIds).max().orElseThrow()];
+    for (int columnId : neededIds) {
+      isNeeded[columnId] = true;
+    }
+    return isNeeded;
   }
 
   static boolean satisfiesConditions(

@@ -91,6 +91,16 @@ public final class ValueCodec {
     };
   }
 
+  /** Advances {@code reader} as {@link #readValue} does. */
+  static void skipValue(ByteReader reader, DataType type) {
+    switch (type) {
+      case SMALLINT, INTEGER, BIGINT, DATE, TIME, ENUM, OID -> reader.readVarLong();
+      case TIMESTAMP, TIMESTAMPTZ, REAL, DOUBLE -> reader.skip(Long.BYTES);
+      case TEXT, VARCHAR, CHAR, JSONB, JSON, BYTEA, INET -> reader.skip(reader.readVarInt());
+      default -> readValue(reader, type);
+    }
+  }
+
   /** Returns {@code text} without the trailing spaces that pad a {@code char} value. */
   public static String stripPadding(String text) {
     int end = text.length();

@@ -3,15 +3,23 @@ package io.kindb.kvclient;
 import io.kindb.catalog.SqlException;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 /** Ends the waits of cancelled statements for requests, which themselves continue. */
 final class CancellableWaits {
   private static final long POLL_INTERVAL_MILLIS = 50;
 
+  private static final class Wait extends LinkedSet.Element<Wait> {
+    final Promise<?> result;
+    final Runnable cancellationCheck;
+
+    Wait(Promise<?> result, Runnable cancellationCheck) {
+      this.result = result;
+      this.cancellationCheck = cancellationCheck;
+    }
+  }
+
   private final EventLoop loop;
-  private final Map<Promise<?>, Runnable> checksByResult = new LinkedHashMap<>();
+  private final LinkedSet<Wait> waits = new LinkedSet<>();
   private boolean pollScheduled;
 
   CancellableWaits(EventLoop loop) {
@@ -23,14 +31,15 @@ final class CancellableWaits {
       return wait;
     }
     var result = new Promise<T>();
-    checksByResult.put(result, cancellationCheck);
-    wait.andFinally(() -> checksByResult.remove(result)).forwardTo(result);
+    var element = new Wait(result, cancellationCheck);
+    waits.addElement(element);
+    wait.andFinally(() -> waits.removeElement(element)).forwardTo(result);
     schedulePoll();
     return result;
   }
 
   private void schedulePoll() {
-    if (!pollScheduled && !checksByResult.isEmpty()) {
+    if (!pollScheduled && !waits.isEmpty()) {
       pollScheduled = true;
       loop.schedule(POLL_INTERVAL_MILLIS, this::pollChecks);
     }
@@ -38,16 +47,14 @@ final class CancellableWaits {
 
   private void pollChecks() {
     pollScheduled = false;
-    new LinkedHashMap<>(checksByResult)
-        .forEach(
-            (result, check) -> {
-              try {
-                check.run();
-              } catch (SqlException cancellation) {
-                checksByResult.remove(result);
-                result.fail(cancellation);
-              }
-            });
+    for (Wait wait : waits.listElements()) {
+      try {
+        wait.cancellationCheck.run();
+      } catch (SqlException cancellation) {
+        waits.removeElement(wait);
+        wait.result.fail(cancellation);
+      }
+    }
     schedulePoll();
   }
 }

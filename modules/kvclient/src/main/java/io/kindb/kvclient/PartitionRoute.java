@@ -1,5 +1,7 @@
 package io.kindb.kvclient;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.EventLoop;
@@ -11,10 +13,8 @@ import io.kindb.runtime.WorkClass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,7 @@ final class PartitionRoute {
   /** The target of a transfer names the old leader until that has told it to campaign. */
   private static final int MAX_REDIRECT_COUNT = 4;
 
-  private static final class Delivery {
+  private static final class Delivery extends LinkedSet.Element<Delivery> {
     final Promise<PartitionResponse> result = new Promise<>();
     final PartitionRequest.Envelope envelope;
     final long deadlineMillis;
@@ -69,7 +69,7 @@ final class PartitionRoute {
   private final int partitionId;
   private final IntFunction<NodeActivity> activities;
   private final PingLimiter pingLimiter;
-  private final SequencedSet<Delivery> deliveries = new LinkedHashSet<>();
+  private final LinkedSet<Delivery> deliveries = new LinkedSet<>();
 
   /** When each node was sent the latest ping that it has not answered. */
   private final Map<Integer, Long> pingMillisByNodeId = new HashMap<>();
@@ -152,7 +152,7 @@ final class PartitionRoute {
   }
 
   int getUnansweredCount() {
-    return deliveries.size();
+    return deliveries.getSize();
   }
 
   Promise<PartitionResponse> send(
@@ -161,7 +161,7 @@ final class PartitionRoute {
         new Delivery(
             new PartitionRequest.Envelope(partitionId, request, workClass), deadlineMillis);
     boolean isLeaderUnknown = leaderMissing || getLeaderNodeId() == Network.NO_NODE;
-    deliveries.add(delivery);
+    deliveries.addElement(delivery);
     nextDeadlineMillis = Math.min(nextDeadlineMillis, deadlineMillis);
     if (isLeaderUnknown) {
       searchLeader();
@@ -193,7 +193,8 @@ final class PartitionRoute {
     long silenceMillis =
         Math.max(SILENCE_MILLIS, foreground == null ? 2 * pingLimiter.getSlowIntervalMillis() : 0);
     long waitMillis =
-        nowMillis - (foreground == null ? deliveries.getFirst() : foreground).callMillis;
+        nowMillis
+            - (foreground == null ? requireNonNull(deliveries.findFirst()) : foreground).callMillis;
     NodeActivity activity = leaderActivity;
     if (waitMillis < silenceMillis / 2) {
       return activity.silent;
@@ -214,7 +215,7 @@ final class PartitionRoute {
   }
 
   private @Nullable Delivery findOldestForegroundDelivery() {
-    for (Delivery delivery : deliveries) {
+    for (Delivery delivery = deliveries.findFirst(); delivery != null; delivery = delivery.next) {
       if (delivery.envelope.workClass() == WorkClass.FOREGROUND) {
         return delivery;
       }
@@ -225,7 +226,7 @@ final class PartitionRoute {
   private void failExpiredRequests(long nowMillis) {
     var expired = new ArrayList<Delivery>(0);
     nextDeadlineMillis = Long.MAX_VALUE;
-    for (Delivery delivery : deliveries) {
+    for (Delivery delivery = deliveries.findFirst(); delivery != null; delivery = delivery.next) {
       if (nowMillis >= delivery.deadlineMillis) {
         expired.add(delivery);
       } else {
@@ -234,7 +235,7 @@ final class PartitionRoute {
     }
     for (Delivery delivery : expired) {
       String problem = leaderMissing ? "has no reachable leader" : "did not answer in time";
-      deliveries.remove(delivery);
+      deliveries.removeElement(delivery);
       delivery.result.fail(
           new UnreachableException("partition %d %s".formatted(partitionId, problem)));
     }
@@ -252,7 +253,7 @@ final class PartitionRoute {
         timeoutMillis + delivery.envelope.request().getExtraWaitMillis(),
         (response, failure) -> {
           if (failure instanceof HandlerException) {
-            deliveries.remove(delivery);
+            deliveries.removeElement(delivery);
             delivery.result.fail(failure);
           } else {
             handleResponse(delivery, nodeId, response);
@@ -265,7 +266,7 @@ final class PartitionRoute {
       pingIntervalMillis = MIN_PING_INTERVAL_MILLIS;
       expectsRedirect &= nodeId != leaderNodeId;
       activities.apply(nodeId).mayHaveResigned = false;
-      deliveries.remove(delivery);
+      deliveries.removeElement(delivery);
       delivery.result.complete(response);
     } else if (!delivery.result.isDone() && nodeId == delivery.nodeId) {
       delivery.nodeId = Network.NO_NODE;
@@ -342,7 +343,7 @@ final class PartitionRoute {
   private void adoptLeader(int nodeId) {
     setReportedLeader(nodeId);
     leaderMissing = false;
-    for (Delivery delivery : List.copyOf(deliveries)) {
+    for (Delivery delivery : deliveries.listElements()) {
       if (delivery.nodeId != leaderNodeId && !delivery.result.isDone()) {
         callLeader(delivery);
       }

@@ -87,6 +87,7 @@ public final class PartitionHost implements StateMachine.Factory {
       int staleEntryCount,
       long staleEntryHeapBytes) {}
 
+  private static final int MAX_SHORT_SCAN_KEY_COUNT = 1_024;
   private static final long TICK_MILLIS = 100;
   private static final long HISTORY_RETENTION_MILLIS = 3_000;
   private static final int CASCADE_MEMORY_DIVISOR = 8;
@@ -298,7 +299,7 @@ public final class PartitionHost implements StateMachine.Factory {
   /** Steps and removals queue their own tasks, which merge requests. */
   private Promise<PartitionResponse> handleRequest(
       int sourceNodeId, PartitionRequest.Envelope envelope) {
-    if (envelope.workClass() != WorkClass.BACKFILL) {
+    if (envelope.workClass() != WorkClass.BACKFILL && !isLongScan(envelope.request())) {
       Promise<Unit> election = findElectionWait(envelope);
       return election == null
           ? dispatchRequest(sourceNodeId, envelope)
@@ -323,6 +324,12 @@ public final class PartitionHost implements StateMachine.Factory {
         envelope.request() instanceof PartitionRequest.Read<?> read
             && read.time() instanceof ReadTime.Pinned;
     return replica == null || isPinned ? null : replica.findElectionWait();
+  }
+
+  /** A round of a scan brings many such requests at once, and short statements must pass them. */
+  private static boolean isLongScan(PartitionRequest<?> request) {
+    return request instanceof PartitionRequest.ProjectRows scan
+        && scan.limit() > MAX_SHORT_SCAN_KEY_COUNT;
   }
 
   private Promise<PartitionResponse> dispatchRequest(

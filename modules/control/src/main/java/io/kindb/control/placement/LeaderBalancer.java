@@ -84,13 +84,17 @@ final class LeaderBalancer {
   }
 
   private void assignInRuns(int runLength) {
-int nodeCount = partitionsByLeader.size();
-Comparator<Integer> order = Comparator.<Integer>comparingInt(node -> getLoad(node) / runLength)
-   .thenComparingInt(node -> runLength == 1 ? 0 : (node + getLoad(node) / runLength) % nodeCount);
-for (int partition = 0; partition < leaders.length; partition++) {
-if (leaders[partition] < 0) {
-setLeader(partition, Collections.min(replicas.get(partition), order));
-} } }
+    int nodeCount = partitionsByLeader.size();
+    Comparator<Integer> order =
+        Comparator.<Integer>comparingInt(node -> getLoad(node) / runLength)
+            .thenComparingInt(
+                node -> runLength == 1 ? 0 : (node + getLoad(node) / runLength) % nodeCount);
+    for (int partition = 0; partition < leaders.length; partition++) {
+      if (leaders[partition] < 0) {
+        setLeader(partition, Collections.min(replicas.get(partition), order));
+      }
+    }
+  }
 
   private void equalizeLoads() {
     boolean changed = true;

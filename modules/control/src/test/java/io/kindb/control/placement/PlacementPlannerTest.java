@@ -202,7 +202,7 @@ class PlacementPlannerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2", "3", "4", "6"})
+  @CsvSource({"2", "3", "4", "6", "8", "9", "12", "16"})
   void eachEventLoopGetsLeaders(int loopCount) {
     List<List<Integer>> placement = planNewCluster(createNodes(3), 256);
     Map<List<Integer>, Long> leaderCounts =
@@ -214,7 +214,7 @@ class PlacementPlannerTest {
                     Collectors.counting()));
     assertThat(leaderCounts.values())
         .hasSize(3 * loopCount)
-        .allMatch(count -> count <= 1.5 * 256 / (3 * loopCount));
+        .allMatch(count -> count <= Math.ceilDiv(256, 3 * loopCount) + 1);
   }
 
   /** Replicas may share a host only if every node of an unused host is above the mean. */

@@ -25,6 +25,8 @@ public record KeyRange(
     @Nullable RowProjection projection) {
   /** Reads index entries without their rows, in one partition or unordered. */
   public static final int ENTRIES_ONLY = -1;
+  private static final int MAX_PROJECTED_PAGE_SIZE = 4_096;
+  private static final int MAX_PROJECTED_VALUE_COUNT = 1 << 17;
 
   public KeyRange(byte[] startKey, byte[] endKey, boolean descending, int rowTableId) {
     this(startKey, endKey, descending, rowTableId, null);
@@ -77,6 +79,16 @@ public record KeyRange(
     return descending
         ? new KeyRange(remainder.endKey, endKey, true, rowTableId)
         : new KeyRange(startKey, remainder.startKey, false, rowTableId);
+  }
+
+  /** Returns the most keys that one request reads. A projected page is decoded as a whole. */
+  int getMaxPageSize() {
+    return projection == null
+        ? KeyCursor.MAX_PAGE_SIZE
+        : Math.clamp(
+            MAX_PROJECTED_VALUE_COUNT / projection.columns().size(),
+            KeyCursor.MAX_PAGE_SIZE / 2,
+            MAX_PROJECTED_PAGE_SIZE);
   }
 
   boolean containsKey(byte[] key) {

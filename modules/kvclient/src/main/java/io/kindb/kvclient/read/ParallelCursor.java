@@ -16,9 +16,6 @@ final class ParallelCursor implements KeyCursor {
   private static final int PARTITIONS_PER_ROUND = 128;
   private static final int MAX_KEYS_PER_ROUND = 16_384;
 
-  /** Projected rows are small, and are decoded one page at a time. */
-  private static final int MAX_PROJECTED_KEYS_PER_ROUND = 65_536;
-
   static final int SMALL_RANGE_KEY_COUNT = 8_192;
   private static final int MIN_PAGE_SIZE = 8;
   private static final int MAX_PAGE_BYTES = 1 << 20;
@@ -36,7 +33,9 @@ final class ParallelCursor implements KeyCursor {
     readsRows = range.rowTableId() == 0;
     this.reader = reader;
     maxKeysPerRound =
-        range.projection() != null ? MAX_PROJECTED_KEYS_PER_ROUND : MAX_KEYS_PER_ROUND;
+        range.projection() != null
+            ? PARTITIONS_PER_ROUND * range.getMaxPageSize()
+            : MAX_KEYS_PER_ROUND;
     unfinishedCursors = new ArrayDeque<>(PartitionCursor.openAll(reader, range));
   }
 

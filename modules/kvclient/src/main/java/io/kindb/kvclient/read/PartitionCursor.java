@@ -63,7 +63,7 @@ final class PartitionCursor implements KeyCursor {
       return Promise.of(List.of());
     }
     return reader
-        .readPage(range, Math.clamp(expectedCount, 1, MAX_PAGE_SIZE), maxBytes)
+        .readPage(range, Math.clamp(expectedCount, 1, range.getMaxPageSize()), maxBytes)
         .map(
             result ->
                 switch (result) {

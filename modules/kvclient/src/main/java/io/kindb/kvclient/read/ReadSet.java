@@ -121,7 +121,9 @@ final class ReadSet {
     List<byte[]> entryKeys = range.rowTableId() == 0 ? null : List.copyOf(page.keys());
     long byteCount = (long) PAGE_OVERHEAD_BYTES + range.startKey().length + range.endKey().length;
     if (entryKeys != null) {
-      byteCount += entryKeys.stream().mapToLong(key -> KEY_OVERHEAD_BYTES + key.length).sum();
+      for (int index = 0; index < entryKeys.size(); index++) {
+        byteCount += KEY_OVERHEAD_BYTES + entryKeys.get(index).length;
+      }
     }
     recordContact(range.getPartitionId());
     addRead(new PageRead(range, limit, maxBytes, entryKeys), byteCount);

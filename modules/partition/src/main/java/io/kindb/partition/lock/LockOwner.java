@@ -19,10 +19,12 @@ public final class LockOwner {
   public record Commit(long timestamp, List<Write> writes) {
     /** Returns the write of {@code key}, or null. */
     public @Nullable Write findWrite(byte[] key) {
-      return writes.stream()
-          .filter(write -> Arrays.equals(write.key(), key))
-          .findFirst()
-          .orElse(null);
+      for (Write write : writes) {
+        if (Arrays.equals(write.key(), key)) {
+          return write;
+        }
+      }
+      return null;
     }
 
     /** Returns the value that {@code write} leaves at the key of a row, or null. */

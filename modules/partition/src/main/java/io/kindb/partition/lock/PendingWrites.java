@@ -2,6 +2,7 @@ package io.kindb.partition.lock;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect.KeySpan;
 import io.kindb.partition.state.Mutation;
@@ -62,6 +63,7 @@ public final class PendingWrites {
     }
   }
 
+  private static final long ALL_BITS = -1;
   private static final int MIN_RUN_LENGTH = 16;
   private static final int MAX_RUN_COUNT = 32;
 
@@ -74,17 +76,22 @@ public final class PendingWrites {
   private final TreeSet<PendingWrite> writes = new TreeSet<>(ORDER);
   private final List<Run> runs = new ArrayList<>(0);
 
+  /** Has the bit of each pending key, and all bits if there is a run. Most reads test only this. */
+  private long keyFilter;
+
   /** Makes readers of the mutation's keys wait for the release of {@code owner}. */
   public void addWrites(Mutation mutation, long voteTimestamp, LockOwner owner) {
     if (mutation.writes().size() >= MIN_RUN_LENGTH
         && runs.size() < MAX_RUN_COUNT
         && isSorted(mutation.writes())) {
       runs.add(new SortedRun(mutation.writes(), voteTimestamp, owner));
+      keyFilter = ALL_BITS;
       return;
     }
     for (Write write : mutation.writes()) {
       if (!(write instanceof Write.RemoveEntry)) {
         writes.add(new PendingWrite(write.key(), voteTimestamp, owner));
+        keyFilter |= computeFilterBit(write.key());
       }
     }
   }
@@ -92,11 +99,14 @@ public final class PendingWrites {
   /** As {@link #addWrites}, for the removal of {@code ranges}, until {@link #removeRun}. */
   public void addRanges(List<KeySpan> ranges, long timestamp, LockOwner owner) {
     runs.add(new RangeRemoval(ranges, timestamp, owner));
+    keyFilter = ALL_BITS;
   }
 
   /** Returns whether there was a run of writes with {@code voteTimestamp}. */
   public boolean removeRun(long voteTimestamp) {
-    return runs.removeIf(run -> run.voteTimestamp() == voteTimestamp);
+    boolean isRemoved = runs.removeIf(run -> run.voteTimestamp() == voteTimestamp);
+    clearFilterIfEmpty();
+    return isRemoved;
   }
 
   public void removeWrites(Mutation mutation, long voteTimestamp) {
@@ -108,9 +118,23 @@ public final class PendingWrites {
         writes.remove(new PendingWrite(write.key(), voteTimestamp, null));
       }
     }
+    clearFilterIfEmpty();
+  }
+
+  private void clearFilterIfEmpty() {
+    if (writes.isEmpty() && runs.isEmpty()) {
+      keyFilter = 0;
+    }
+  }
+
+  private static long computeFilterBit(byte[] key) {
+    return 1L << (Keys.computeHash(key) & (Long.SIZE - 1));
   }
 
   public boolean hasWrite(byte[] key) {
+    if (keyFilter == 0 || (keyFilter & computeFilterBit(key)) == 0) {
+      return false;
+    }
     for (int index = 0; index < runs.size(); index++) {
       if (runs.get(index).hasWriteIn(key, Bytes.computeSuccessor(key))) {
         return true;
@@ -148,6 +172,9 @@ public final class PendingWrites {
    */
   public void collectOwners(
       byte[] startKey, byte[] endKey, long timestamp, Collection<LockOwner> owners) {
+    if (keyFilter == 0) {
+      return;
+    }
     for (Run run : runs) {
       if (run.voteTimestamp() <= timestamp && run.hasWriteIn(startKey, endKey)) {
         owners.add(run.owner());

@@ -109,7 +109,12 @@ public record KeyPrefix(List<Column> columns, List<KeyValues> values) {
   }
 
   public boolean hasMultipleValues() {
-    return values.stream().anyMatch(KeyValues.Multiple.class::isInstance);
+    for (int index = 0; index < values.size(); index++) {
+      if (values.get(index) instanceof KeyValues.Multiple) {
+        return true;
+      }
+    }
+    return false;
   }
 
   List<String> describeConditions() {

@@ -10,7 +10,7 @@ import java.util.Arrays;
  */
 final class FenceArray<T> {
   private static final int INITIAL_CAPACITY = 2;
-private static final int HEADS_PER_CACHE_LINE = 4;
+  private static final int HEADS_PER_CACHE_LINE = 4;
 
   /** Two words for each key, which follow its group id. */
   private long[] heads = new long[2 * INITIAL_CAPACITY];
@@ -37,16 +37,16 @@ private static final int HEADS_PER_CACHE_LINE = 4;
     long firstWord = readWord(key, 0);
     long secondWord = readWord(key, 1);
     // The loads of a binary search depend on each other. These do not, so their misses overlap.
-int lowerCount = 0;
-int notHigherCount = 0;
-for (int index = HEADS_PER_CACHE_LINE; index < count; index += HEADS_PER_CACHE_LINE) {
-  int order = compareHead(index, firstWord, secondWord);
-  lowerCount += order < 0 ? 1 : 0;
-notHigherCount += order <= 0 ? 1 : 0;
-}
-int low = 1 + lowerCount * HEADS_PER_CACHE_LINE;
-for (int high = Math.min(count, (notHigherCount + 1) * HEADS_PER_CACHE_LINE); low < high; ) {
-int middle = (low + high) >>> 1;
+    int lowerCount = 0;
+    int notHigherCount = 0;
+    for (int index = HEADS_PER_CACHE_LINE; index < count; index += HEADS_PER_CACHE_LINE) {
+      int order = compareHead(index, firstWord, secondWord);
+      lowerCount += order < 0 ? 1 : 0;
+      notHigherCount += order <= 0 ? 1 : 0;
+    }
+    int low = 1 + lowerCount * HEADS_PER_CACHE_LINE;
+    for (int high = Math.min(count, (notHigherCount + 1) * HEADS_PER_CACHE_LINE); low < high; ) {
+      int middle = (low + high) >>> 1;
       int order = compareHead(middle, firstWord, secondWord);
       order = order != 0 ? order : Arrays.compareUnsigned(keys[middle], key);
       if (order <= 0) {
@@ -59,11 +59,11 @@ int middle = (low + high) >>> 1;
   }
 
   private int compareHead(int index, long firstWord, long secondWord) {
-int order = Long.compareUnsigned(heads[2 * index], firstWord);
-return order != 0 ? order : Long.compareUnsigned(heads[2 * index + 1], secondWord);
-}
+    int order = Long.compareUnsigned(heads[2 * index], firstWord);
+    return order != 0 ? order : Long.compareUnsigned(heads[2 * index + 1], secondWord);
+  }
 
-void setKey(int index, byte[] key) {
+  void setKey(int index, byte[] key) {
     keys[index] = key;
     heads[2 * index] = readWord(key, 0);
     heads[2 * index + 1] = readWord(key, 1);

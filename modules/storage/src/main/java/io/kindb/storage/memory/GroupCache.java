@@ -27,13 +27,17 @@ final class GroupCache {
   /** Returns the value, null if the key is known to be absent, or {@link DiskSession#MISS}. */
   byte @Nullable [] findValue(byte[] key) {
     long keyHash = AdmissionFilter.computeHash(key);
-    int hint = pool.getHints().findHint(keyHash);
+    long hint = pool.getHints().findHint(keyHash);
     if (hint != RecordHints.NO_HINT) {
+      boolean isCurrent = pool.matchesHint(hint, key.length);
       Page hinted = pool.getPage(RecordHints.getPageIndex(hint));
       int index = RecordHints.getRecordIndex(hint);
       if (tree.equals(hinted.tree)
           && index < hinted.getCount()
           && hinted.compareKey(index, key, 0) == 0) {
+        if (!isCurrent) {
+          pool.getHints().putHint(keyHash, hinted, index);
+        }
         return readRecord(hinted, index);
       }
     }
@@ -50,7 +54,7 @@ final class GroupCache {
       page.markReferenced(~found);
       return null;
     }
-    pool.getHints().putHint(keyHash, page.poolIndex, found);
+    pool.getHints().putHint(keyHash, page, found);
     return readRecord(page, found);
   }
 
@@ -131,7 +135,7 @@ final class GroupCache {
     boolean isKnown = page != null && (found >= 0 || page.isGapEmpty(~found));
     boolean fits = pool.canHoldRecord(key, value);
     if ((isKnown || (fits && value.length > 0)) && (found >= 0 || !isBulk || pool.hasFreePage())) {
-      if ((page != null && fits && page.tryPutRecord(found, key, Kind.PRESENT, value))
+      if ((page != null && fits && tree.tryPutInPage(page, found, key, Kind.PRESENT, value))
           || tryPutPair(key, value)) {
         return;
       }

@@ -33,7 +33,7 @@ final class Page {
 
   private static final Kind[] KINDS = Kind.values();
   private static final int SLOT_BYTES = 8;
-private static final int SLOTS_PER_CACHE_LINE = 8;
+  private static final int SLOTS_PER_CACHE_LINE = 8;
   private static final int SLOT_OFFSET_POSITION = 4;
   private static final int SLOT_FLAGS_POSITION = 6;
   private static final int RECORD_HEADER_BYTES = 4;
@@ -78,6 +78,18 @@ private static final int SLOTS_PER_CACHE_LINE = 8;
     return (long) SLOT_BYTES + RECORD_HEADER_BYTES + key.length + value.length;
   }
 
+  /**
+   * Returns whether the page at {@code base} appears to have a key of {@code keyLength} where
+   * {@code hint} says. Its two loads need no {@code Page}, so their cache misses overlap that of
+   * the object.
+   */
+  static boolean matchesHint(ByteBuffer buffer, int base, long hint, int keyLength) {
+    int slot = base + RecordHints.getRecordIndex(hint) * SLOT_BYTES;
+    int recordOffset = RecordHints.getRecordOffset(hint);
+    return buffer.getShort(base + recordOffset) == keyLength
+        && buffer.getShort(slot + SLOT_OFFSET_POSITION) == recordOffset;
+  }
+
   /** Makes the page one unknown gap. */
   void clear() {
     count = 0;
@@ -112,15 +124,15 @@ private static final int SLOTS_PER_CACHE_LINE = 8;
       head = (head << Byte.SIZE) | (position < key.length ? key[position] & 0xFF : 0);
     }
     // The loads of a binary search depend on each other. These do not, so their misses overlap.
-int lowerCount = 0;
-int notHigherCount = 0;
-for (int index = 0; index < count; index += SLOTS_PER_CACHE_LINE) {
-  int order = Integer.compareUnsigned(buffer.getInt(getSlot(index)), head);
-  lowerCount += order < 0 ? 1 : 0;
-notHigherCount += order <= 0 ? 1 : 0;
-}
-int low = Math.max(0, (lowerCount - 1) * SLOTS_PER_CACHE_LINE + 1);
-for (int high = Math.min(count, notHigherCount * SLOTS_PER_CACHE_LINE); low < high; ) {
+    int lowerCount = 0;
+    int notHigherCount = 0;
+    for (int index = 0; index < count; index += SLOTS_PER_CACHE_LINE) {
+      int order = Integer.compareUnsigned(buffer.getInt(getSlot(index)), head);
+      lowerCount += order < 0 ? 1 : 0;
+      notHigherCount += order <= 0 ? 1 : 0;
+    }
+    int low = Math.max(0, (lowerCount - 1) * SLOTS_PER_CACHE_LINE + 1);
+    for (int high = Math.min(count, notHigherCount * SLOTS_PER_CACHE_LINE); low < high; ) {
       int middle = (low + high) >>> 1;
       int order = Integer.compareUnsigned(buffer.getInt(getSlot(middle)), head);
       order = order != 0 ? order : compareKey(middle, key, prefixLength);
@@ -366,8 +378,12 @@ for (int high = Math.min(count, notHigherCount * SLOTS_PER_CACHE_LINE); low < hi
     return base + index * SLOT_BYTES;
   }
 
+  int getRecordOffset(int index) {
+    return buffer.getShort(getSlot(index) + SLOT_OFFSET_POSITION);
+  }
+
   private int getRecord(int index) {
-    return base + buffer.getShort(getSlot(index) + SLOT_OFFSET_POSITION);
+    return base + getRecordOffset(index);
   }
 
   private int getFlags(int index) {

@@ -27,6 +27,7 @@ final class PagePool {
   private final byte[] scratch;
   private final RecordHints hints = new RecordHints();
   private final List<Page> pages = new ArrayList<>();
+  private final List<ByteBuffer> chunks = new ArrayList<>();
   private final ArrayDeque<Page> freePages = new ArrayDeque<>();
   private int usedCount;
   private int clockIndex;
@@ -50,6 +51,16 @@ final class PagePool {
 
   Page getPage(int poolIndex) {
     return pages.get(poolIndex);
+  }
+
+  /** See {@link Page#matchesHint}. */
+  boolean matchesHint(long hint, int keyLength) {
+    int pageIndex = RecordHints.getPageIndex(hint);
+    return Page.matchesHint(
+        chunks.get(pageIndex / PAGES_PER_CHUNK),
+        pageIndex % PAGES_PER_CHUNK * pageBytes,
+        hint,
+        keyLength);
   }
 
   boolean hasFreePage() {
@@ -106,6 +117,7 @@ final class PagePool {
   private void addChunk() {
     int pageCount = Math.min(PAGES_PER_CHUNK, maxPageCount - pages.size());
     ByteBuffer chunk = allocator.apply(pageCount * pageBytes);
+    chunks.add(chunk);
     for (int index = 0; index < pageCount; index++) {
       pages.add(new Page(pages.size(), chunk, index * pageBytes, scratch));
       freePages.add(pages.getLast());

@@ -27,7 +27,7 @@ final class PageTree {
     }
     for (boolean hasEvicted = false; ; ) {
       Page page = findPage(key);
-      if (page != null && page.tryPutRecord(page.findKey(key), key, kind, value)) {
+      if (page != null && tryPutInPage(page, page.findKey(key), key, kind, value)) {
         return true;
       }
       Page added = pool.allocatePage(this);
@@ -40,6 +40,15 @@ final class PageTree {
         hasEvicted = true;
       }
     }
+  }
+
+  /** As {@link Page#tryPutRecord}. A row also gets a hint; an index entry is read only by scans. */
+  boolean tryPutInPage(Page page, int found, byte[] key, Page.Kind kind, byte[] value) {
+    boolean isPut = page.tryPutRecord(found, key, kind, value);
+    if (isPut && value.length > 0) {
+      pool.getHints().putHint(AdmissionFilter.computeHash(key), page, found >= 0 ? found : ~found);
+    }
+    return isPut;
   }
 
   /** Is called for each page in turn while the pool is full. */
