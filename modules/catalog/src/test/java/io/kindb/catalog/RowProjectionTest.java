@@ -3,7 +3,9 @@ package io.kindb.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.ByteWriter;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RowProjectionTest {
@@ -43,6 +45,36 @@ class RowProjectionTest {
     assertThat(applyProjection(new int[] {0}, nonZero))
         .extracting(row -> row[0])
         .containsExactly(1L, 2L, 4L);
+  }
+
+  @Test
+  void skipsUnusedValuesAndChangedStamps() {
+    Object[] values = {
+      -300L, 1L, 2.5, "text", new byte[200], new BigDecimal("1.50"), true, List.of(1L), null, "last"
+    };
+    DataType[] types = {
+      DataType.BIGINT,
+      DataType.TIMESTAMP,
+      DataType.DOUBLE,
+      DataType.TEXT,
+      DataType.BYTEA,
+      DataType.NUMERIC,
+      DataType.BOOLEAN,
+      DataType.INTEGER_ARRAY,
+      DataType.TEXT,
+      DataType.TEXT
+    };
+    List<Column> columns =
+        IntStream.range(0, types.length).mapToObj(id -> createColumn(id, types[id])).toList();
+    var row = new Row(new byte[0], 0, 1, 2, new long[] {0, 3}, values);
+    byte[] storedValue = RowCodec.createStoredValue(1, new RowCodec(columns).encodePayload(row));
+    for (int columnId = 0; columnId < values.length; columnId++) {
+      var projection = new RowProjection(columns, new int[] {columnId}, List.of());
+      assertThat(
+              projection.decodeRows(projection.encodeRows(List.of(storedValue)))
+                  .getFirst()[columnId])
+          .isEqualTo(values[columnId]);
+    }
   }
 
   private static List<Object[]> applyProjection(
