@@ -25,6 +25,7 @@ public record KeyRange(
     @Nullable RowProjection projection) {
   /** Reads index entries without their rows, in one partition or unordered. */
   public static final int ENTRIES_ONLY = -1;
+
   private static final int MAX_PROJECTED_PAGE_SIZE = 4_096;
   private static final int MAX_PROJECTED_VALUE_COUNT = 1 << 17;
 
