@@ -2,6 +2,7 @@ package io.kindb.catalog;
 
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param privileges distinct, and in the order of their declaration
  * @param connectionLimit the sessions that the role may have in the cluster; null for any number
  * @param settings the defaults of its sessions
+ * @param grants its privileges on single relations
  */
 @Tag(1)
 @Since(3)
@@ -23,7 +25,8 @@ public record Role(
     @Nullable String scramSecret,
     List<Privilege> privileges,
     @Since(5) @Nullable Integer connectionLimit,
-    @Since(5) List<SettingValue> settings)
+    @Since(5) List<SettingValue> settings,
+    @Since(5) List<Grant> grants)
     implements CatalogObject {
   /** What a role may do. Each applies to all tables. */
   public enum Privilege {
@@ -60,11 +63,32 @@ public record Role(
       boolean canLogin,
       @Nullable String scramSecret,
       List<Privilege> privileges) {
-    this(id, name, canLogin, scramSecret, privileges, /* connectionLimit= */ null, List.of());
+    this(
+        id,
+        name,
+        canLogin,
+        scramSecret,
+        privileges,
+        /* connectionLimit= */ null,
+        List.of(),
+        List.of());
   }
 
   public Role withSettings(List<SettingValue> newSettings) {
-    return new Role(id, name, canLogin, scramSecret, privileges, connectionLimit, newSettings);
+    return new Role(
+        id, name, canLogin, scramSecret, privileges, connectionLimit, newSettings, grants);
+  }
+
+  public Role withGrants(Collection<Grant> newGrants) {
+    return new Role(
+        id,
+        name,
+        canLogin,
+        scramSecret,
+        privileges,
+        connectionLimit,
+        settings,
+        List.copyOf(newGrants));
   }
 
   public boolean hasPrivilege(Privilege privilege) {
@@ -80,7 +104,7 @@ public record Role(
         Stream.of(Privilege.values())
             .filter(privilege -> privilege == changed ? granted : privileges.contains(privilege))
             .toList();
-    return new Role(id, name, canLogin, scramSecret, held, connectionLimit, settings);
+    return new Role(id, name, canLogin, scramSecret, held, connectionLimit, settings, grants);
   }
 
   @Override

@@ -85,6 +85,69 @@ class RoleTest {
   }
 
   @Test
+  void grantsAllowExactlyTheirStatements() throws SQLException {
+    cluster.execute(
+        """
+        CREATE SCHEMA hr;
+        CREATE TABLE hr.people (id serial PRIMARY KEY, salary int);
+        CREATE TABLE hr.notes (id serial PRIMARY KEY, body text);
+        CREATE TABLE hr.inbox (id serial PRIMARY KEY, secret text DEFAULT 'hidden', body text NOT NULL);
+        CREATE VIEW hr.headcount AS SELECT count(*) FROM hr.people;
+        CREATE FUNCTION hr.top_salary() RETURNS int LANGUAGE sql STABLE AS 'SELECT max(salary) FROM hr.people';
+        INSERT INTO hr.people (salary) VALUES (7);
+        CREATE USER clerk PASSWORD 'p';
+        GRANT USAGE ON SCHEMA hr TO clerk;
+        GRANT SELECT ON hr.headcount TO clerk;
+        GRANT ALL ON TABLE hr.notes TO clerk;
+        GRANT INSERT ON hr.inbox TO clerk""");
+    try (Connection clerk = connect("clerk", "p")) {
+      execute(
+          clerk,
+          "INSERT INTO hr.notes (body) SELECT count FROM hr.headcount; UPDATE hr.notes SET body = body || '!'");
+      execute(clerk, "INSERT INTO hr.inbox (body) VALUES ('x')");
+      assertThat(queryText(clerk, "SELECT body FROM hr.notes FOR UPDATE")).isEqualTo("1!");
+      for (String sql :
+          List.of(
+              "TABLE hr.people",
+              "TABLE hr.inbox",
+              "SELECT hr.top_salary()",
+              "EXPLAIN TABLE hr.people",
+              "ANALYZE",
+              "SELECT * FROM kindb.check",
+              "SELECT * FROM hr.headcount, hr.people",
+              "UPDATE hr.notes SET body = (SELECT salary FROM hr.people)",
+              "INSERT INTO hr.inbox (body) VALUES ('x') RETURNING secret",
+              "WITH gone AS (DELETE FROM hr.people) SELECT 1",
+              "DELETE FROM hr.inbox",
+              "SELECT nextval('hr.people_id_seq')",
+              "SELECT setval('hr.notes_id_seq', 1)",
+              "TRUNCATE hr.notes",
+              "GRANT SELECT ON hr.people TO clerk")) {
+        assertFails("42501", () -> execute(clerk, sql));
+      }
+      assertThatThrownBy(() -> execute(clerk, "INSERT INTO hr.inbox (body) VALUES (NULL)"))
+          .hasMessageContaining("not-null")
+          .hasMessageNotContaining("hidden");
+
+      cluster.execute(
+          """
+          ALTER TABLE hr.notes RENAME TO memos; ALTER TABLE hr.people RENAME TO notes; ALTER TABLE hr.memos ALTER id TYPE bigint;
+          DROP TABLE hr.inbox; CREATE TABLE hr.inbox (body text); REVOKE DELETE ON ALL TABLES IN SCHEMA hr FROM clerk""");
+      assertThat(queryText(clerk, "SELECT body FROM hr.memos")).isEqualTo("1!");
+      for (String sql :
+          List.of("TABLE hr.notes", "INSERT INTO hr.inbox VALUES ('x')", "DELETE FROM hr.memos")) {
+        assertFails("42501", () -> execute(clerk, sql));
+      }
+      assertThat(
+              queryText(
+                  clerk,
+                  "SELECT string_agg(table_name || ' ' || privilege_type, ', ' ORDER BY table_name, privilege_type) FROM information_schema.table_privileges"))
+          .isEqualTo("headcount SELECT, memos INSERT, memos SELECT, memos UPDATE");
+    }
+    cluster.execute("DROP SCHEMA hr CASCADE");
+  }
+
+  @Test
   void settingsOfARoleAreTheDefaultsOfItsNextSessions() throws SQLException {
     cluster.execute(
         """
@@ -338,7 +401,7 @@ class RoleTest {
           CREATE ROLE expiring VALID UNTIL '2030-01-01'          | 0A000
           ALTER ROLE analyst IN DATABASE kindb SET statement_timeout = 1           | 0A000
           ALTER ROLE kindb PASSWORD 'x'                          | 0A000
-          GRANT SELECT ON tasks TO analyst                       | 0A000
+          GRANT SELECT ON tasks TO PUBLIC                        | 0A000
           GRANT app TO analyst                                   | 0A000
           GRANT kindb TO analyst WITH ADMIN OPTION               | 0A000
           REVOKE ADMIN OPTION FOR pg_read_all_data FROM analyst  | 0A000

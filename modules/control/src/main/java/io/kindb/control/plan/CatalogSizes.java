@@ -123,7 +123,11 @@ public final class CatalogSizes {
               + estimateTextBytes(routine.body())
               + sumSizes(routine.parameters(), parameter -> estimateElementBytes(parameter.name()))
               + sumSizes(routine.calledNames(), name -> estimateTextBytes(name));
-      case Role role -> ELEMENT_BYTES + estimateTextBytes(role.scramSecret());
+      case Role role ->
+          ELEMENT_BYTES
+              + estimateTextBytes(role.scramSecret())
+              + sumSizes(
+                  role.grants(), grant -> LABEL_BYTES + estimateTextBytes(grant.relationName()));
       default -> ELEMENT_BYTES;
     };
   }

@@ -180,6 +180,26 @@ public sealed interface DdlCommand {
       }
     }
 
+    /**
+     * GRANT or REVOKE of privileges on relations.
+     *
+     * @param privilegeNames empty for ALL
+     * @param objectKind table, sequence, schema or database, or tables or sequences for all those
+     *     in the schemas {@code names}
+     */
+    record SetPrivileges(
+        boolean grants,
+        List<String> privilegeNames,
+        String objectKind,
+        List<QualifiedName> names,
+        List<String> roleNames)
+        implements RoleCommand {
+      @Override
+      public String getCommandTag() {
+        return grants ? "GRANT" : "REVOKE";
+      }
+    }
+
     /** GRANT or REVOKE of membership. */
     record SetMembership(boolean grants, List<String> grantedNames, List<String> memberNames)
         implements RoleCommand {

@@ -4,7 +4,9 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.DdlCommand.RoleCommand;
 import io.kindb.sql.ast.DdlStatement;
+import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.SessionStatement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -121,16 +123,44 @@ final class RoleConverter extends TokenReader {
 
   private RoleCommand readMembership(boolean grants, String preposition) {
     if (tokens.stream().anyMatch(token -> token.getType() == SQLParser.ON)) {
-      throw SqlException.createUnsupported("a privilege on individual objects")
-          .withField(
-              SqlException.Field.HINT,
-              "Grant the role pg_read_all_data, pg_write_all_data or kindb instead.");
+      return readPrivileges(grants, preposition);
     }
     List<String> grantedNames = readNames();
     if (!acceptWord(preposition)) {
       throw createUnsupportedError();
     }
     return new RoleCommand.SetMembership(grants, grantedNames, readNames());
+  }
+
+  private RoleCommand readPrivileges(boolean grants, String preposition) {
+    List<String> privilegeNames = acceptWord("all") ? List.of() : readNames();
+    acceptWord("privileges");
+    if (!acceptWord("on")) {
+      throw createUnsupportedError();
+    }
+    boolean concernsAll = acceptWord("all");
+    String objectKind =
+        isWord("table", "sequence", "schema", "database")
+                || (concernsAll && isWord("tables", "sequences"))
+            ? readName()
+            : "table";
+    if (concernsAll && !(acceptWord("in") && acceptWord("schema"))) {
+      throw createUnsupportedError();
+    }
+    var names = new ArrayList<QualifiedName>();
+    do {
+      String name = readName();
+      names.add(acceptWord(".") ? new QualifiedName(name, readName()) : QualifiedName.of(name));
+    } while (acceptWord(","));
+    if (!acceptWord(preposition)) {
+      throw createUnsupportedError();
+    }
+    List<String> roleNames = readNames();
+    if (roleNames.contains("public")) {
+      throw SqlException.createUnsupported("a privilege of PUBLIC");
+    }
+    acceptWord("restrict", "cascade");
+    return new RoleCommand.SetPrivileges(grants, privilegeNames, objectKind, names, roleNames);
   }
 
   private void readAttributes() {

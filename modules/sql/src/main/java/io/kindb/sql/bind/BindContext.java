@@ -2,6 +2,7 @@ package io.kindb.sql.bind;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.EnumType;
+import io.kindb.catalog.Grant;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -77,6 +78,7 @@ public final class BindContext {
   private boolean changesSettings;
 
   private final Set<TableSchema> resolvedTables = new LinkedHashSet<>();
+  private final Set<Grant> requiredGrants = new LinkedHashSet<>();
   private int lockingClauseCount;
 
   private boolean usesTables;
@@ -145,6 +147,7 @@ public final class BindContext {
 
   BoundQuery planView(View view) {
     usesTables = true;
+    requireGrant(new Grant(view.namespace(), view.name(), Grant.Kind.SELECT));
     return views.planReference(this, view);
   }
 
@@ -214,7 +217,25 @@ public final class BindContext {
     return table;
   }
 
+  /** What a view reads needs no privilege of the user's. */
+  void requireGrant(Grant grant) {
+    if (!views.isExpanding()) {
+      requiredGrants.add(grant);
+    }
+  }
+
+  public List<Grant> listRequiredGrants() {
+    return List.copyOf(requiredGrants);
+  }
+
   TableSchema resolveTable(QualifiedName name) {
+    TableSchema table = resolveTarget(name);
+    requireGrant(Grant.of(table.getTable(), Grant.Kind.SELECT));
+    return table;
+  }
+
+  /** As {@link #resolveTable}. The caller states which privileges it requires. */
+  TableSchema resolveTarget(QualifiedName name) {
     usesTables = true;
     if (findSystemTable(name) != null) {
       throw new SqlException(
@@ -238,6 +259,7 @@ public final class BindContext {
 
   void resolveAllTables() {
     getCatalog().tables().forEach(table -> resolvedTables.add(getSchema().getTable(table.id())));
+    resolvedTables.forEach(table -> requireGrant(Grant.of(table.getTable(), Grant.Kind.SELECT)));
   }
 
   BoundSlot addSlot(Slot slot, SqlType type, int typeModifier) {

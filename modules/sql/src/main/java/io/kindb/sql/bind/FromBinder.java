@@ -1,5 +1,6 @@
 package io.kindb.sql.bind;
 
+import io.kindb.catalog.Grant;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -187,6 +188,7 @@ final class FromBinder {
     Table table = source.table().getTable();
     List<OutputColumn> columns = OutputColumn.listColumns(table, tree.range().start());
     if (source.includesHandle()) {
+      context.requireGrant(Grant.of(table, Grant.Kind.UPDATE));
       lockedTables.put(alias.name(), tree);
     } else {
       context.recordUnlockedRead(columns);

@@ -70,7 +70,12 @@ final class InsertBinder {
   BoundWrite planInsert() {
     LogicalPlan rows = planRows(insert.source());
     DmlStatement.OnConflict onConflict = insert.onConflict();
-    target.recordTriggers(Trigger.Event.INSERT);
+    target.recordWrite(Trigger.Event.INSERT);
+    if (!insert.returning().isEmpty()
+        || (onConflict != null
+            && (onConflict.key() != null || onConflict.constraintName() != null))) {
+      target.recordRead();
+    }
     if (onConflict == null) {
       return new BoundWrite(new InsertNode(rows, target.bindConstraints()), scope);
     }
@@ -78,7 +83,7 @@ final class InsertBinder {
         new ArbiterResolver(target.getSchema(), scope).resolveArbiters(onConflict);
     Upsert.Action action = bindAction(onConflict);
     if (action != null) {
-      target.recordTriggers(Trigger.Event.UPDATE);
+      target.recordWrite(Trigger.Event.UPDATE);
     }
     return new BoundWrite(new UpsertNode(rows, target.bindConstraints(), arbiters, action), scope);
   }

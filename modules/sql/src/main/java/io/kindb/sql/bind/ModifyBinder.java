@@ -71,7 +71,7 @@ final class ModifyBinder {
             locker,
             target.bindConstraints(),
             newValues,
-            target.recordTriggers(Trigger.Event.UPDATE) || returnsRows);
+            target.recordWrite(Trigger.Event.UPDATE) || returnsRows);
     return new BoundWrite(update, scope);
   }
 
@@ -79,7 +79,7 @@ final class ModifyBinder {
 
     return new BoundWrite(
         new DeleteNode(
-            matchingRows, locker, target.recordTriggers(Trigger.Event.DELETE) || returnsRows),
+            matchingRows, locker, target.recordWrite(Trigger.Event.DELETE) || returnsRows),
         scope);
   }
 }

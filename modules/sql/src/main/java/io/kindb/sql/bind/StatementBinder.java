@@ -166,7 +166,7 @@ public final class StatementBinder {
                   column));
     }
 
-    target.recordTriggers(Trigger.Event.INSERT);
+    target.recordWrite(Trigger.Event.INSERT);
     var copyOperator =
         new CopyFrom(
             format,

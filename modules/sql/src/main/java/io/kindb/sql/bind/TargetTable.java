@@ -3,6 +3,7 @@ package io.kindb.sql.bind;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ElementState;
+import io.kindb.catalog.Grant;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -39,7 +40,7 @@ final class TargetTable {
 
   TargetTable(BindContext context, QualifiedName name) {
     this.context = context;
-    schema = context.resolveTable(name);
+    schema = context.resolveTarget(name);
     table = schema.getTable();
   }
 
@@ -48,11 +49,19 @@ final class TargetTable {
   }
 
   /**
-   * See {@link RoutineBindings#recordTriggers}. It follows {@link #bindAssignments}, as {@link
-   * #bindConstraints} does.
+   * Requires the privileges for {@code event}, and calls {@link RoutineBindings#recordTriggers}. It
+   * follows {@link #bindAssignments}, as {@link #bindConstraints} does.
    */
-  boolean recordTriggers(Trigger.Event event) {
+  boolean recordWrite(Trigger.Event event) {
+    context.requireGrant(Grant.of(table, Grant.Kind.valueOf(event.name())));
+    if (event != Trigger.Event.INSERT) {
+      recordRead();
+    }
     return context.getRoutines().recordTriggers(schema, event, assignedColumnIds);
+  }
+
+  void recordRead() {
+    context.requireGrant(Grant.of(table, Grant.Kind.SELECT));
   }
 
   Column resolveColumn(String name) {

@@ -220,7 +220,8 @@ public final class DdlExecutor {
       case RoleCommand role -> {
         if (RoleCommands.needsRoleOptions(role)) {
           draft.checkFeature(
-              ClusterFeature.ROLE_OPTIONS, "pg_monitor, or a role's setting or connection limit,");
+              ClusterFeature.ROLE_OPTIONS,
+              "pg_monitor, or a role's setting, connection limit or table privilege,");
         }
         roles.bindCommand(role);
       }
@@ -267,6 +268,7 @@ public final class DdlExecutor {
     }
     views.adaptViews();
     RoutineDependents.adaptDependents(draft, command);
+    new GrantCommands(draft).adaptGrants();
     SetNullRules.checkChange(draft.getBase(), draft.getClusterCatalog());
     ActionTargetRules.checkChange(draft.getBase(), draft.getClusterCatalog());
     if (PublicationCommands.usesReplication(draft.getClusterCatalog())) {

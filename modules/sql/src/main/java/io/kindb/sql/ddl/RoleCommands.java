@@ -31,7 +31,11 @@ final class RoleCommands {
   void bindCommand(RoleCommand command) {
     if (!changesOwnPasswordOrSetting(command)) {
       new Privileges(draft.getBase(), context.getRoleId())
-          .checkPrivilege(Privilege.SUPERUSER, command.getCommandTag());
+          .checkPrivilege(
+              command instanceof RoleCommand.SetPrivileges
+                  ? Privilege.OWN_SCHEMA
+                  : Privilege.SUPERUSER,
+              command.getCommandTag());
     }
     switch (command) {
       case RoleCommand.Create create -> createRole(create);
@@ -41,6 +45,9 @@ final class RoleCommands {
       case RoleCommand.Remove(List<String> names, boolean ifExists) ->
           names.forEach(name -> dropRole(name, ifExists));
       case RoleCommand.SetMembership membership -> setMembership(membership);
+      case RoleCommand.SetPrivileges change ->
+          new GrantCommands(draft)
+              .applyChange(change, change.roleNames().stream().map(this::resolveRole).toList());
     }
   }
 
@@ -52,7 +59,7 @@ final class RoleCommands {
               || create.grantedNames().contains("pg_monitor");
       case RoleCommand.Alter alter -> alter.attributes().connectionLimit() != null;
       case RoleCommand.SetMembership membership -> membership.grantedNames().contains("pg_monitor");
-      case RoleCommand.Configure _ -> true;
+      case RoleCommand.Configure _, RoleCommand.SetPrivileges _ -> true;
       case RoleCommand.Remove _ -> false;
     };
   }
@@ -131,7 +138,8 @@ final class RoleCommands {
             password == null ? role.scramSecret() : convertPassword(password),
             role.privileges(),
             Objects.equals(connectionLimit, -1) ? null : connectionLimit,
-            role.settings());
+            role.settings(),
+            role.grants());
     if (attributes.replication() != null) {
       changed = changed.withPrivilege(Privilege.REPLICATION, attributes.replication());
     }

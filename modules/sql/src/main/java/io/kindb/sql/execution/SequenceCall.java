@@ -82,7 +82,7 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
   }
 
   private static Promise<Long> advanceSequence(Frame frame, Sequence target) {
-    frame.getSession().checkWritable("nextval()");
+    frame.getSession().checkSequenceWrite(target, frame.getCatalog(), /* isNextValue= */ true);
     Promise<Long> nextValue =
         frame
             .getRowAccess()
@@ -136,7 +136,7 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
 
   private static Promise<Long> setValue(
       Frame frame, Sequence target, @Nullable Object[] operandValues) {
-    frame.getSession().checkWritable("setval()");
+    frame.getSession().checkSequenceWrite(target, frame.getCatalog(), /* isNextValue= */ false);
     long value = (Long) operandValues[1];
     // A statement that can still run again waits without its locks.
     checkPendingBounds(target, value);

@@ -1,5 +1,7 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.runtime.ConnectionAccount;
@@ -36,11 +38,8 @@ public interface SessionContext extends SessionInputs {
   /** Acts as SET, or as SET LOCAL if {@code local}. */
   void changeSetting(String name, @Nullable String value, boolean local);
 
-  /**
-   * Throws 25006, naming {@code operation}, in a read-only transaction, and 42501 for a role that
-   * may not write.
-   */
-  void checkWritable(String operation);
+  /** Throws 25006 in a read-only transaction, and 42501 for a role that may not write. */
+  void checkSequenceWrite(Sequence sequence, Catalog catalog, boolean isNextValue);
 
   void sendWarning(SqlException warning);
 

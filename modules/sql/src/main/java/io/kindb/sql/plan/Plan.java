@@ -2,6 +2,7 @@ package io.kindb.sql.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Grant;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.sql.bind.OutputColumn;
@@ -56,6 +57,7 @@ public record Plan(
     boolean usesTables,
     boolean changesSettings,
     List<TableSchema> tables,
+    List<Grant> requiredGrants,
     int lockingClauseCount,
     UnlockedReads unlockedReads,
     @Nullable StatisticsView statistics,

@@ -193,6 +193,7 @@ final class PlanBuilder {
         context.usesTables(),
         context.changesSettings(),
         context.listTables(),
+        context.listRequiredGrants(),
         context.getLockingClauseCount(),
         context.getUnlockedReads(),
         needsStatistics ? statistics : null,

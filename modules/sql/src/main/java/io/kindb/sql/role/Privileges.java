@@ -1,12 +1,16 @@
 package io.kindb.sql.role;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Grant;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.Role.Privilege;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.expression.EvaluationContext;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +27,14 @@ public final class Privileges {
   public static final String HIDDEN_TEXT = "<insufficient privilege>";
 
   private final Set<Privilege> granted = EnumSet.noneOf(Privilege.class);
+  private final List<Grant> grants;
+  private @Nullable Set<Grant> grantSet;
 
   /** A role that has been dropped has no privilege. */
   public Privileges(Catalog catalog, int roleId) {
     Optional<Role> role =
         catalog.streamObjects(Role.class).filter(other -> other.id() == roleId).findAny();
+    grants = role.map(Role::grants).orElse(List.of());
     for (Privilege privilege : Privilege.values()) {
       if (roleId == ADMINISTRATOR_ID || (role.isPresent() && role.get().hasPrivilege(privilege))) {
         granted.add(privilege);
@@ -69,6 +76,44 @@ public final class Privileges {
   public void checkDatabaseAccess(String databaseName, boolean readsData) {
     if (!hasPrivilege(Privilege.READ_DATA) && (readsData || !hasPrivilege(Privilege.MONITOR))) {
       checkPrivilege(Privilege.READ_DATA, "database " + databaseName);
+    }
+  }
+
+  /** Returns whether the user has a privilege on a single relation of the database. */
+  public boolean hasGrants(int databaseId) {
+    return !grants.isEmpty()
+        && grants.stream().anyMatch(grant -> grant.namespace().databaseId() == databaseId);
+  }
+
+  /** Returns whether the user has {@code required}, for its relation or for all. */
+  public boolean hasGrant(Grant required) {
+    if (grantSet == null) {
+      grantSet = Set.copyOf(grants);
+    }
+    return hasPrivilege(
+            required.kind() == Grant.Kind.SELECT ? Privilege.READ_DATA : Privilege.WRITE_DATA)
+        || grantSet.contains(required);
+  }
+
+  public void checkGrant(Grant required) {
+    if (!hasGrant(required)) {
+      throw new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "permission denied for relation " + required.relationName())
+          .withField(SqlException.Field.HINT, "It requires the privilege " + required.kind() + ".");
+    }
+  }
+
+  /** Removes the values of a row that the user may not read from a constraint's {@code error}. */
+  public void hideRowValues(SqlException error, int databaseId) {
+    Map<SqlException.Field, String> fields = error.getFields();
+    if (error.getSqlState().getCode().startsWith("23")
+        && !hasGrant(
+            new Grant(
+                new NamespaceKey(databaseId, fields.getOrDefault(SqlException.Field.SCHEMA, "")),
+                fields.getOrDefault(SqlException.Field.TABLE, ""),
+                Grant.Kind.SELECT))) {
+      error.withoutField(SqlException.Field.DETAIL);
     }
   }
 

@@ -216,6 +216,7 @@ final class Interpreter {
     VariableScope scope = enclosing.openChild(null);
     scope.addVariable(Variable.create("sqlstate", SqlType.TEXT, error.getCode()));
     scope.addVariable(Variable.create("sqlerrm", SqlType.TEXT, error.getMessage()));
+    host.hideRowValues(error);
     reports.handledErrors.push(error);
     return runStatements(handler.statements(), scope).andFinally(reports.handledErrors::pop);
   }

@@ -41,6 +41,9 @@ public interface StatementHost {
   /** Returns the context of conversions, which also has the session's catalog. */
   EvaluationContext getContext();
 
+  /** Removes from {@code error} what the session may not read. */
+  void hideRowValues(SqlException error);
+
   void sendNotice(boolean isWarning, SqlException notice);
 
   /** Fails if the statement is cancelled, and now and then lets other work run. */

@@ -415,6 +415,7 @@ final class ClientSession implements Session {
   }
 
   private void finishOperation(Interruption interruption, @Nullable RuntimeException failure) {
+    state.hideRowValues(failure);
     timer.cancelTimeout();
     runningInterruption = null;
     state.getOperationMemory().setRunning(false);

@@ -54,7 +54,7 @@ final class FunctionHost extends RoutineHost {
           plan.command().getOperationName() + " is not allowed in a non-volatile function");
     }
     if (!needsOwnSnapshot(plan, rows)) {
-      session.state.checkReadable(plan);
+      session.state.checkAccess(plan);
       return session.runPlan(bound, rows, maxRowCount, caller.cancellation, caller.depth + 1);
     }
     NestedStatements nested = frame.getNestedStatements();

@@ -214,10 +214,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
    * is.
    */
   static Promise<Unit> beginPlan(SessionState state, Plan plan, RowAccess rows) {
-    state.checkReadable(plan);
-    if (plan.command() == Command.EXPLAIN_WRITE_PLAN) {
-      state.checkWritePrivilege(plan.command().getOperationName());
-    }
+    state.checkAccess(plan);
     if (plan.command().isWrite()) {
       state.checkWritable(plan.command().getOperationName());
     } else if (!plan.hasSideEffects()) {

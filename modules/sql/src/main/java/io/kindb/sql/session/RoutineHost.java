@@ -1,6 +1,7 @@
 package io.kindb.sql.session;
 
 import io.kindb.catalog.MemoryRefusals;
+import io.kindb.catalog.SqlException;
 import io.kindb.runtime.MemoryAccount;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.MemoryUse;
@@ -28,6 +29,11 @@ abstract class RoutineHost implements StatementHost {
     } else if (memory != null) {
       memory.forceResize(Math.clamp(heldBytes, 0, memory.getSizeBytes()));
     }
+  }
+
+  @Override
+  public final void hideRowValues(SqlException error) {
+    session.state.hideRowValues(error);
   }
 
   final void close() {

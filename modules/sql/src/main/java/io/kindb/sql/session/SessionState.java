@@ -1,9 +1,12 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.DatabaseEntry;
+import io.kindb.catalog.Grant;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.stream.ReplicationSlot;
@@ -13,12 +16,15 @@ import io.kindb.runtime.Promise;
 import io.kindb.sql.activity.SessionActivity;
 import io.kindb.sql.activity.SessionStatus;
 import io.kindb.sql.ast.Statement;
+import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.execution.SessionContext;
 import io.kindb.sql.execution.SessionInputs;
 import io.kindb.sql.execution.SessionLocks;
 import io.kindb.sql.execution.SessionSequences;
+import io.kindb.sql.logical.Command;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.role.DatabaseAccess;
+import io.kindb.sql.role.Privileges;
 import io.kindb.sql.type.OutputStyle;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.Database;
@@ -327,10 +333,9 @@ final class SessionState implements SessionContext {
     }
   }
 
-  @Override
-  public void checkWritable(String operation) {
+  /** Throws unless the transaction may write and no lock of the database forbids it. */
+  void checkWritable(String operation) {
     checkReadWriteMode(operation);
-    checkWritePrivilege(operation);
     getAccess().checkWrite();
   }
 
@@ -338,17 +343,51 @@ final class SessionState implements SessionContext {
     return role.getAccess(databaseEntry.id(), settings.getCurrent().findLockToken());
   }
 
-  void checkWritePrivilege(String operation) {
-    role.getPrivileges().checkPrivilege(Role.Privilege.WRITE_DATA, operation);
+  /** The default of a column needs no privilege on the sequence that its column owns. */
+  @Override
+  public void checkSequenceWrite(Sequence sequence, Catalog catalog, boolean isNextValue) {
+    String operation = isNextValue ? "nextval()" : "setval()";
+    checkWritable(operation);
+    Privileges privileges = role.getPrivileges();
+    if (privileges.hasPrivilege(Role.Privilege.WRITE_DATA)
+        || privileges.hasGrant(
+            new Grant(sequence.namespace(), sequence.name(), Grant.Kind.UPDATE))) {
+      return;
+    }
+    TableColumn owner = TableColumn.findOwner(catalog, sequence.id());
+    if (!isNextValue
+        || !(privileges.hasGrant(new Grant(sequence.namespace(), sequence.name(), Grant.Kind.USAGE))
+            || (owner != null
+                && privileges.hasGrant(Grant.of(owner.table(), Grant.Kind.INSERT))))) {
+      privileges.checkPrivilege(Role.Privilege.WRITE_DATA, operation);
+    }
+  }
+
+  /** See {@link Privileges#hideRowValues}. */
+  void hideRowValues(@Nullable RuntimeException failure) {
+    if (failure instanceof SqlException error && role.getId() != Privileges.ADMINISTRATOR_ID) {
+      role.getPrivileges().hideRowValues(error, databaseEntry.id());
+    }
   }
 
   /**
-   * Throws 42501 if the session's role has been dropped, or may no longer read, and the error of a
+   * Throws 42501 if the session's role has been dropped, or lacks a privilege, and the error of a
    * {@link DatabaseLock} that covers a table of {@code plan}.
    */
-  void checkReadable(Plan plan) {
+  void checkAccess(Plan plan) {
     getAccess().checkTables(plan.tables(), plan.command().isWrite());
-    role.getPrivileges().checkDatabaseAccess(getDatabaseName(), !plan.tables().isEmpty());
+    Privileges privileges = role.getPrivileges();
+    if (privileges.hasGrants(databaseEntry.id())) {
+      plan.requiredGrants().forEach(privileges::checkGrant);
+      return;
+    }
+    privileges.checkDatabaseAccess(getDatabaseName(), !plan.tables().isEmpty());
+    if (plan.command().isWrite() || plan.command() == Command.EXPLAIN_WRITE_PLAN) {
+      if (plan.command().isWrite()) {
+        checkReadWriteMode(plan.command().getOperationName());
+      }
+      privileges.checkPrivilege(Role.Privilege.WRITE_DATA, plan.command().getOperationName());
+    }
   }
 
   /** Throws 25006 in a read-only transaction. */

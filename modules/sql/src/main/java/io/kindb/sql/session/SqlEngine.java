@@ -144,7 +144,13 @@ public final class SqlEngine implements SessionFactory {
           "role \"%s\" is not permitted to log in".formatted(role.name()));
     }
     String databaseName = startupParameters.getOrDefault("database", "");
-    new Privileges(getCatalog(), roleId).checkDatabaseAccess(databaseName, /* readsData= */ false);
+    var privileges = new Privileges(getCatalog(), roleId);
+    if (getCatalog()
+        .findDatabase(databaseName)
+        .filter(entry -> privileges.hasGrants(entry.id()))
+        .isEmpty()) {
+      privileges.checkDatabaseAccess(databaseName, /* readsData= */ false);
+    }
     DatabaseEntry database =
         getCatalog()
             .findDatabase(databaseName)

@@ -8,10 +8,12 @@ import static io.kindb.sql.type.SqlType.OID;
 import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.TIMESTAMPTZ;
 
+import io.kindb.catalog.Grant;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.Role.Privilege;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.expression.Arguments;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.expression.FunctionRegistry;
@@ -20,6 +22,8 @@ import io.kindb.sql.role.Privileges;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +43,44 @@ final class RoleCatalogs {
   private RoleCatalogs() {}
 
   static List<RelationDefinition<?>> defineRelations() {
-    return List.of(defineRoles(), defineUsers(), defineMemberships());
+    return List.of(
+        defineRoles(),
+        defineUsers(),
+        defineMemberships(),
+        defineGrants("table_privileges"),
+        defineGrants("role_table_grants"));
+  }
+
+  private static RelationDefinition<?> defineGrants(String viewName) {
+    record GrantRow(Role role, Grant grant) {}
+    RelationDefinition<GrantRow> view =
+        InformationSchema.defineView(
+            viewName,
+            catalog -> {
+              Set<List<Object>> tableNames =
+                  CatalogRelation.streamRelations(catalog)
+                      .filter(relation -> !(relation instanceof CatalogRelation.OfSequence))
+                      .map(relation -> List.<Object>of(relation.getNamespace(), relation.getName()))
+                      .collect(Collectors.toSet());
+              return catalog
+                  .streamObjects(Role.class)
+                  .flatMap(
+                      role ->
+                          role.grants().stream()
+                              .filter(
+                                  grant ->
+                                      tableNames.contains(
+                                          List.of(grant.namespace(), grant.relationName())))
+                              .map(grant -> new GrantRow(role, grant)));
+            });
+    return InformationSchema.addUserObjectName(
+            view.addConstants(NAME, Privileges.OWNER_NAME, "grantor")
+                .addColumn("grantee", NAME, row -> row.role.name()),
+            "table",
+            row -> row.grant.namespace(),
+            row -> row.grant.relationName())
+        .addColumn("privilege_type", SqlType.VARCHAR, row -> row.grant.kind().name())
+        .addConstants(SqlType.VARCHAR, "NO", "is_grantable");
   }
 
   static void register(FunctionRegistry registry) {
