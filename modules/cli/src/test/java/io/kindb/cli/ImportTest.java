@@ -279,7 +279,8 @@ class ImportTest {
         CREATE VIEW numbers AS SELECT n, twice FROM hosts;
         CREATE OR REPLACE VIEW doubles AS SELECT twice FROM numbers;
         CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
-        CREATE TRIGGER keep_row BEFORE INSERT ON hosts FOR EACH ROW EXECUTE FUNCTION keep_row();
+        CREATE PROCEDURE do_nothing() LANGUAGE sql AS '';
+        CREATE TRIGGER keep_row INSTEAD OF INSERT ON numbers FOR EACH ROW EXECUTE FUNCTION keep_row();
         INSERT INTO hosts VALUES (1, '192.0.2.1', 3, '{a}')""");
     assertFailure(
         startImport(),
@@ -305,6 +306,31 @@ class ImportTest {
       assertThat(queryLines(target, "TABLE doubles")).containsExactly("6", "8");
     }
     assertFailure(startImport("--skip-unsupported"), "needs an empty database");
+  }
+
+  @Test
+  void importsFunctionsAndTriggersThatFireOnlyAfterTheFinish() throws Exception {
+    execute(
+        source,
+        """
+        CREATE FUNCTION get_start() RETURNS int LANGUAGE sql AS 'SELECT 10';
+        CREATE TABLE items (id int PRIMARY KEY, write_count int DEFAULT get_start());
+        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'TABLE items';
+        CREATE VIEW listed AS SELECT * FROM list_items();
+        CREATE FUNCTION count_write() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN NEW.write_count := NEW.write_count + 1; RETURN NEW; END';
+        CREATE TRIGGER counted BEFORE INSERT OR UPDATE ON items FOR EACH ROW EXECUTE FUNCTION count_write();
+        CREATE TRIGGER disabled BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION count_write();
+        ALTER TABLE items DISABLE TRIGGER disabled;
+        INSERT INTO items VALUES (1)""");
+    assertSuccess(startImport());
+    execute(source, "INSERT INTO items VALUES (2); UPDATE items SET id = 2 WHERE id = 2");
+    assertSuccess(runImportCommand(0, "finish"));
+
+    try (Connection target = connectToTarget(0)) {
+      execute(target, "INSERT INTO items VALUES (3)");
+      assertThat(queryLines(target, "TABLE listed")).containsExactly("1\t11", "2\t12", "3\t11");
+    }
   }
 
   @Test

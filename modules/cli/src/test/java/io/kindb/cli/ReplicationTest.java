@@ -155,6 +155,9 @@ class ReplicationTest {
   @Test
   void sourceOfAnImportFollowsFromTheCutover() throws Exception {
     execute(postgres, SCHEMA + ";" + ROWS);
+    execute(
+        postgres,
+        "ALTER TABLE workspaces ALTER slug SET NOT NULL, REPLICA IDENTITY USING INDEX workspaces_slug_key");
     for (String arguments :
         List.of(
             "start --from postgresql://kindb@%s/%s".formatted(POSTGRES.getHost(), name),

@@ -104,12 +104,14 @@ class RestoreScriptTest {
         Files.writeString(
             directory.resolve("dump.sql"),
             """
+      CREATE FUNCTION public.fail() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''fired''; END';
       CREATE TABLE public.nodes (id int NOT NULL, parent int, name text);
       COPY public.nodes (id, parent, name) FROM stdin;
       %s
       \\.
       ALTER TABLE ONLY public.nodes ADD CONSTRAINT nodes_pkey PRIMARY KEY (id);
       ALTER TABLE ONLY public.nodes ADD CONSTRAINT nodes_name_key UNIQUE (name);
+      CREATE TRIGGER fail BEFORE INSERT ON public.nodes FOR EACH ROW EXECUTE FUNCTION public.fail();
       ALTER TABLE ONLY public.nodes ADD CONSTRAINT nodes_parent_fkey FOREIGN KEY (parent) REFERENCES public.nodes (id);
       """
                 .formatted(rows));

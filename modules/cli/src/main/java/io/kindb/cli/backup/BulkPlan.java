@@ -28,7 +28,7 @@ final class BulkPlan {
    */
   private static final Pattern INDEPENDENT_STATEMENT =
       Pattern.compile(
-          "COPY |SELECT pg_catalog\\.setval\\(|SET default_table|COMMENT ON |ALTER TABLE (?:ONLY )?"
+          "COPY |SELECT pg_catalog\\.setval\\(|SET default_table|COMMENT ON |CREATE (?:CONSTRAINT )?TRIGGER |ALTER TABLE (?:ONLY )?"
               + NAME
               + "\\s+(?:ADD CONSTRAINT "
               + NAME
@@ -38,7 +38,7 @@ final class BulkPlan {
 
   private static final Pattern PREAMBLE_STATEMENT =
       Pattern.compile(
-          "SET |SELECT pg_catalog\\.set_config\\(|COMMENT ON |(?:CREATE|ALTER|DROP) (?:SCHEMA|TYPE|SEQUENCE|TABLE|INDEX|EXTENSION) ");
+          "SET |SELECT pg_catalog\\.set_config\\(|COMMENT ON |(?:CREATE|ALTER|DROP) (?:SCHEMA|TYPE|DOMAIN|SEQUENCE|TABLE|INDEX|EXTENSION|(?:OR REPLACE )?(?:FUNCTION|VIEW)) ");
 
   private final Set<String> earlyDefinitions = new LinkedHashSet<>();
   private boolean hasRows;

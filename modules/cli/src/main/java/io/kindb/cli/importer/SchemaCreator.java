@@ -43,11 +43,9 @@ final class SchemaCreator {
     for (SourceTable table : schema.tables()) {
       createTable(table);
     }
-    for (SourceSchema.TableDefinition definition : schema.definitionsAfterTables()) {
-      if (tableOids.contains(definition.tableOid())) {
-        createObject(definition.sql());
-      }
-    }
+    // A default can call a function, and a function can return the rows of a view.
+    List<String> pending = tryStatements(schema.functions());
+    createForTables(schema.definitionsAfterTables());
     // Such a table was created only to find its other problems.
     for (SourceTable table : schema.tables()) {
       if (table.problem() != null) {
@@ -57,13 +55,26 @@ final class SchemaCreator {
         }
       }
     }
-    createViews(schema.views());
+    pending.addAll(schema.views());
+    for (String sql : tryStatements(pending)) {
+      createObject(sql);
+    }
+    createForTables(schema.triggers());
+  }
+
+  private void createForTables(List<SourceSchema.TableDefinition> definitions) throws SQLException {
+    for (SourceSchema.TableDefinition definition : definitions) {
+      if (tableOids.contains(definition.tableOid())) {
+        createObject(definition.sql());
+      }
+    }
   }
 
   /**
-   * A replaced view can read a later one, so those that fail are tried again while any succeeds.
+   * Returns the definitions that fail. A replaced one can use a later one, so they are tried again
+   * while any succeeds.
    */
-  private void createViews(List<String> definitions) throws SQLException {
+  private List<String> tryStatements(List<String> definitions) throws SQLException {
     var pending = new ArrayList<>(definitions);
     for (int previousCount = Integer.MAX_VALUE; pending.size() < previousCount; ) {
       previousCount = pending.size();
@@ -73,9 +84,7 @@ final class SchemaCreator {
         }
       }
     }
-    for (String sql : pending) {
-      createObject(sql);
-    }
+    return pending;
   }
 
   private void createTable(SourceTable table) throws SQLException {
@@ -127,7 +136,8 @@ final class SchemaCreator {
 
   private boolean createObject(String sql) throws SQLException {
     Optional<String> error = tryStatement(sql);
-    error.ifPresent(message -> problems.add(message + ", in: " + sql));
+    error.ifPresent(
+        message -> problems.add(message + ", in: " + sql.lines().findFirst().orElseThrow()));
     return error.isEmpty();
   }
 

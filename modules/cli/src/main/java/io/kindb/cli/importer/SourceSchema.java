@@ -2,6 +2,7 @@ package io.kindb.cli.importer;
 
 import io.kindb.cli.client.CommandException;
 import io.kindb.cli.client.SqlSession;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +20,16 @@ record SourceSchema(
     List<String> definitionsBeforeTables,
     List<SourceTable> tables,
     List<TableDefinition> definitionsAfterTables,
+    List<String> functions,
     List<String> views,
+    List<TableDefinition> triggers,
     List<String> validations,
     List<String> foreignObjects) {
-  record TableDefinition(long tableOid, String sql) {}
+  record TableDefinition(long tableOid, String sql) {
+    static TableDefinition readDefinition(ResultSet row) throws SQLException {
+      return new TableDefinition(row.getLong(1), row.getString(2));
+    }
+  }
 
   private static final String COMMON_RELATIONS =
       """
@@ -87,7 +94,7 @@ record SourceSchema(
 
   /**
    * Unique keys precede the foreign keys that reference them. Later indexes share those keys'
-   * entries.
+   * entries. On the way back, the source needs the old values of its own replica identity.
    */
   private static final String DEFINITIONS_AFTER_TABLES =
       """
@@ -100,10 +107,26 @@ record SourceSchema(
           format('ALTER TABLE %s ADD CONSTRAINT %I %s%s', conrelid::regclass, conname, pg_get_constraintdef(oid),
             CASE WHEN contype = 'f' AND convalidated THEN ' NOT VALID' END)
         FROM constraints WHERE contype <> 'p'
+        UNION ALL SELECT 5, t.oid, t.oid, format('ALTER TABLE %s REPLICA IDENTITY FULL', t.oid::regclass) FROM tables t
+        WHERE relreplident = 'f' OR EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid AND indisreplident AND NOT indisprimary)
         UNION ALL SELECT CASE WHEN indisunique THEN 2 ELSE 4 END, indexrelid, indrelid, pg_get_indexdef(indexrelid)
         FROM pg_index JOIN tables t ON t.oid = indrelid
         WHERE indisvalid AND indexrelid NOT IN (SELECT conindid FROM constraints WHERE contype <> 'f')
       ) AS definitions (phase, oid, table_oid, sql) ORDER BY phase, oid""";
+
+  private static final String FUNCTIONS =
+      """
+      SELECT pg_get_functiondef(p.oid) FROM pg_proc p JOIN schemas n ON n.oid = pronamespace
+      WHERE prokind = 'f' AND NOT EXISTS (
+        SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype IN ('e', 'i'))
+      ORDER BY p.oid""";
+
+  /** A trigger that is enabled only for replication never fires for a client. */
+  private static final String TRIGGERS =
+      """
+      SELECT tgrelid, concat(pg_get_triggerdef(oid),
+        CASE WHEN tgenabled IN ('D', 'R') THEN format('; ALTER TABLE %s DISABLE TRIGGER %I', tgrelid::regclass, tgname) END)
+      FROM pg_trigger WHERE NOT tgisinternal AND tgrelid IN (SELECT oid FROM tables) ORDER BY oid""";
 
   private static final String VIEWS =
       """
@@ -121,8 +144,8 @@ record SourceSchema(
       SELECT concat(prefix, pg_describe_object(class_oid, oid, column_number)) FROM (
         SELECT CASE relkind WHEN 'p' THEN 'partitioned ' END, tableoid, oid, 0 FROM pg_class
         WHERE relkind IN ('m', 'f', 'p', 'c') AND relnamespace IN (SELECT oid FROM schemas)
-        UNION ALL SELECT NULL, tableoid, oid, 0 FROM pg_proc WHERE pronamespace IN (SELECT oid FROM schemas)
-        UNION ALL SELECT NULL, tableoid, oid, 0 FROM pg_trigger WHERE NOT tgisinternal AND tgrelid IN (SELECT oid FROM tables)
+        UNION ALL SELECT NULL, tableoid, oid, 0 FROM pg_proc WHERE prokind <> 'f' AND pronamespace IN (SELECT oid FROM schemas)
+        UNION ALL SELECT NULL, tableoid, oid, 0 FROM pg_trigger WHERE tgrelid IN (SELECT oid FROM relations WHERE relkind = 'v')
         UNION ALL SELECT NULL, tableoid, oid, 0 FROM pg_rewrite WHERE ev_class IN (SELECT oid FROM tables)
         UNION ALL SELECT 'row security of ', 'pg_class'::regclass, oid, 0 FROM tables WHERE relrowsecurity
         UNION ALL SELECT 'inheritance of ', 'pg_class'::regclass, oid, 0 FROM tables
@@ -172,9 +195,10 @@ record SourceSchema(
                         row.getString(6),
                         row.getString(7))),
             source.queryRows(
-                COMMON_RELATIONS + DEFINITIONS_AFTER_TABLES,
-                row -> new TableDefinition(row.getLong(1), row.getString(2))),
+                COMMON_RELATIONS + DEFINITIONS_AFTER_TABLES, TableDefinition::readDefinition),
+            source.queryStrings(COMMON_RELATIONS + FUNCTIONS),
             source.queryStrings(COMMON_RELATIONS + VIEWS),
+            source.queryRows(COMMON_RELATIONS + TRIGGERS, TableDefinition::readDefinition),
             source.queryStrings(COMMON_RELATIONS + VALIDATIONS),
             source.queryStrings(COMMON_RELATIONS + FOREIGN_OBJECTS));
     source.execute("COMMIT");
@@ -194,7 +218,9 @@ record SourceSchema(
     }
     definitionsAfterTables.forEach(definition -> facts.add(definition.sql));
     facts.addAll(validations);
+    facts.addAll(functions);
     facts.addAll(views);
+    triggers.forEach(trigger -> facts.add(trigger.sql));
     return facts;
   }
 

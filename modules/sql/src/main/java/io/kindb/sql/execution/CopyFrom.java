@@ -67,6 +67,7 @@ public record CopyFrom(
                         ? Promise.of(
                             beginCopy(
                                 frame,
+                                RowTriggers.findForWrites(frame, constraints),
                                 writes::awaitWriteMemory,
                                 (values, limitsRowSize) ->
                                     writes.insertRow(constraints.table(), values, limitsRowSize)))
@@ -77,11 +78,11 @@ public record CopyFrom(
     void addRow(@Nullable Object[] values, boolean limitsRowSize);
   }
 
-  /** The rows count as older than the NOT VALID checks, as they are in their source. */
+  /**
+   * The rows count as older than the NOT VALID checks, as they are in their source, where they have
+   * also fired their triggers.
+   */
   private Promise<RowSource> beginBulkCopy(Frame frame, String chunkId) {
-    if (!constraints.table().getTable().triggers().isEmpty()) {
-      throw SqlException.createUnsupported("a bulk COPY into a table with triggers");
-    }
     var validated =
         new RowConstraints(
             constraints.table(),
@@ -102,7 +103,7 @@ public record CopyFrom(
               execution.setBulkInsert(insert);
               RowSource rows =
                   new CopyFrom(format, columns, fieldValues, columnValues, validated)
-                      .beginCopy(frame, insert::awaitCapacity, insert::addRow);
+                      .beginCopy(frame, null, insert::awaitCapacity, insert::addRow);
               return () ->
                   rows.readBatch()
                       .then(
@@ -113,7 +114,11 @@ public record CopyFrom(
             });
   }
 
-  private RowSource beginCopy(Frame frame, Supplier<Promise<Unit>> capacityWait, RowSink sink) {
+  private RowSource beginCopy(
+      Frame frame,
+      @Nullable RowTriggers triggers,
+      Supplier<Promise<Unit>> capacityWait,
+      RowSink sink) {
     CopyInput input = requireNonNull(frame.getExecution().getInvocation().copyInput());
     input.beginCopyIn(columns.size(), format.binary());
     var decoder = RowDecoder.create(format, constraints.table().getTable().name(), columns);
@@ -126,7 +131,6 @@ public record CopyFrom(
             limitsRowSize || format.binary()
                 ? fieldValues
                 : IntStream.range(0, columns.size()).mapToObj(this::bindDumpedField).toList());
-    RowTriggers triggers = RowTriggers.findForWrites(frame, constraints);
     return lines.mapBatches(
         batch ->
             capacityWait
