@@ -31,6 +31,7 @@ public record Gateway(
     DescendantCounter descendantCounter,
     LockRegistry lockRegistry,
     RoundMonitor roundMonitor,
+    SharedBarriers sharedBarriers,
     ClosedTimestamps closedTimestamps,
     AtomicInteger pinCount,
     Map<RetryException.Reason, Long> retryCounts) {
@@ -50,6 +51,7 @@ public record Gateway(
         new DescendantCounter(loop),
         new LockRegistry(loop, router, followedTerms),
         new RoundMonitor(loop),
+        new SharedBarriers(loop, router, runtime.getClusterVersion()),
         new ClosedTimestamps(),
         new AtomicInteger(),
         new EnumMap<>(RetryException.Reason.class));

@@ -10,6 +10,9 @@ public final class RoundMonitor {
   private final EventLoop loop;
   private boolean slow;
 
+  /** The expected duration of a round of the last barrier, if a fence refused it, or else 0. */
+  private long fencedRoundMillis;
+
   RoundMonitor(EventLoop loop) {
     this.loop = loop;
   }
@@ -17,6 +20,17 @@ public final class RoundMonitor {
   /** Returns whether a round, finished or not, has been slow since the last fast success. */
   public boolean isSlow() {
     return slow;
+  }
+
+  public void setFencedRoundMillis(long roundMillis) {
+    fencedRoundMillis = roundMillis;
+  }
+
+  /** Returns {@code fencedRoundMillis}, and resets it. */
+  public long takeFencedRoundMillis() {
+    long roundMillis = fencedRoundMillis;
+    fencedRoundMillis = 0;
+    return roundMillis;
   }
 
   /** Yields the result of {@code round}, which has just started. */

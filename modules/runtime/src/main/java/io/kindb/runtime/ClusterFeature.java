@@ -98,6 +98,9 @@ public enum ClusterFeature {
   /** Every store has had a boot that created the marker of its WAL's end. */
   WAL_END_MARKER(4),
 
+  /** A node runs the barriers of global snapshots for other nodes. */
+  SHARED_BARRIERS(5),
+
   /** One commit can delete a row with all its descendants, which the gateway has listed. */
   TREE_DELETES(5),
 

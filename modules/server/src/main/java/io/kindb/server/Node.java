@@ -12,6 +12,7 @@ import io.kindb.control.node.DecommissionProgress;
 import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.kvclient.ClusterView;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.read.BarrierTimestamp;
 import io.kindb.kvclient.recovery.ParticipantRecovery;
 import io.kindb.partition.ChangeLogSizes;
 import io.kindb.partition.FollowedTerms;
@@ -110,6 +111,7 @@ public final class Node implements AutoCloseable {
       gateways.add(gateway);
       partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));
       partitionHosts.getLast().setLeaderLocator(gateway.router()::findBatchNodeId);
+      gateway.sharedBarriers().serveRequests(BarrierTimestamp.createRunner(gateway));
       engines.add(
           sql.createEngine(
               gateway,

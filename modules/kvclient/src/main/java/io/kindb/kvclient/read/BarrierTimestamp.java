@@ -7,6 +7,7 @@ import io.kindb.catalog.Keys;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RoundMonitor;
+import io.kindb.kvclient.SharedBarriers;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -37,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * <p>A partition that accepts the catalog version in the second round has accepted no later one, so
  * every write of a later version follows the timestamp too.
  */
-final class BarrierTimestamp {
+public final class BarrierTimestamp {
   private static final Logger LOGGER = LoggerFactory.getLogger(BarrierTimestamp.class);
   private static final long MIN_LOGGED_DELAY_MILLIS = 250;
 
@@ -55,20 +56,26 @@ final class BarrierTimestamp {
 
   private final Gateway gateway;
   private final ReadSender sender;
-  private final Snapshot snapshot;
   private final boolean recordsTombstones;
 
-  BarrierTimestamp(
-      Gateway gateway, ReadSender sender, Snapshot snapshot, boolean recordsTombstones) {
-    this.snapshot = snapshot;
+  BarrierTimestamp(Gateway gateway, ReadSender sender, boolean recordsTombstones) {
     this.recordsTombstones = recordsTombstones;
     this.gateway = gateway;
     this.sender = sender;
   }
 
+  /** Returns the runner of the barriers that several snapshots share. */
+  public static SharedBarriers.Runner createRunner(Gateway gateway) {
+    return request -> {
+      var sender = new ReadSender(gateway, request.tag(), request.partitionCount(), () -> {});
+      return new BarrierTimestamp(gateway, sender, /* recordsTombstones= */ false)
+          .chooseTimestamp();
+    };
+  }
+
   Promise<Long> chooseTimestamp() {
 
-    long roundMillis = snapshot.takeFencedRoundMillis();
+    long roundMillis = gateway.roundMonitor().takeFencedRoundMillis();
     return roundMillis > RoundMonitor.MAX_FAST_ROUND_MILLIS
         ? runBarrierRounds(0, roundMillis)
         : chooseWithBarrier(0);
@@ -230,7 +237,7 @@ final class BarrierTimestamp {
               if (failure instanceof RetryException retry
                   && (retry.getReason() == RetryException.Reason.STALE_CATALOG
                       || retry.getReason() == RetryException.Reason.PARTITION_BEHIND)) {
-                snapshot.setFencedRoundMillis(roundMillis);
+                gateway.roundMonitor().setFencedRoundMillis(roundMillis);
               }
               return Promise.failed(failure);
             })

@@ -48,9 +48,6 @@ public final class Snapshot {
   private @Nullable SnapshotPin pin;
   private @Nullable Promise<?> pendingTimestamp;
 
-  /** The expected duration of a round of the last barrier, if a fence refused it, or else 0. */
-  private long fencedRoundMillis;
-
   public Snapshot(Gateway gateway) {
     this(gateway, false);
   }
@@ -123,13 +120,6 @@ public final class Snapshot {
 
   private boolean isSettled() {
     return timestamp != 0 && timestamp == settledTimestamp;
-  }
-
-  /** Returns a snapshot without a timestamp for the next attempt of the same statement. */
-  public Snapshot createSuccessor() {
-    var successor = new Snapshot(gateway);
-    successor.fencedRoundMillis = fencedRoundMillis;
-    return successor;
   }
 
   /** Releases the pins that a long read has taken. */
@@ -210,17 +200,6 @@ public final class Snapshot {
 
   void setPendingTimestamp(Promise<?> request) {
     pendingTimestamp = request;
-  }
-
-  void setFencedRoundMillis(long roundMillis) {
-    fencedRoundMillis = roundMillis;
-  }
-
-  /** Returns {@code fencedRoundMillis}, and resets it. */
-  long takeFencedRoundMillis() {
-    long roundMillis = fencedRoundMillis;
-    fencedRoundMillis = 0;
-    return roundMillis;
   }
 
   ReadTime getReadTime(int partitionId) {

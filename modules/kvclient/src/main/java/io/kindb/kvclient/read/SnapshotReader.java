@@ -7,6 +7,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RetryException.Reason;
+import io.kindb.partition.protocol.BarrierRequest;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.ReadResponse;
@@ -68,8 +69,7 @@ final class SnapshotReader {
     // Some partition accepted the catalog version at the highest timestamp, so the version can read
     // it.
     Promise<Unit> observation =
-        new BarrierTimestamp(gateway, sender, snapshot, pinsTombstones)
-            .chooseTimestamp()
+        chooseGlobalTimestamp(pinsTombstones)
             .then(
                 timestamp -> {
                   snapshot.useGlobalTimestamp(
@@ -80,6 +80,24 @@ final class SnapshotReader {
                 });
     snapshot.setPendingTimestamp(observation);
     return observation;
+  }
+
+  private Promise<Long> chooseGlobalTimestamp(boolean pinsTombstones) {
+    if (pinsTombstones) {
+      return new BarrierTimestamp(gateway, sender, /* recordsTombstones= */ true).chooseTimestamp();
+    }
+    sender.throwIfCancelled();
+    var request = new BarrierRequest(sender.getTag(), sender.getPartitionCount());
+    return sender
+        .interruptOnCancel(
+            gateway
+                .sharedBarriers()
+                .requestTimestamp(request, BarrierTimestamp.createRunner(gateway)))
+        .map(
+            timestamp -> {
+              sender.recordConfirmation();
+              return timestamp;
+            });
   }
 
   /** {@code alone} lets the partition choose the timestamp, since no other request is waiting. */
@@ -134,7 +152,7 @@ final class SnapshotReader {
             ? IntStream.rangeClosed(1, sender.getPartitionCount()).boxed().toList()
             : readIds;
     Promise<Unit> barrier =
-        new BarrierTimestamp(gateway, sender, target, /* recordsTombstones= */ false)
+        new BarrierTimestamp(gateway, sender, /* recordsTombstones= */ false)
             .choosePartialTimestamp(partitionIds, entries)
             .map(
                 timestamp -> {

@@ -21,6 +21,17 @@ final class MixTraffic {
       return sorted.get(sorted.size() * percent / 100);
     }
 
+    /** Returns the percentile of all requests but the REPEATABLE READ blocks. */
+    double computeMixPercentile(int percent) {
+      List<Double> sorted =
+          latenciesMillis.entrySet().stream()
+              .filter(entry -> entry.getKey() != TrackerRequest.REPEATABLE_READ)
+              .flatMap(entry -> entry.getValue().stream())
+              .sorted()
+              .toList();
+      return sorted.get(sorted.size() * percent / 100);
+    }
+
     @Override
     public String toString() {
       return latenciesMillis.keySet().stream()
@@ -38,6 +49,7 @@ final class MixTraffic {
   private final Simulation simulation;
   private final TrackerTables tables;
   private final List<Integer> gatewayIndexes;
+  private int blockPercent;
   private final List<ArrayDeque<SimulatedConnection>> idleConnectionsByNode = new ArrayList<>();
   private Map<TrackerRequest, List<Double>> latenciesMillis = new EnumMap<>(TrackerRequest.class);
 
@@ -56,6 +68,11 @@ final class MixTraffic {
     }
   }
 
+  /** Makes that share of the requests REPEATABLE READ blocks that read one row. */
+  void setBlockPercent(int percent) {
+    blockPercent = percent;
+  }
+
   Report run(int requestsPerMilli, int durationMillis) {
     latenciesMillis = new EnumMap<>(TrackerRequest.class);
     long firstFrameCount = simulation.getNetwork().getFrameCount();
@@ -71,7 +88,10 @@ final class MixTraffic {
 
   private void sendRequest() {
     var type =
-        TrackerRequest.findByPosition(simulation.getRandom().nextInt(TrackerRequest.TOTAL_WEIGHT));
+        blockPercent > 0 && simulation.getRandom().nextInt(100) < blockPercent
+            ? TrackerRequest.REPEATABLE_READ
+            : TrackerRequest.findByPosition(
+                simulation.getRandom().nextInt(TrackerRequest.TOTAL_WEIGHT));
     int nodeIndex = gatewayIndexes.get(simulation.getRandom().nextInt(gatewayIndexes.size()));
     ArrayDeque<SimulatedConnection> idleConnections = idleConnectionsByNode.get(nodeIndex);
     SimulatedConnection connection =

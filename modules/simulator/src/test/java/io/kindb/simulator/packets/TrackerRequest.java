@@ -12,7 +12,9 @@ enum TrackerRequest {
   DELETE_TASK(88),
   DELETE_PROJECT(6),
   DELETE_WORKSPACE(2),
-  DELETE_USER(8);
+  DELETE_USER(8),
+  /** Not part of the mix. */
+  REPEATABLE_READ(0);
 
   static final int TOTAL_WEIGHT = 10_000;
 

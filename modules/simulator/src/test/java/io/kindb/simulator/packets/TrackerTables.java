@@ -57,6 +57,9 @@ final class TrackerTables {
           "UPDATE tasks SET assignee_id = %d WHERE id = %d".formatted(userId, taskId);
       case MOVE_TASK ->
           "UPDATE tasks SET project_id = %d WHERE id = %d".formatted(taskId / 6 ^ 1, taskId);
+      case REPEATABLE_READ ->
+          "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM tasks WHERE id = %d; COMMIT"
+              .formatted(taskId);
       case DELETE_LEAF -> createDelete(type, "comments", 36);
       case DELETE_TASK -> createDelete(type, "tasks", 12);
       case DELETE_PROJECT -> createDelete(type, "projects", 2);

@@ -374,7 +374,7 @@ public final class StatementRun<T> {
     mode = mode.withoutFlag(Flag.NEEDS_NEW_SNAPSHOT);
     if (!isRepeatableRead() && !hasPinnedView()) {
       snapshot.close();
-      snapshot = snapshot.createSuccessor();
+      snapshot = new Snapshot(state.getGateway());
     }
   }
 

@@ -1,0 +1,141 @@
+package io.kindb.kvclient;
+
+import io.kindb.kvclient.RetryException.Reason;
+import io.kindb.partition.protocol.BarrierRequest;
+import io.kindb.partition.protocol.BarrierRequest.Answer;
+import io.kindb.partition.protocol.BarrierRequest.Result;
+import io.kindb.runtime.ClusterFeature;
+import io.kindb.runtime.ClusterVersion;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.Promise;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Lets the global snapshots of the whole cluster share barriers, which one event loop runs in turn.
+ * That is the loop that leads partition 1, but any number of loops may do so at once.
+ *
+ * <p>Invariant (I6): a request gets the timestamp of a barrier that was opened after it arrived.
+ */
+public final class SharedBarriers {
+  /** Runs one barrier at all partitions, and yields its timestamp. */
+  public interface Runner extends Function<BarrierRequest, Promise<Long>> {}
+
+  private static final int COORDINATING_PARTITION_ID = 1;
+  private static final long CALL_TIMEOUT_MILLIS = 1_000;
+  private static final long AVOIDANCE_MILLIS = 3_000;
+
+  /** Commits run freely after a barrier for its own duration, once for each such many waiters. */
+  private static final int WAITERS_PER_PAUSE_FACTOR = 8;
+
+  private static final int MAX_PAUSE_FACTOR = 6;
+  private static final long MAX_PAUSE_MILLIS = 150;
+
+  /** The requests that wait for the same barrier. */
+  private static final class Group {
+    final Promise<Long> timestamp = new Promise<>();
+    int waiterCount;
+  }
+
+  private final EventLoop loop;
+  private final PartitionRouter router;
+  private final ClusterVersion clusterVersion;
+  private final LinkedHashMap<BarrierRequest, Group> waitingGroups = new LinkedHashMap<>();
+  private boolean busy;
+  private long avoidanceEndMillis = Long.MIN_VALUE;
+
+  SharedBarriers(EventLoop loop, PartitionRouter router, ClusterVersion clusterVersion) {
+    this.loop = loop;
+    this.router = router;
+    this.clusterVersion = clusterVersion;
+  }
+
+  /** Starts to answer the requests of other loops. */
+  public void serveRequests(Runner runner) {
+    loop.getMessenger()
+        .serve(
+            BarrierRequest.SERVICE,
+            (_, request) ->
+                joinNextBarrier(request, runner)
+                    .map(timestamp -> new Answer(Result.CLOSED, timestamp))
+                    .recover(failure -> Promise.of(new Answer(describeFailure(failure), 0))));
+  }
+
+  /** If the coordinating loop does not answer, this one uses {@code runner} itself. */
+  public Promise<Long> requestTimestamp(BarrierRequest request, Runner runner) {
+    int nodeId = router.findBatchNodeId(COORDINATING_PARTITION_ID);
+    if (nodeId == Network.NO_NODE
+        || loop.getMonotonicMillis() < avoidanceEndMillis
+        || !clusterVersion.isActive(ClusterFeature.SHARED_BARRIERS)) {
+      return joinNextBarrier(request, runner);
+    }
+    return loop.getMessenger()
+        .call(
+            BarrierRequest.SERVICE, nodeId, COORDINATING_PARTITION_ID, request, CALL_TIMEOUT_MILLIS)
+        .recover(_ -> Promise.of(new Answer(Result.FAILED, 0)))
+        .then(
+            answer ->
+                switch (answer.result()) {
+                  case CLOSED -> Promise.of(answer.timestamp());
+                  case SENDER_BEHIND -> throw new RetryException(Reason.STALE_CATALOG);
+                  case PARTITION_BEHIND -> throw new RetryException(Reason.PARTITION_BEHIND);
+                  case FAILED -> {
+                    avoidanceEndMillis = loop.getMonotonicMillis() + AVOIDANCE_MILLIS;
+                    yield joinNextBarrier(request, runner);
+                  }
+                });
+  }
+
+  private static Result describeFailure(RuntimeException failure) {
+    return switch (failure instanceof RetryException retry ? retry.getReason() : null) {
+      case STALE_CATALOG -> Result.SENDER_BEHIND;
+      case PARTITION_BEHIND -> Result.PARTITION_BEHIND;
+      case null, default -> Result.FAILED;
+    };
+  }
+
+  private Promise<Long> joinNextBarrier(BarrierRequest request, Runner runner) {
+    Group group = waitingGroups.computeIfAbsent(request, _ -> new Group());
+    group.waiterCount++;
+    if (!busy) {
+      runNextBarrier(runner);
+    }
+    return group.timestamp;
+  }
+
+  private void runNextBarrier(Runner runner) {
+    var next = waitingGroups.pollFirstEntry();
+    busy = next != null;
+    if (next == null) {
+      return;
+    }
+    Group group = next.getValue();
+    long startNanos = loop.getMonotonicNanos();
+    Promise<Long> timestamp = Promise.start(() -> runner.apply(next.getKey()));
+    timestamp.forwardTo(group.timestamp);
+    timestamp.onComplete(
+        (_, failure) -> {
+          if (failure != null && !(failure instanceof RetryException)) {
+            failWaitingGroups(failure);
+          }
+          int factor = Math.min(group.waiterCount / WAITERS_PER_PAUSE_FACTOR, MAX_PAUSE_FACTOR);
+          long pauseMillis =
+              Math.min(
+                  factor * (loop.getMonotonicNanos() - startNanos) / 1_000_000, MAX_PAUSE_MILLIS);
+          if (pauseMillis == 0 || failure != null) {
+            loop.execute(() -> runNextBarrier(runner));
+          } else {
+            loop.schedule(pauseMillis, () -> runNextBarrier(runner));
+          }
+        });
+  }
+
+  /** Their barriers would each wait for the same unavailable partition. */
+  private void failWaitingGroups(RuntimeException failure) {
+    List<Group> groups = List.copyOf(waitingGroups.values());
+    waitingGroups.clear();
+    groups.forEach(group -> group.timestamp.fail(failure));
+  }
+}

@@ -1,0 +1,33 @@
+package io.kindb.partition.protocol;
+
+import io.kindb.runtime.Service;
+import io.kindb.runtime.Since;
+import io.kindb.runtime.Tag;
+import io.kindb.runtime.codec.RecordCodec;
+
+/**
+ * Asks any node for the timestamp of a global snapshot, from a barrier that it opens after this
+ * request has arrived (I6).
+ */
+@Since(5)
+public record BarrierRequest(FenceTag tag, int partitionCount) {
+  public static final Service<BarrierRequest, Answer> SERVICE =
+      new Service<>(35, RecordCodec.create(BarrierRequest.class), RecordCodec.create(Answer.class));
+
+  /** How the barrier has ended. */
+  public enum Result {
+    @Tag(1)
+    CLOSED,
+    @Tag(2)
+    SENDER_BEHIND,
+    @Tag(3)
+    PARTITION_BEHIND,
+    /** The sender learns the cause from a barrier of its own. */
+    @Tag(4)
+    FAILED
+  }
+
+  /** {@code timestamp} is 0 unless the result is {@link Result#CLOSED}. */
+  @Since(5)
+  public record Answer(Result result, long timestamp) {}
+}
