@@ -21,4 +21,19 @@ audits, cascades and scans needed no change, with one exception: a co-located ca
 
 The last row's 55 ms were no scan. The result exceeded the buffer of 256 kB, so it streamed, and streaming pins the snapshot in all partitions. A query under `LIMIT` now buffers up to 2 MB.
 
-**A wrong guess.** I expected the index to bring a queue near PostgreSQL's rate. Eight workers reach a tenth of it, at 22 ms a job, although the query alone takes 1 to 3 ms. The node counted 30,662 read restarts in a session with 24,000 jobs, so the likely cause is a restart at a global snapshot, which asks every partition. That is not confirmed.
+**A wrong guess.** I expected the index to bring a queue near PostgreSQL's rate. Eight workers reach a tenth of it, at 22 ms a job, although the query alone takes 1 to 3 ms. The node counted 30,662 read restarts in a session with 24,000 jobs, so the likely cause is a restart at a global snapshot, which asks every partition.
+
+## Job queues
+
+Eight simulated workers took 800 jobs from three nodes with 256 partitions, each with `DELETE ... WHERE id = (SELECT ... SKIP LOCKED)`. Each row includes the earlier ones.
+
+| Change | Simulated ms a job | Row reads a job | Lock requests a job |
+|---|--:|--:|--:|
+| Before | 30.7 | 451, and 140 for barriers | 27 |
+| Read the rows in their newest versions, outside the snapshot | 18.7 | 194 | 30 |
+| Send the removal of a stale entry at once | 17.6 | 140 | 30 |
+| Apply it at once too | 14.7 | 32 | 31 |
+| A first page of 13 entries instead of 33 | 14.7 | 14 | 13 |
+
+Restarts were one cause, as guessed. The larger one was that a taken job's entry stayed for up to 400 ms, and every worker read the rows of all those.
+Sending the removals at once did little by itself: the index's leader waited 100 ms for more. Removing the entry in the job's own commit was not tried, since it adds a participant.

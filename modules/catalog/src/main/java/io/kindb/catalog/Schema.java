@@ -28,6 +28,7 @@ public final class Schema {
   private final Map<Integer, Edge> edgesById;
   private final Set<Integer> unscannedIndexIds;
   private final List<Integer> exclusiveTableIds;
+  private final Set<Integer> orderedIndexIds;
 
   /** Creates a schema that cannot compute the entries of partial and expression indexes. */
   public Schema(Catalog catalog, int partitionCount) {
@@ -45,6 +46,12 @@ public final class Schema {
     this.compiler = compiler;
     this.catalog = catalog;
     exclusiveTableIds = CopyMark.getMark(catalog).exclusiveTableIds();
+    orderedIndexIds =
+        catalog.tables().stream()
+            .flatMap(table -> table.indexes().stream())
+            .filter(index -> index.kind() == Index.Kind.ORDERED)
+            .map(Index::id)
+            .collect(Collectors.toSet());
     this.partitionCount = partitionCount;
     tablesById = new LinkedHashMap<>();
     publicTablesByName = new HashMap<>();
@@ -85,6 +92,7 @@ public final class Schema {
     compiler = original.compiler;
     catalog = original.catalog;
     exclusiveTableIds = original.exclusiveTableIds;
+    orderedIndexIds = original.orderedIndexIds;
     partitionCount = original.partitionCount;
     tablesById = original.tablesById;
     publicTablesByName = original.publicTablesByName;
@@ -147,6 +155,10 @@ public final class Schema {
   }
 
   /** Partition ids run from 1 to this count. */
+  public Set<Integer> getOrderedIndexIds() {
+    return orderedIndexIds;
+  }
+
   public int getPartitionCount() {
     return partitionCount;
   }

@@ -161,8 +161,12 @@ final class PartitionLeader {
     reads.recordEffect(effect);
     StaleEntryStore store = leadership.state.getStaleEntries();
     long previousBytes = store.getHeapBytes();
+    int previousCount = store.getElements().size();
     stateUpdater.accept(effect);
     staleEntryCollector.addBacklogBytes(Math.max(0, store.getHeapBytes() - previousBytes));
+    if (store.getElements().size() > previousCount) {
+      staleEntries.findOrderedEntries(previousCount, staleEntryCollector::removeUrgently);
+    }
   }
 
   void handleTick() {

@@ -4,6 +4,7 @@ import static io.kindb.runtime.Invariants.checkInvariant;
 import static io.kindb.runtime.Invariants.checkLocalInvariant;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.Schema;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.lock.LockTable;
 import io.kindb.partition.lock.PendingWrites;
@@ -362,6 +363,14 @@ public final class Leadership {
 
   public boolean isAwaitingRepair(byte[] key) {
     return fence.isAwaitingRepair(Keys.getRelationId(key));
+  }
+
+  /** Returns whether {@code key} is an entry of an ordered index. */
+  public boolean isOrderedEntry(byte[] key) {
+    Schema schema = context.schemas().findLatestSchema();
+    return schema != null
+        && !schema.getOrderedIndexIds().isEmpty()
+        && schema.getOrderedIndexIds().contains(Keys.getRelationId(key));
   }
 
   public boolean isLocal(byte[] key) {

@@ -30,7 +30,9 @@ final class MergedRowCursor implements RowCursor {
 
   private static final int MAX_OWN_BATCH_SIZE = 1024;
 
-  private final KeyReader keys;
+  /** Reads the rows of the entries. */
+  private final KeyReader rowKeys;
+
   private final BufferView buffer;
   private final int visibleChangeCount;
   private final TableSchema table;
@@ -51,8 +53,8 @@ final class MergedRowCursor implements RowCursor {
   private int fetchSize;
   private long rowBytes;
 
-  MergedRowCursor(KeyReader keys, BufferView buffer, ScanRange range) {
-    this.keys = keys;
+  MergedRowCursor(KeyReader keys, KeyReader rowKeys, BufferView buffer, ScanRange range) {
+    this.rowKeys = rowKeys;
     this.buffer = buffer;
     visibleChangeCount = buffer.getSize();
     table = range.table();
@@ -100,7 +102,7 @@ final class MergedRowCursor implements RowCursor {
       moveOwnRows(null, rows);
       return Promise.of(false);
     }
-    return RowReader.fetchFirstRows(keys, page, this::getRowKey)
+    return RowReader.fetchFirstRows(rowKeys, page, this::getRowKey)
         .map(
             storedRows -> {
               int position = 0;

@@ -18,11 +18,14 @@ public final class StaleEntryCollector {
   private record Batch(StaleEntryQueue queue, List<byte[]> elements) {}
 
   private static final long ROUND_INTERVAL_MILLIS = 300;
+  private static final int MAX_URGENT_KEY_COUNT = 1_024;
   private static final int MAX_ROUND_BYTES = 3 << 19;
 
   private final EventLoop loop;
   private final CascadeExecutor executor;
   private final Supplier<List<StaleEntryQueue>> queues;
+  private List<byte[]> urgentKeys = new ArrayList<>();
+  private boolean isRemovingUrgentKeys;
   private long backlogBytes;
   private long maxBacklogBytes;
 
@@ -49,6 +52,31 @@ public final class StaleEntryCollector {
   /** Returns whether further deletes would exceed the memory for stale entries. */
   public boolean isFull() {
     return backlogBytes > maxBacklogBytes;
+  }
+
+  /**
+   * Removes an entry of an ordered index ahead of its round. Its readers all begin at the same few
+   * entries, as in a job queue, and each would read the rows of the stale ones.
+   */
+  public void removeUrgently(byte[] entryKey) {
+    if (urgentKeys.size() < MAX_URGENT_KEY_COUNT && entryKey.length <= Keys.MAX_SHORT_KEY_LENGTH) {
+      urgentKeys.add(entryKey);
+    }
+    if (!isRemovingUrgentKeys) {
+      isRemovingUrgentKeys = true;
+      loop.execute(this::removeUrgentKeys);
+    }
+  }
+
+  private void removeUrgentKeys() {
+    List<byte[]> keys = urgentKeys;
+    urgentKeys = new ArrayList<>();
+    isRemovingUrgentKeys = !keys.isEmpty();
+    if (isRemovingUrgentKeys) {
+      removeEntries(List.of(keys))
+          .reportDefect(loop, "the removal of stale entries")
+          .onComplete((_, _) -> loop.execute(this::removeUrgentKeys));
+    }
   }
 
   private void runRound() {

@@ -5,6 +5,7 @@ import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.StaleEntryStore;
 import io.kindb.runtime.Promise;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The leader's progress through its partition's replicated queue of stale entries. */
 public final class StaleEntryQueue {
@@ -26,6 +27,18 @@ public final class StaleEntryQueue {
   public StaleEntryQueue(Leadership leadership) {
     this.leadership = leadership;
     store = leadership.state.getStaleEntries();
+  }
+
+  /**
+   * Passes the entries of ordered indexes among the elements from {@code startIndex} to {@code
+   * consumer}.
+   */
+  public void findOrderedEntries(int startIndex, Consumer<byte[]> consumer) {
+    for (byte[] element : store.getElements().subList(startIndex, store.getElements().size())) {
+      if (leadership.isOrderedEntry(element)) {
+        consumer.accept(element);
+      }
+    }
   }
 
   /** Returns the heap of the elements whose entries have not been removed. */

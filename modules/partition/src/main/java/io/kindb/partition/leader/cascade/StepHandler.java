@@ -121,7 +121,10 @@ public final class StepHandler {
       return 0;
     }
     cleanup.addEntries(entryKeys);
-    cleanup.flushLater().forwardTo(removed);
+    (entryKeys.stream().anyMatch(leadership::isOrderedEntry)
+            ? cleanup.flushNow()
+            : cleanup.flushLater())
+        .forwardTo(removed);
     return entryKeys.size();
   }
 
