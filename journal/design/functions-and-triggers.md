@@ -40,3 +40,4 @@ The special form of `DO` for one guarded DDL statement is gone: the general one 
 | After a referential action, an `AFTER` trigger saw an outdated generated column | Only the stored row was computed again |
 | A new overload took the calls of a view or default | They store the function's name. Such an overload is now refused |
 | `WHERE id = volatile_function()` was called once, as a key | Only `nextval` counted as a volatile slot |
+| An action fired no trigger for a row whose primary key the statement had changed | A later change inherits the buffer's mark of a move, and was taken for the move itself |

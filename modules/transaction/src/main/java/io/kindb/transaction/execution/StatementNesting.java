@@ -214,17 +214,14 @@ final class StatementNesting implements NestedStatements {
                     }));
   }
 
-  /** A new primary key is two changes, of which the removal is reported. */
+  /** A new primary key is two changes, of which only the removal has an old row. */
   private void recordAction(RowChange change, Set<Row> ownRows) {
     Row oldRow = change.getOldRow();
     Row newRow =
         change.rekeyed() && change.row() == null
             ? state.getBuffer().getMovedRow(change)
             : change.row();
-    boolean isAction =
-        newRow == null
-            ? change.cascaded()
-            : !ownRows.contains(newRow) && !(change.rekeyed() && change.row() != null);
+    boolean isAction = newRow == null ? change.cascaded() : !ownRows.contains(newRow);
     if (isAction && oldRow != null) {
       actionChanges.add(
           new ActionChange(attempt.schema.getTable(change.tableId()), oldRow, newRow));
