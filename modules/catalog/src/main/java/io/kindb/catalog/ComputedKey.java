@@ -18,6 +18,10 @@ final class ComputedKey {
     return getFunction().computeKeyValues(rowValues);
   }
 
+  boolean hasNullsNotDistinct() {
+    return expressions.nullsNotDistinct();
+  }
+
   boolean isStale() {
     return getFunction().equals(IndexExpressions.KeyFunction.STALE);
   }

@@ -75,6 +75,10 @@ public record Index(
     return expressions == null;
   }
 
+  public boolean hasNullsNotDistinct() {
+    return expressions != null && expressions.nullsNotDistinct();
+  }
+
   /** Returns whether this is a GIN index, which has the entries of {@link TermEntries}. */
   public boolean isInverted() {
     return expressions != null && expressions.isInverted();

@@ -14,12 +14,19 @@ import org.jspecify.annotations.Nullable;
  * @param predicate the SQL text of the condition for a row to have an entry
  * @param semanticsVersion {@link #SEMANTICS_VERSION}, or 0 if the index was created in format
  *     version 3
+ * @param nullsNotDistinct whether a unique index treats NULL like a value
  */
 public record IndexExpressions(
     List<Column> columns,
     List<Key> keys,
     @Nullable String predicate,
-    @Since(4) int semanticsVersion) {
+    @Since(4) int semanticsVersion,
+    @Since(5) boolean nullsNotDistinct) {
+  public IndexExpressions(
+      List<Column> columns, List<Key> keys, @Nullable String predicate, int semanticsVersion) {
+    this(columns, keys, predicate, semanticsVersion, false);
+  }
+
   public static final int NO_COLUMN = -1;
 
   /**
@@ -98,7 +105,8 @@ public record IndexExpressions(
             .map(key -> new Key(mapper.apply(key.text), key.columnId, key.type, key.termSource))
             .toList(),
         predicate == null ? null : mapper.apply(predicate),
-        semanticsVersion);
+        semanticsVersion,
+        nullsNotDistinct);
   }
 
   /** Replaces the type of each column and key. The stored form of their values must not change. */
@@ -109,6 +117,11 @@ public record IndexExpressions(
             .map(key -> new Key(key.text, key.columnId, mapper.apply(key.type), key.termSource))
             .toList(),
         predicate,
-        semanticsVersion);
+        semanticsVersion,
+        nullsNotDistinct);
+  }
+
+  public IndexExpressions withNullsNotDistinct(boolean newNullsNotDistinct) {
+    return new IndexExpressions(columns, keys, predicate, semanticsVersion, newNullsNotDistinct);
   }
 }

@@ -3,6 +3,7 @@ package io.kindb.catalog;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kindb.runtime.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -94,10 +95,7 @@ public final class KeyCodec {
    */
   public byte @Nullable [] encodePrefix(@Nullable Object[] keyValues) {
     var writer = new ByteWriter(40);
-    int partitionId =
-        placement == Placement.RELATION
-            ? 1 + Math.floorMod(relationId, partitionCount)
-            : ANY_PARTITION;
+    int partitionId = placement == Placement.RELATION ? getRelationPartitionId() : ANY_PARTITION;
     for (int index = 0; index < keyValues.length; index++) {
       Object value = keyValues[index];
       if (nullable) {
@@ -112,9 +110,30 @@ public final class KeyCodec {
         }
       } else if (!nullable) {
         return null;
+      } else if (index == 0 && hasNullsNotDistinct()) {
+        partitionId = getRelationPartitionId();
       }
     }
     return Keys.createKey(partitionId, relationId, writer.getBuffer(), 0, writer.getSize());
+  }
+
+  private int getRelationPartitionId() {
+    return 1 + Math.floorMod(relationId, partitionCount);
+  }
+
+  private boolean hasNullsNotDistinct() {
+    return computedKey != null && computedKey.hasNullsNotDistinct();
+  }
+
+  /**
+   * Returns the prefix that a unique key allows only one row to have, or null if {@code rowValues}
+   * conflict with no row.
+   */
+  public byte @Nullable [] encodeUniqueKey(@Nullable Object[] rowValues) {
+    @Nullable Object[] keyValues = findValues(rowValues);
+    return keyValues == null || (!hasNullsNotDistinct() && Arrays.asList(keyValues).contains(null))
+        ? null
+        : encodePrefix(keyValues);
   }
 
   /**

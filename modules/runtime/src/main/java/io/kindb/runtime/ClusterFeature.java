@@ -93,7 +93,10 @@ public enum ClusterFeature {
   /** The answers to a batch of reads carry the node's clock, and a bound of each row's vote. */
   VOTE_BOUNDS(5),
 
-  /** The catalog has views, domains, generated columns and the INCLUDE lists of indexes. */
+  /**
+   * The catalog has views, domains, generated columns, and indexes with INCLUDE or NULLS NOT
+   * DISTINCT.
+   */
   VIEWS_AND_DOMAINS(5),
   /** Every store has had a boot that created the marker of its WAL's end. */
   WAL_END_MARKER(4),

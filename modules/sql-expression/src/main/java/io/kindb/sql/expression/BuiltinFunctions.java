@@ -25,6 +25,9 @@ public final class BuiltinFunctions {
     FormatFunction.register(registry);
     NumberTemplate.register(registry);
     TimestampTemplate.register(registry);
+    TimestampTemplateParser.register(registry);
+    registry.addStable(
+        Signature.of("unaccent", SqlType.TEXT, SqlType.TEXT), AccentRemoval::removeAccents);
     AgeFunction.register(registry);
     DateTimeFunctions.register(registry);
     DateTimeFields.register(registry);

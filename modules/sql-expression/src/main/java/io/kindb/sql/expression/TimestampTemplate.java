@@ -31,7 +31,7 @@ record TimestampTemplate(LocalDateTime time, int offsetSeconds, @Nullable String
       A\\.D\\.|A\\.M\\.|AD|AM|B\\.C\\.|BC|CC|DAY|DDD|DD|DY|D|FF[1-6]|FX|HH24|HH12|HH|IDDD|ID|IW|IYYY|IYY|IY|I|J|MI|MM|MONTH|MON|MS|\
       OF|P\\.M\\.|PM|Q|RM|SSSSS|SSSS|SS|TZH|TZM|TZ|US|WW|W|Y,YYY|YYYY|YYY|YY|Y""";
 
-  private static final Pattern ELEMENT =
+  static final Pattern ELEMENT =
       Pattern.compile(
           "(?<prefix>FM|fm|TM|tm)?+(?:(?<keyword>Day|Dy|Month|Mon|%s|%s)(?<suffix>TH|th|SP)?|\"(?<quoted>(?:\\\\.|[^\"])*+)\"?|(?:\\\\(?=\"))?(?<literal>.)|$)"
               .formatted(KEYWORDS, KEYWORDS.toLowerCase(Locale.ROOT)),
@@ -70,13 +70,18 @@ record TimestampTemplate(LocalDateTime time, int offsetSeconds, @Nullable String
         .replaceAll(element -> Matcher.quoteReplacement(fields.formatElement(element)));
   }
 
+  /** Returns the text of an {@link #ELEMENT} that has no keyword. */
+  static String readLiteral(MatchResult element) {
+    String quoted = element.group("quoted");
+    return quoted != null
+        ? quoted.replaceAll("(?s)\\\\(.)", "$1")
+        : Objects.requireNonNullElse(element.group("literal"), "");
+  }
+
   private String formatElement(MatchResult element) {
     String keyword = element.group("keyword");
     if (keyword == null) {
-      String quoted = element.group("quoted");
-      return quoted != null
-          ? quoted.replaceAll("(?s)\\\\(.)", "$1")
-          : Objects.requireNonNullElse(element.group("literal"), "");
+      return readLiteral(element);
     }
     if ("TM".equalsIgnoreCase(element.group("prefix"))) {
       throw SqlException.createUnsupported("the prefix TM in to_char");

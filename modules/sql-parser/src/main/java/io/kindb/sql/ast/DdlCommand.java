@@ -48,6 +48,7 @@ public sealed interface DdlCommand {
       IndexKey key,
       List<String> ginClasses,
       List<String> includedNames,
+      boolean nullsNotDistinct,
       List<Option> storageParameters)
       implements DdlCommand {}
 

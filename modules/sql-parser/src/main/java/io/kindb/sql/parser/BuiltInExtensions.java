@@ -10,9 +10,10 @@ final class BuiltInExtensions {
   /** Returns the notice for CREATE EXTENSION, or null if {@code name} is not built in. */
   static @Nullable String findNotice(String name) {
     return switch (name) {
-      case "pg_stat_statements", "uuid-ossp", "pg_trgm", "btree_gin" ->
+      case "pg_stat_statements", "uuid-ossp", "pg_trgm", "btree_gin", "unaccent" ->
           "extension \"" + name + "\" is built in, skipping";
       case "pgcrypto" -> "of extension \"pgcrypto\", only gen_random_uuid is available, skipping";
+      case "btree_gist" -> "extension \"btree_gist\" has no effect without GiST indexes, skipping";
       default -> null;
     };
   }
@@ -22,7 +23,7 @@ final class BuiltInExtensions {
     return "public".equals(name.schema())
             && name.name()
                 .matches(
-                    "uuid_(generate_v\\w+|ns_\\w+|nil)|gen_random_uuid|((strict_)?word_)?similarity|show_(trgm|limit)|pg_stat_statements_reset")
+                    "uuid_(generate_v\\w+|ns_\\w+|nil)|gen_random_uuid|unaccent|((strict_)?word_)?similarity|show_(trgm|limit)|pg_stat_statements_reset")
         ? QualifiedName.of(name.name())
         : name;
   }

@@ -4,6 +4,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ACCESS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONCURRENTLY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONTINUE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CREATE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DISTINCT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DOMAIN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DROP;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.EQUAL;
@@ -14,6 +15,8 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INCLUDE
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INDEX;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LOCK;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MODE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NOT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NULLS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ON;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RESTART;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ROW;
@@ -38,6 +41,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_in
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_lock_mode;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_names_references;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_null_ordering;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_nulls_distinction;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_only_table_multiply;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_order_specification;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_schema_qualified_name;
@@ -282,6 +286,13 @@ final class DdlConverter {
     }
   }
 
+  private static boolean readNullsNotDistinct(SyntaxNode node) {
+    node.requireTokens(NULLS);
+    boolean isNegated = node.acceptTokens(NOT);
+    node.requireTokens(DISTINCT);
+    return isNegated;
+  }
+
   private static DdlCommand convertCreateIndex(SyntaxNode node) {
     boolean unique = node.acceptTokens(UNIQUE);
     node.requireTokens(INDEX);
@@ -304,6 +315,10 @@ final class DdlConverter {
           List<Expression> parts =
               accessMethod.equals("gin") ? readGinParts(rest, ginClasses) : readIndexParts(rest);
           List<String> includedNames = readIncludedNames(rest);
+          boolean nullsNotDistinct =
+              unique
+                  && rest.peekRule() == RULE_nulls_distinction
+                  && rest.readRule(RULE_nulls_distinction, DdlConverter::readNullsNotDistinct);
           ConstraintConverter.readNullsDistinct(rest);
           List<Option> parameters = readWithParameters(rest);
           return new CreateIndex(
@@ -314,6 +329,7 @@ final class DdlConverter {
               new IndexKey(parts, readIndexPredicate(rest)),
               List.copyOf(ginClasses),
               includedNames,
+              nullsNotDistinct,
               parameters);
         });
   }

@@ -52,6 +52,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.USING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WRITE;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
 
@@ -76,6 +77,7 @@ final class TokenRewriter {
       case SQLParser.SHOW, SQLParser.RESET -> joinParameterNameParts(tokens);
       case CREATE, ALTER -> {
         respellSequenceType(tokens);
+        moveCollations(tokens);
         ConstraintAttributeOrder.sortClauses(tokens);
       }
       case DROP -> respellDropFunction(tokens);
@@ -144,6 +146,21 @@ final class TokenRewriter {
     if (depth == 0) {
       tokens.clear();
       tokens.addAll(keptTokens);
+    }
+  }
+
+  /**
+   * Moves a column's COLLATE clause before NOT NULL, which precedes it in the output of pg_dump.
+   */
+  private static void moveCollations(List<SqlToken> tokens) {
+    for (int index = 3; index < tokens.size() - 2 && tokens.get(1).getType() == TABLE; index++) {
+      if (tokens.get(index).getType() == SQLParser.COLLATE
+          && tokens.get(index - 1).getType() == NULL
+          && tokens.get(index - 2).getType() == NOT
+          && tokens.get(index - 3).getType() != SQLParser.IS) {
+        int end = tokens.get(index + 2).getType() == DOT ? index + 4 : index + 2;
+        Collections.rotate(tokens.subList(index - 2, Math.min(end, tokens.size() - 1)), -2);
+      }
     }
   }
 

@@ -22,7 +22,9 @@ final class ExpressionAdditions {
           "masklen",
           "num_nonnulls",
           "num_nulls",
-          "to_char");
+          "to_char",
+          "to_date",
+          "unaccent");
 
   private static final Pattern SEARCH_NAMES =
       Pattern.compile(
@@ -44,7 +46,8 @@ final class ExpressionAdditions {
     }
     if (node instanceof Expression.FunctionCall call
         && (FUNCTION_NAMES.contains(call.name().name())
-            || call.name().name().startsWith("uuid_"))) {
+            || call.name().name().startsWith("uuid_")
+            || (call.name().name().equals("to_timestamp") && call.arguments().size() == 2))) {
       draft.checkFeature(ClusterFeature.EXPRESSION_ADDITIONS, "a stored call of " + call.name());
     } else if (node instanceof Expression.Cast cast && cast.type().name().matches("_?inet")) {
       draft.checkFeature(ClusterFeature.EXPRESSION_ADDITIONS, "a stored cast to inet");

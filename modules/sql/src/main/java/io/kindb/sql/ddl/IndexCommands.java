@@ -40,9 +40,16 @@ final class IndexCommands {
     Index.Kind kind = chooseKind(command);
     IndexExpressions definition =
         new IndexDefinitions(draft, expressions, table)
-            .defineExpressions(command.key(), command.ginClasses());
+            .defineExpressions(command.key(), command.ginClasses())
+            .withNullsNotDistinct(command.nullsNotDistinct());
     List<Integer> includedIds = resolveIncludedColumns(draft, table, command.includedNames());
-    boolean plain = definition.listComputedTexts().isEmpty() && !definition.isInverted();
+    boolean plain =
+        definition.listComputedTexts().isEmpty()
+            && !definition.isInverted()
+            && !command.nullsNotDistinct();
+    if (command.nullsNotDistinct()) {
+      draft.checkFeature(ClusterFeature.VIEWS_AND_DOMAINS, "NULLS NOT DISTINCT");
+    }
     if (definition.isInverted()) {
       draft.checkFeature(ClusterFeature.TEXT_SEARCH, "a GIN index");
     }

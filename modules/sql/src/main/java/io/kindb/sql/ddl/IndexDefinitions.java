@@ -74,13 +74,14 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
 
   IndexExpressions rebindExpressions(IndexExpressions old) {
     return bindTexts(
-        old.keys().stream().map(IndexExpressions.Key::text).toList(),
-        old.predicate(),
-        old.isInverted()
-            ? old.keys().stream()
-                .map(key -> InvertedKeys.formatOperatorClass(key.termSource()))
-                .toList()
-            : List.of());
+            old.keys().stream().map(IndexExpressions.Key::text).toList(),
+            old.predicate(),
+            old.isInverted()
+                ? old.keys().stream()
+                    .map(key -> InvertedKeys.formatOperatorClass(key.termSource()))
+                    .toList()
+                : List.of())
+        .withNullsNotDistinct(old.nullsNotDistinct());
   }
 
   private String formatText(Expression expression) {

@@ -46,7 +46,8 @@ final class NulledIndexColumns {
             && computed.stream()
                 .anyMatch(expression -> expression.containsMatch(node -> !isInfallible(node)));
     boolean canConflict =
-        index.kind() == Index.Kind.UNIQUE && bound.keys().stream().noneMatch(isNulled);
+        index.kind() == Index.Kind.UNIQUE
+            && (index.hasNullsNotDistinct() || bound.keys().stream().noneMatch(isNulled));
     return leavesIndex || !(canFail || canConflict);
   }
 

@@ -73,14 +73,9 @@ final class ConstraintCatalogs {
                 index.index().listKeyColumnIds().size() + index.index().includedColumnIds().size())
         .addColumn("indnkeyatts", SMALLINT, index -> index.index().listKeyColumnIds().size())
         .addColumn("indisunique", BOOLEAN, index -> index.index().kind() == Index.Kind.UNIQUE)
+        .addColumn("indnullsnotdistinct", BOOLEAN, index -> index.index().hasNullsNotDistinct())
         .addColumn("indisprimary", BOOLEAN, OfIndex::isPrimaryKey)
-        .addConstants(
-            BOOLEAN,
-            false,
-            "indnullsnotdistinct",
-            "indisexclusion",
-            "indisclustered",
-            "indisreplident")
+        .addConstants(BOOLEAN, false, "indisexclusion", "indisclustered", "indisreplident")
         .addConstants(BOOLEAN, true, "indimmediate", "indisvalid", "indisready", "indislive")
         .addColumn(
             "indkey",

@@ -39,7 +39,8 @@ final class DefinitionFormatter {
             quoteIdentifier(relation.table().name()),
             index.isInverted() ? "gin" : "btree",
             formatKey(relation),
-            formatIncludedColumns(relation),
+            formatIncludedColumns(relation)
+                + (index.hasNullsNotDistinct() ? " NULLS NOT DISTINCT" : ""),
             switch (index.kind()) {
               case LOCAL -> " WITH (local='true')";
               case ORDERED -> " WITH (ordered='true')";

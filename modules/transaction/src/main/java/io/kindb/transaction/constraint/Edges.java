@@ -112,7 +112,7 @@ public final class Edges {
 
   /** Returns the key of a row in a unique key, or null if it has a NULL and so cannot conflict. */
   public static byte @Nullable [] computeUniqueKey(KeyCodec codec, @Nullable Object[] rowValues) {
-    return encodeWithoutNulls(codec, codec.extractValues(rowValues));
+    return codec.encodeUniqueKey(rowValues);
   }
 
   /**
