@@ -11,6 +11,7 @@ await inspectPage(url, async (page, waitForText) => {
   await waitForText('#waits tr', /UPDATE tasks SET title = \$1.*idle in transaction.*FOR UPDATE/);
   await waitForText('#queries tr', /SELECT due FROM tasks.*100%, SQLSTATE 42703/);
   await waitForText('#nodes tr', /\d ms.*\d GB/);
+  await waitForText('#hottest-partitions tr', /\d+%/);
   assert.doesNotMatch(await page.content(), /confidential/);
   await page.screenshot({ path: screenshotPath, fullPage: true });
 

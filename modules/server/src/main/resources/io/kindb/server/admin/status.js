@@ -1,6 +1,6 @@
 import { drawQueries, drawWaits } from './activity.js';
 import { drawChart } from './chart.js';
-import { createCode, createElement, createTable, createText } from './elements.js';
+import { createCode, createElement, createTable, createText, formatValue } from './elements.js';
 import { drawGraph } from './graph.js';
 import { CASCADE_DEADLINE_MILLIS, describeHealth, formatCount } from './health.js';
 import { createNodeLink, createSquare, drawNodes } from './nodes.js';
@@ -8,6 +8,7 @@ import { createNodeLink, createSquare, drawNodes } from './nodes.js';
 const REFRESH_INTERVAL_MILLIS = 2000;
 const MAX_CASCADE_COUNT = 10;
 const MAX_SCHEMA_CHANGE_COUNT = 6;
+const MAX_HOT_PARTITION_COUNT = 5;
 const MAX_LINK_COUNT = 3;
 const RESPONSE_TIMEOUT_MILLIS = 5000;
 
@@ -46,6 +47,23 @@ function drawPartitions({ partitions, underReplicatedIds }) {
     }));
   }
   return squares;
+}
+
+function drawHottestPartitions({ partitions }) {
+  const getRate = (partition) => partition.load?.operationsPerSecond ?? 0;
+  const totalRate = partitions.reduce((sum, partition) => sum + getRate(partition), 0);
+  const rows = partitions.filter((partition) => getRate(partition) > 0)
+    .toSorted((left, right) => getRate(right) - getRate(left))
+    .slice(0, MAX_HOT_PARTITION_COUNT)
+    .map((partition) => [
+      partition.partitionId,
+      partition.leaderNodeId,
+      formatValue(getRate(partition)),
+      `${Math.round((100 * getRate(partition)) / totalRate)}%`,
+    ]);
+  return rows.length === 0
+    ? createText('note', 'None has served a request recently.')
+    : createTable(['Partition', 'Leader', 'Requests a second', 'Share of all'], rows);
 }
 
 function drawSchemaChanges({ schemaChanges }) {
@@ -125,6 +143,7 @@ function drawStatus(status) {
   updateSection('waits', drawWaits(status));
   updateSection('queries', drawQueries(status));
   updateSection('nodes', drawNodes(status));
+  updateSection('hottest-partitions', drawHottestPartitions(status));
   updateSection('cascades', drawCascades(status));
   updateSection('schema-changes', drawSchemaChanges(status));
   updateSection('backup', drawBackup(status));
