@@ -22,6 +22,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Schema changes beside running cascades](design/cascade-drain.md)
 - [What a cascaded row costs, and who waits for it](design/cascade-throughput.md)
 - [Catch-up and repair under load](design/catch-up.md)
+- [The change log, and backup on top of it](design/change-log.md)
 - [Moving socket writes and memtable inserts off the event loops](design/client-sender.md)
 - [Forming a cluster and delivering its image](design/cluster-formation.md)
 - [Cascades within one partition](design/colocated-cascades.md)
@@ -46,15 +47,18 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Format versions](design/format-versions.md)
 - [Running frameworks unmodified](design/frameworks.md)
 - [Nearly full disks](design/full-disks.md)
+- [Functions, triggers and DO](design/functions-and-triggers.md)
 - [Constraint checks as commit conditions](design/gateway-checks.md)
 - [Gray failures](design/gray-failures.md)
 - [Collections that grow with client input or with time](design/growing-collections.md)
 - [A handler's exception is not a network fault](design/handler-failures.md)
 - [TLS handshake storms](design/handshake-storms.md)
 - [One health signal](design/health-signal.md)
+- [A node with high latency leads nothing](design/high-latency.md)
 - [Comparing row locks with PostgreSQL](design/interleaving-test.md)
 - [Large and slow commits](design/large-commits.md)
 - [Data several times a node's memory](design/large-data.md)
+- [Stalls while leaders change](design/leader-changes.md)
 - [Leaders near a majority](design/leader-distance.md)
 - [Confirming leadership for reads](design/leadership-confirmation.md)
 - [Importing a live PostgreSQL](design/live-import.md)
@@ -75,6 +79,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Ordered indexes](design/ordered-indexes.md)
 - [Witnesses and an overlay on 48 nodes](design/overlay.md)
 - [Refusing statements under overload](design/overload.md)
+- [A pacing controller, and connections that are shared only under congestion](design/pacing-controller.md)
 - [Fewer packets on 48 nodes](design/packets.md)
 - [One interface for a partition's commits](design/partition-commit-interface.md)
 - [Replicate effects, and keep transaction state out of RocksDB](design/partition-effects.md)
@@ -85,10 +90,12 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Query rewrites](design/query-rewrites.md)
 - [Raft without heartbeats](design/raft-quiescence.md)
 - [The read path](design/read-path.md)
+- [Rounds of reads and lists](design/read-rounds.md)
 - [Recorded histories](design/recorded-histories.md)
 - [Reference ids from column stamps; the reverse index as an ordinary index](design/reference-ids.md)
 - [Checkpoints, snapshots and restored disks](design/replica-recovery.md)
 - [Replication slots on the change log](design/replication-slots.md)
+- [What a request of the mix costs, and what does not lower it](design/request-cost.md)
 - [A store that cannot prove that it is current does not vote](design/restart-rule.md)
 - [Restarts under load](design/restart-under-load.md)
 - [Telling a restore from a restart](design/restore-detection.md)
@@ -99,7 +106,9 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Inserts through a saturated node](design/saturated-nodes.md)
 - [What broke between 8 and 1,000 nodes](design/scale.md)
 - [Schema changes: one table of phases, one round per version](design/schema-rollout.md)
+- [Text search and GIN indexes](design/search.md)
 - [Sequences](design/sequences.md)
+- [Barriers that snapshots share](design/shared-barriers.md)
 - [The simulated runtime](design/simulated-runtime.md)
 - [The whole-cluster simulation](design/simulation.md)
 - [Snapshots across a leadership transfer](design/snapshot-handover.md)
@@ -113,13 +122,18 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [What the simulator's clients write](design/statement-generator.md)
 - [The path of a statement through its gateway](design/statement-path.md)
 - [RocksDB under several event loops](design/storage.md)
+- [A stream order that keeps foreign keys valid](design/stream-foreign-key-order.md)
+- [Privileges on single tables](design/table-privileges.md)
 - [Table rewrites](design/table-rewrites.md)
 - [Why the sustained rate is below the saturated one](design/tail-latency.md)
 - [Thread placement and the young generation](design/thread-placement.md)
 - [TLS by default](design/tls-by-default.md)
 - [Transport and event loops](design/transport.md)
-- [Three drafts that are in the history, but not in the product](design/unmerged-drafts.md)
+- [Small trees in one commit](design/tree-deletes.md)
+- [Undoing a delete](design/undo.md)
+- [Three drafts that failed their first merge](design/unmerged-drafts.md)
 - [Differences in what PostgreSQL leaves unspecified](design/unspecified-sequence-values.md)
+- [Views, generated columns and domains](design/views.md)
 - [The cost of a replicated entry](design/wal-group-commit.md)
 - [The compiler's warm-up](design/warm-up.md)
 - [One exact count and one weighted permit admit a large delete](design/weighted-cascade-permits.md)
@@ -171,6 +185,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Rows that checks and actions read were not reserved](bugs/checked-rows-not-reserved.md)
 - [A checkpoint with a prepared wide row could not be decoded](bugs/checkpoint-of-a-prepared-wide-row.md)
 - [Childless rows counted towards the limit of a delete](bugs/childless-rows-counted-towards-the-delete-limit.md)
+- [A cleanup query extended the retention of outcomes](bugs/cleanup-query-extended-the-retention.md)
 - [Closing a connection discarded results, and a half-close discarded statements](bugs/close-discards-results-and-statements.md)
 - [`kindb cluster start` missed a node during its exec](bugs/cluster-start-missed-a-node-during-its-exec.md)
 - [`kindb dump` and `kindb check` hung after their node's machine failed](bugs/commands-hang-after-machine-failure.md)
@@ -266,6 +281,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A fill waits for its own block's lock on a parent (open)](bugs/fill-waits-for-its-own-parent-lock.md)
 - [A fill with a join gave 54000](bugs/fill-with-a-join-exceeds-the-sort-limit.md)
 - [currval and row limits worked by batch in three forms](bugs/filters-and-upserts-evaluated-by-batch.md)
+- [The first base of a backup could miss a write](bugs/first-base-open-start.md)
 - [Losing the first schema change after an upgrade marked every table as incomplete](bugs/first-lost-change-after-an-upgrade-marked-every-table.md)
 - [Some large floats were printed with other digits than in PostgreSQL](bugs/float-text-at-a-midpoint.md)
 - [A node deleted files in the `tmp/` of a directory that was not its own](bugs/foreign-temporary-files-deleted.md)
@@ -427,6 +443,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [`kindb restore` ran the statement after a SET five times](bugs/restore-repeated-statement-after-set.md)
 - [`kindb restore` turned some emoji into `??`](bugs/restore-split-surrogate-pairs.md)
 - [A restore stopped at an index that the upgrade could not rebuild](bugs/restore-stopped-at-outdated-index.md)
+- [A restore omitted writes after a restart, and a backup held a password](bugs/restore-time-after-restart.md)
 - [A restored sole voter served alone](bugs/restored-sole-voter-served-alone.md)
 - [DDL just after a snapshot defeated `retain_catalog`](bugs/retained-catalog-pinned-late.md)
 - [A retry saw the lastval() of its abandoned attempt](bugs/retry-saw-its-abandoned-attempt.md)
@@ -476,6 +493,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [The size estimate of a small delete waited for unavailable partitions](bugs/size-estimate-waited-for-an-outage.md)
 - [The size estimates of one delete exhausted every heap](bugs/size-estimates-exhausted-every-heap.md)
 - [SKIP LOCKED returned rows twice under a random order](bugs/skip-locked-returned-rows-twice.md)
+- [A slot could be invalidated far below the stated limit](bugs/slot-invalidated-below-its-limit.md)
 - [A backfill at its minimum pace might never finish](bugs/slow-backfill-never-finishes.md)
 - [A slow commit never got its cascade permit](bugs/slow-commit-never-got-its-permit.md)
 - [With slow disks, a connected majority elected no leader](bugs/slow-disks-prevented-elections.md)
@@ -492,6 +510,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Starting a copy of a node cut off the original](bugs/started-copy-cut-off-original.md)
 - [A statement can get 40001 for memory that it holds itself](bugs/statement-competes-with-itself-for-memory.md)
 - [The status command needed a metadata leader](bugs/status-needed-a-metadata-leader.md)
+- [A cascade step removed a row that a proposed range removal had removed already](bugs/step-followed-a-range-removal.md)
 - [A store of 0.2.0 started without its WAL](bugs/store-of-release-3-started-without-its-wal.md)
 - [An intact store of format 1 could be taken for a copy](bugs/store-of-version-1-was-taken-for-a-copy.md)
 - [A stored array beyond the digit limit cannot be printed (open)](bugs/stored-array-beyond-the-digit-limit.md)
@@ -529,6 +548,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [ON UPDATE CASCADE moved a row twice when keys were shifted](bugs/update-cascade-applied-twice.md)
 - [After the upgrade, stored expressions disagreed with their index entries](bugs/upgrade-changed-stored-expressions.md)
 - [After an upgrade from 0.1.0, the metadata leader failed for ever](bugs/upgrade-from-0.1.0-never-activated.md)
+- [A REPEATABLE READ upsert got 40001 when a cascade removed its conflict](bugs/upsert-of-a-row-that-a-cascade-just-removed.md)
 - [An upsert starved behind updates of a foreign-key column](bugs/upsert-starves-behind-reference-updates.md)
 - [Valid COPY options and a qualified constraint name were refused as errors](bugs/valid-spellings-refused.md)
 - [VALIDATE CONSTRAINT accepted the orphan of a running delete](bugs/validation-accepts-orphan-of-running-delete.md)

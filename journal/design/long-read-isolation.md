@@ -15,4 +15,5 @@ Three one-loop nodes shared six busy CPUs, with 300,000 rows and twelve scanning
 
 Scans run at half their rate meanwhile. Smaller rounds did not help index scans, so their pages were limited too. That final form is not measured; `scripts/measure-isolation` is written for it.
 
-**Reverted.** The change is f30936d4. With it, `WideRowTest.setNullThatNeedsTransactionsRunsFewAtATime` sees no reservation for reads. Whether the small rounds need none, or escape the budget, is not established.
+**Wrong guess.** The change was reverted once, because `WideRowTest.setNullThatNeedsTransactionsRunsFewAtATime` then saw no reservation for reads, and the small rounds seemed to escape the budget.
+The test measured the wrong memory class. Its lower bound had held only because of the DELETE's own scan.

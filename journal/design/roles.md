@@ -23,7 +23,7 @@ Roles need no intermediate states, so they are the first `CatalogObject`: an ele
 
 Privileges on single tables were the first idea. `GRANT SELECT ON ALL TABLES` covers only existing tables in PostgreSQL, so mapping it to a cluster-wide flag would grant more
 than the statement says, and real table privileges need ownership, default privileges and a check in the planner for each relation. PostgreSQL 14 added `pg_read_all_data` and `pg_write_all_data`,
-which mean exactly what a flag can hold. Membership in the owner role gives DDL there too. Anything else is 0A000.
+which mean exactly what a flag can hold. Membership in the owner role gives DDL there too. [Privileges on single tables](table-privileges.md) followed later.
 
 A role that may not read is refused at login, which saves tracking whether a plan touches a user table.
 
