@@ -35,3 +35,11 @@ The clients of a slow node stay slow, unless a load balancer polls `/ready`. The
 
 Written before the run. Do these gains hold with three loops and relays? Should lists be forwarded while a node paces? What limits the saturated rate? Does a node's or zone's return still stall writes?
 Local nodes have neither costly packets nor unequal hosts. With 24 nodes half of the pairs need a relay, which 15 do not show.
+
+## 24 machines
+
+Two to eight of 24 nodes had the problem at a time. The ratio to the peers was four, which missed nodes with 8 to 9 ms while the median node had 3. It is now three.
+The gain cannot be as large as on 15 machines: the delays there fell into two groups, and here they form a continuum from 1.6 to 11 ms.
+
+In the simulator, with a mean jitter of 5 ms on five of 48 nodes, the rule lowers the p99 of an insert from 65 to 50 ms and of an update from 54 to 42. That of a list rose from 117 to 156, in one run.
+A tenth of the clients use those nodes, so they set the p99 either way. Choosing the urgent follower by its delay changed nothing measurable, in the simulator or on the machines, and was removed.

@@ -123,4 +123,27 @@ Fifteen four-core servers held 2.5 million rows, and five two-core generators se
 - **One loop** needs 0.59 cores instead of 0.87 for the same load, in a third of the wake-ups, and has about the same latency.
 - **The largest cause is none of these.** Three of the machines were four to ten times slower than the rest: see [high latency](high-latency.md).
 
-The tolerance rose from 0.2 to 0.4 ms, because the simulated ordinary network paced at 50,000 requests/s, which made a read take 1.2 ms instead of 1.0.
+The tolerance rose from 0.2 to 0.4 ms, because the simulated ordinary network paced at 50,000 requests/s, which made a read take 1.2 ms instead of 1.0. It is now exactly as fast as without pacing, at 50,000 and 100,000 requests/s.
+
+## 24 machines
+
+Twenty-four four-core servers held 4 million rows, with eight four-core generators. Their hosts withheld 0.6 to 0.8 cores on average. Each figure is one window of 10 s at 25,000 requests/s, in ms.
+
+| Variant | p50 of all requests | p50 of a list | Packets/s of a node | Busy cores |
+|---|---|---|--:|--:|
+| Lists are not forwarded while a node paces | 20; 21; 25 | 28; 28; 41 | 10,000 | 2.0 |
+| They are, as in all rows below | 21; 20; 26 | 27; 29; 42 | 10,000 | 2.0 |
+| Parallel confirmation too | 22; 19 | 31; 26 | 10,200 | 2.0 |
+| The urgent follower is not chosen by its delay | 21; 21 | 27; 25 | 9,900 | 2.0 |
+| No relays | 20; 21; 19 | 26; 29; 25 | 9,900 | 2.0 |
+| No pacing | 26; 23 | 37; 34 | 13,000 | 2.1 |
+| The congestion delay is 1 ms higher | 21; 23 | 26; 27 | 5,700 | 1.7 |
+| One loop, in a later run | 26; 29; 27; 25 | 31; 35; 34; 31 | 7,600 | 1.6 |
+
+Only pacing itself is clearly above the noise. Many nodes hardly paced, so the first two rows differ little. Forwarding now stays on: in the simulator it takes a third off a paced list, for a read that is 1 ms slower.
+
+**The estimator ratcheted.** At 75,000 requests/s and more, half of the nodes reported no congestion at a queueing delay of 3 to 4.6 ms and 15,000 to 18,000 packets a second. After each dip of the rate the jitter
+had followed the delay. The higher rate then looked free, so the next dip was higher. With 2 ms added to the estimate, the same load had a mean SELECT of 40 to 47 ms instead of 47 to 63, at half the frames.
+The free rate now rises only while the delay is near the lowest one, and `CongestionEstimatorTest` fails without that.
+
+The servers then handled about 97,000 requests/s with 2.6 of their four cores. Three starved generators were the limit. A profile of the loops is flat: no method but the socket calls has over 1.2%.

@@ -49,5 +49,5 @@ p50; p99 in ms at 50,000 requests/s, with 65 µs for each frame. Each row includ
 - **Parallel confirmation has a trap.** The follower may answer before the leader chooses the read's timestamp, so a successor could commit below it, and a later read of the statement would see half of that commit.
   The response therefore gets the gateway's timestamp.
 - **Forwarding under pacing.** In the same mix it lowers a list's p50 from 26 to 18 ms, but raises the frames of a request from 2.9 to 4.1, and every other request's latency by 2 to 8%.
-  While a backlog drains, the p99 of a read by key is 30 to 36 ms instead of 26. So a loop that paces forwards nothing, and the table's last two rows show what that gives up.
+  While a backlog drains, the p99 of a read by key is 30 to 36 ms instead of 26. So at first a loop that paced forwarded nothing. [On real machines](pacing-controller.md#24-machines) it was then turned on.
 - **Entries read by key.** An entry has no version. Taking it for a row failed 22 tests, so it has no vote bound, and is confirmed and validated as before.

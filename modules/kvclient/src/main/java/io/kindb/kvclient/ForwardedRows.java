@@ -45,7 +45,6 @@ public final class ForwardedRows {
   public @Nullable Scan openScan(int partitionId) {
     if (router.getPeerCount() < MIN_PEER_COUNT
         || loop.getMonotonicMillis() < resumeMillis
-        || loop.getMessenger().getQueueDelayNanos() > 0
         || !router.startsNewBatch(partitionId)) {
       return null;
     }

@@ -32,8 +32,9 @@ public record HealthView(
   private static final long BUSY_LINK_DELAY_MICROS = 2_500;
   private static final int BUSY_PEER_RATIO = 2;
   private static final long SLOW_LOOP_DELAY_MICROS = 10_000;
+  private static final int SLOW_LOOP_PEER_RATIO = 4;
   private static final long SLOW_LINK_DELAY_MICROS = 5_000;
-  private static final int SLOW_PEER_RATIO = 4;
+  private static final int SLOW_LINK_PEER_RATIO = 3;
 
   /** Exceeds the differences between the zones of one region. */
   private static final int DISTANCE_MARGIN_MILLIS = 5;
@@ -89,7 +90,7 @@ public record HealthView(
 
   /** Returns whether {@code delayMicros} shows that this node cannot serve the work that it has. */
   public boolean isLoopOverloaded(long delayMicros) {
-    return isLoopDelayAbove(delayMicros, SLOW_LOOP_DELAY_MICROS, SLOW_PEER_RATIO);
+    return isLoopDelayAbove(delayMicros, SLOW_LOOP_DELAY_MICROS, SLOW_LOOP_PEER_RATIO);
   }
 
   /** Returns whether the link delay shows that this node cannot serve more work now. */
@@ -99,7 +100,7 @@ public record HealthView(
 
   /** Returns whether the link delay shows that others would serve this node's work much faster. */
   public boolean areLinksOverloaded() {
-    return isLinkDelayAbove(SLOW_LINK_DELAY_MICROS, SLOW_PEER_RATIO);
+    return isLinkDelayAbove(SLOW_LINK_DELAY_MICROS, SLOW_LINK_PEER_RATIO);
   }
 
   /**

@@ -35,7 +35,6 @@ public final class PeerLinks {
   // Each exceeds the sum of all lower costs.
   private static final long AVOIDED_PEER_COST = 1L << 61;
   private static final long DELAYED_PEER_COST = 1L << 60;
-  private static final long SLOW_PEER_COST = 1L << 59;
 
   private final EventLoop loop;
   private final PeerMonitor monitor;
@@ -127,21 +126,19 @@ public final class PeerLinks {
   }
 
   /**
-   * Prefers a peer that is healthy, near and has not been slow lately. Then it prefers the one that
-   * is expected to answer first if frames are costly, and otherwise one that gets a packet anyway.
+   * Prefers a peer that is healthy, near and has not been slow lately, then one that gets a packet
+   * anyway.
    */
   public long getPeerCost(int nodeId) {
     PeerLink link = liveLinks.get(nodeId);
     if (link == null) {
       return Long.MAX_VALUE;
     }
-    long cost = getHealthCost(nodeId) + (link.boot.isDistant ? DELAYED_PEER_COST : 0);
-    if (link.slowAtMillis != 0) {
-      return cost + SLOW_PEER_COST + Math.abs(link.slowAtMillis);
-    } else if (areFramesCostly()) {
-      return cost + loop.getMessenger().estimateDelayNanos(nodeId, nodeId);
-    }
-    return cost + (link.isFlushRequested ? 0 : 1);
+    return getHealthCost(nodeId)
+        + (link.boot.isDistant ? DELAYED_PEER_COST : 0)
+        + (link.slowAtMillis != 0
+            ? Math.abs(link.slowAtMillis) + 2
+            : link.isFlushRequested ? 0 : 1);
   }
 
   /**

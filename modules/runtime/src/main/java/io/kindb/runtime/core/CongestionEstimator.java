@@ -8,9 +8,9 @@ import java.util.List;
  * journal/design/pacing-controller.md.
  *
  * <p>The <i>jitter</i> is the queueing delay that remains at a low rate. The <i>free rate</i> is
- * the highest one at which the delay has stayed near the jitter. A delay that persists well below
- * the free rate has another cause, and becomes the new jitter. Far above the free rate, only the
- * lowest delay of the last minutes counts as jitter.
+ * the highest one at which the delay has stayed near the lowest of the last minutes. A delay that
+ * persists well below the free rate has another cause, and becomes the new jitter. Above the free
+ * rate, only that lowest delay counts as jitter.
  */
 final class CongestionEstimator {
   /** The frames that one connection has sent in a window, and its queueing delay. */
@@ -23,7 +23,7 @@ final class CongestionEstimator {
   /** The jitter follows the delay this long after a low rate, which rises as pacing ends. */
   private static final int ADAPTATION_WINDOW_COUNT = 20;
 
-  private static final double HIGH_RATE_FACTOR = 2;
+  private static final double HIGH_RATE_FACTOR = 1.25;
   private static final double TOLERANCE_PER_JITTER = 0.25;
 
   /** A frame waits for a timer of 1 ms, which a shorter delay does not repay. */
@@ -41,7 +41,9 @@ final class CongestionEstimator {
   private static final double SURGE_GAIN = 0.5;
   private static final double DELAY_GAIN = 0.25;
   private static final double JITTER_GAIN = 1.0 / 16;
-  private static final double LOWEST_DELAY_GAIN = 1.0 / 3_000;
+
+  /** The lowest delay and the free rate follow a change of the network in about five minutes. */
+  private static final double EXPIRY_GAIN = 1.0 / 3_000;
 
   private long windowCount;
   private long adaptationEndWindow;
@@ -57,24 +59,26 @@ final class CongestionEstimator {
    */
   long estimateDelayNanos(List<LinkSample> samples, long durationNanos, long longestGapNanos) {
     double framesPerSecond = 1e9 * countFrames(samples) / durationNanos;
-    double stepNanos = computeMedianDelayNanos(samples) - delayNanos;
+    double medianNanos = (double) computeMedianDelayNanos(samples);
+    double stepNanos = medianNanos - delayNanos;
     if (stepNanos > SURGE_NANOS + longestGapNanos || stepNanos < -SURGE_NANOS) {
       delayNanos += SURGE_GAIN * stepNanos;
     } else {
       delayNanos += DELAY_GAIN * Math.min(stepNanos, MAX_STEP_NANOS + delayNanos - jitterNanos);
     }
     updateJitter(framesPerSecond);
-    double excessNanos =
-        delayNanos
-            - jitterNanos
-            - Math.max(MIN_TOLERANCE_NANOS, TOLERANCE_PER_JITTER * jitterNanos);
-    if (excessNanos <= 0) {
-      freeFramesPerSecond += JITTER_GAIN * Math.max(0, framesPerSecond - freeFramesPerSecond);
+    if (computeExcessNanos(Math.max(medianNanos, delayNanos), lowestDelayNanos) <= 0) {
+      freeFramesPerSecond += DELAY_GAIN * Math.max(0, framesPerSecond - freeFramesPerSecond);
     } else {
-      // The capacity may have fallen instead, so the jitter must not follow the delay for long.
-      freeFramesPerSecond -= JITTER_GAIN / 4 * Math.max(0, freeFramesPerSecond - framesPerSecond);
+      freeFramesPerSecond -= EXPIRY_GAIN * Math.max(0, freeFramesPerSecond - framesPerSecond);
     }
-    return (long) Math.max(0, excessNanos);
+    return (long) Math.max(0, computeExcessNanos(delayNanos, jitterNanos));
+  }
+
+  private static double computeExcessNanos(double delayNanos, double baselineNanos) {
+    return delayNanos
+        - baselineNanos
+        - Math.max(MIN_TOLERANCE_NANOS, TOLERANCE_PER_JITTER * baselineNanos);
   }
 
   private void updateJitter(double framesPerSecond) {
@@ -88,7 +92,7 @@ final class CongestionEstimator {
     } else if (framesPerSecond > HIGH_RATE_FACTOR * freeFramesPerSecond) {
       jitterNanos = lowestDelayNanos;
     }
-    lowestDelayNanos += LOWEST_DELAY_GAIN * (jitterNanos - lowestDelayNanos);
+    lowestDelayNanos += EXPIRY_GAIN * (jitterNanos - lowestDelayNanos);
     if (++windowCount <= INITIAL_WINDOW_COUNT || delayNanos < lowestDelayNanos) {
       lowestDelayNanos = delayNanos;
     }

@@ -71,8 +71,7 @@ final class Overlay {
   long estimateDelayNanos(int viaNodeId, int destinationNodeId) {
     Connection connection = messenger.getConnection(viaNodeId);
     long delayNanos = connection.estimateRoundTripNanos(messenger.getLoop().getMonotonicNanos());
-    return viaNodeId == destinationNodeId
-            || connection.getMeter().getBaseRoundTripNanos() > drawRelayBudgetNanos()
+    return connection.getMeter().getBaseRoundTripNanos() > drawRelayBudgetNanos()
             || messenger
                 .getContext()
                 .getNetwork()

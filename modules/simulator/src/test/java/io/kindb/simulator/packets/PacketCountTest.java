@@ -114,7 +114,8 @@ class PacketCountTest {
     traffic.run(REQUESTS_PER_MILLI, 400);
     MixTraffic.Report steadyReport = traffic.run(REQUESTS_PER_MILLI, 200);
     assertThat(steadyReport.framesPerRequest()).isLessThan(5);
-    assertThat(steadyReport.computePercentile(TrackerRequest.READ_BY_KEY, 50)).isLessThan(10);
+    assertThat(steadyReport.computePercentile(TrackerRequest.READ_BY_KEY, 50)).isLessThan(11);
+    assertThat(steadyReport.computePercentile(TrackerRequest.LIST_CHILDREN, 50)).isLessThan(19);
     assertThat(steadyReport.computePercentile(TrackerRequest.READ_BY_KEY, 99)).isLessThan(20);
   }
 

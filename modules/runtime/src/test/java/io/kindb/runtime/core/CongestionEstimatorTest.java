@@ -1,0 +1,52 @@
+package io.kindb.runtime.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.runtime.core.CongestionEstimator.LinkSample;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CongestionEstimatorTest {
+  private static final long WINDOW_NANOS = 100_000_000;
+  private static final int WINDOWS_PER_SECOND = 10;
+
+  private final CongestionEstimator estimator = new CongestionEstimator();
+
+  @BeforeEach
+  void startIdle() {
+    estimateMicros(10, 200, 400);
+  }
+
+  @Test
+  void delayThatDoesNotGrowWithTheRateIsNoCongestion() {
+    assertThat(estimateMicros(10, 20_000, 500)).isZero();
+  }
+
+  @Test
+  void congestionPersistsUnderAConstantLoad() {
+    assertThat(estimateMicros(3_600, 8_000, 3_000)).isBetween(2_000L, 2_600L);
+  }
+
+  @Test
+  void noiseAtALowRateDoesNotHideALaterCongestion() {
+    estimateMicros(5, 2_000, 500);
+    for (int rate = 1_000; rate <= 16_000; rate += 1_000) {
+      estimateMicros(2, rate / 2, 1_000 + rate / 8);
+      estimateMicros(3, rate, 1_000 + rate / 8);
+    }
+
+    assertThat(estimateMicros(1, 16_000, 3_000)).isGreaterThan(1_500);
+  }
+
+  /** Returns the last estimate. */
+  private long estimateMicros(int seconds, int framesPerSecond, long delayMicros) {
+    var samples =
+        List.of(new LinkSample(1, framesPerSecond / WINDOWS_PER_SECOND, 1_000 * delayMicros));
+    long estimateNanos = 0;
+    for (int count = 0; count < seconds * WINDOWS_PER_SECOND; count++) {
+      estimateNanos = estimator.estimateDelayNanos(samples, WINDOW_NANOS, 0);
+    }
+    return estimateNanos / 1_000;
+  }
+}
