@@ -281,7 +281,7 @@ final class CaseExecution implements AutoCloseable {
     connection.endTransaction();
     List<String> names = CatalogSnapshot.readRelationNames(connection, namePrefix, 'r');
     if (!names.isEmpty()) {
-      connection.executeSql("DROP TABLE " + String.join(", ", names));
+      connection.executeSql("DROP TABLE " + String.join(", ", names) + " CASCADE");
     }
   }
 }

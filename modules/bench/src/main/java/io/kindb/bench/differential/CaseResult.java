@@ -24,7 +24,7 @@ record CaseResult(
     var lines = new StringJoiner("\n", "", "\n");
     lines.add("-- Seed " + seed + ". " + difference.getSignature());
     lines.add(schema.formatDrop() + " CASCADE;");
-    lines.add(ValueType.CREATE_ENUM + ";");
+    FeatureGenerator.SHARED_OBJECTS.forEach(sql -> lines.add(sql + ";"));
     schema.formatCreate().forEach(sql -> lines.add(sql + ";"));
     script.forEach(statement -> lines.add(statement.sql() + ";"));
     difference.describeLines().forEach(line -> lines.add("-- " + line));

@@ -16,11 +16,19 @@ record CatalogSnapshot(
     List<Column> columns,
     List<Definition> constraints,
     List<Definition> indexes,
-    List<String> sequences) {
+    List<String> sequences,
+    List<Definition> viewColumns,
+    List<Definition> triggers) {
   /**
    * @param defaultValue empty if the column has none
    */
-  record Column(String table, String name, String type, boolean notNull, String defaultValue) {}
+  record Column(
+      String table,
+      String name,
+      String type,
+      boolean notNull,
+      String defaultValue,
+      boolean isGenerated) {}
 
   /**
    * A constraint or an index, as {@code pg_get_constraintdef} or {@code pg_get_indexdef} gives it.
@@ -39,7 +47,7 @@ record CatalogSnapshot(
             .queryRows(
                 """
                 SELECT c.relname, a.attnum + 1000, a.attname, format_type(a.atttypid, a.atttypmod), a.attnotnull,
-                  pg_get_expr(d.adbin, d.adrelid)
+                  pg_get_expr(d.adbin, d.adrelid), a.attgenerated
                 FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid
                   LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
                 WHERE c.relkind = 'r' AND a.attnum > 0 AND NOT a.attisdropped AND
@@ -53,7 +61,8 @@ record CatalogSnapshot(
                         row.getText(2),
                         row.getText(3),
                         row.getText(4).equals("t"),
-                        row.getText(5)))
+                        row.getText(5),
+                        row.getText(6).equals("s")))
             .toList();
     return new CatalogSnapshot(
         columns,
@@ -67,7 +76,21 @@ record CatalogSnapshot(
             "SELECT c.relname, n.relname, pg_get_indexdef(i.indexrelid) FROM pg_class c"
                 + " JOIN pg_index i ON i.indrelid = c.oid JOIN pg_class n ON n.oid = i.indexrelid WHERE "
                 + filter),
-        readRelationNames(connection, namePrefix, 'S'));
+        readRelationNames(connection, namePrefix, 'S'),
+        readDefinitions(
+            connection,
+            "SELECT c.relname, a.attname, a.attnum FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid"
+                + " WHERE c.relkind = 'v' AND "
+                + filter),
+        readDefinitions(
+            connection,
+            "SELECT c.relname, t.tgname, pg_get_triggerdef(t.oid) FROM pg_class c"
+                + " JOIN pg_trigger t ON t.tgrelid = c.oid WHERE NOT t.tgisinternal AND "
+                + filter));
+  }
+
+  List<String> listViewNames() {
+    return viewColumns.stream().map(Definition::table).distinct().toList();
   }
 
   /**
@@ -99,7 +122,8 @@ record CatalogSnapshot(
                   column.name(),
                   column.type(),
                   column.notNull() ? " NOT NULL" : "",
-                  normalizeExpression(column.defaultValue())));
+                  (column.isGenerated() ? "GENERATED " : "")
+                      + normalizeExpression(column.defaultValue())));
     }
     for (Definition constraint : constraints) {
       String sql =
@@ -110,6 +134,8 @@ record CatalogSnapshot(
     }
     indexes.forEach(index -> lines.add(normalizeExpression(index.sql())));
     sequences.forEach(name -> lines.add("sequence " + name));
+    viewColumns.forEach(column -> lines.add("view " + column));
+    triggers.forEach(trigger -> lines.add(trigger.sql()));
     return lines;
   }
 

@@ -6,9 +6,13 @@ import java.util.stream.Collectors;
 /**
  * A generated column.
  *
- * @param options DEFAULT, CHECK or UNIQUE clauses
+ * @param options DEFAULT, GENERATED, CHECK or UNIQUE clauses
  */
 record ColumnSpec(String name, ValueType type, boolean notNull, String options) {
+  boolean isGenerated() {
+    return options.startsWith("GENERATED");
+  }
+
   String formatDefinition() {
     String definition = name + " " + type.formatName() + (notNull ? " NOT NULL" : "");
     return options.isEmpty() ? definition : definition + " " + options;

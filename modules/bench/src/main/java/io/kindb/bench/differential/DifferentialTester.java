@@ -51,8 +51,8 @@ public final class DifferentialTester {
   }
 
   public Summary runCases() throws SQLException, InterruptedException {
-    createEnum(settings.reference());
-    createEnum(settings.subject());
+    createSharedObjects(settings.reference());
+    createSharedObjects(settings.subject());
     ParallelTasks.runTasks(
         settings.workerCount(), settings.caseCount(), (_, caseIndex) -> runCase(caseIndex));
     return summarizeResults();
@@ -70,10 +70,13 @@ public final class DifferentialTester {
         sorted);
   }
 
-  private static void createEnum(Database database) throws SQLException {
+  private static void createSharedObjects(Database database) throws SQLException {
     try (var connection = new TestConnection(database, 0)) {
-      if (connection.queryRows("SELECT 1 FROM pg_type WHERE typname = 'case_enum'").isEmpty()) {
-        connection.executeSql(ValueType.CREATE_ENUM);
+      if (connection.queryRows("SELECT 1 FROM pg_type WHERE typname = 'case_domain'").isEmpty()) {
+        connection.executeSql("DROP TYPE IF EXISTS case_enum");
+        for (String sql : FeatureGenerator.SHARED_OBJECTS) {
+          connection.executeSql(sql);
+        }
       }
     }
   }

@@ -44,6 +44,12 @@ public enum Explanation {
   REFUSED_KEY_TYPES,
 
   /**
+   * The subject refuses a foreign key from or to a generated column, or a change of its type.
+   * PostgreSQL's catalog has such a key after the statement, or the statement names such a column.
+   */
+  REFUSED_GENERATED_COLUMN,
+
+  /**
    * The subject refuses DDL whose backfill a REPEATABLE READ snapshot could not see. PostgreSQL's
    * transaction has that isolation level, and has run a query.
    */

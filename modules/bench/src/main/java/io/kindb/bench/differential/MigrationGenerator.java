@@ -20,8 +20,14 @@ record MigrationGenerator(
   private static final int MAX_TABLE_INDEX = 7;
 
   List<TestStatement> generateMigration() {
-    TableSpec table = choices.drawElement(schema.tables());
-    return switch (choices.drawInteger(0, 19)) {
+    TableSpec table = choices.drawElement(schema.listWritableTables());
+    return switch (choices.drawInteger(0, 27)) {
+      case 20, 21, 22, 23, 24, 25, 26 ->
+          new FeatureGenerator(choices, namePrefix, schema, catalog).generateMigration(table);
+      case 27 ->
+          createChanges(
+              "CREATE TABLE %s AS SELECT id, amount, label FROM %s WHERE amount > 10"
+                  .formatted(drawTableName(), table.name()));
       case 0, 1 -> createChanges(generateIndex(table));
       case 2 -> generateIndexChange(table);
       case 3 -> createChanges(formatAlter(table, generateConstraint(table)));
@@ -108,7 +114,7 @@ record MigrationGenerator(
 
   /** Adds a column, fills it with keys that mostly exist, and makes it a reference. */
   private List<TestStatement> generateForeignKey(TableSpec table) {
-    TableSpec parent = choices.drawElement(schema.tables());
+    TableSpec parent = choices.drawElement(schema.listWritableTables());
     ColumnSpec target = parent.drawKey(choices).getLast();
     String column = "ref" + choices.drawInteger(0, 5);
     String reference =
@@ -214,7 +220,7 @@ record MigrationGenerator(
   private List<TestStatement> generateTableChange(TableSpec table) {
     String otherName = drawTableName();
     int kind = choices.drawInteger(0, 3);
-    if (kind == 0 && schema.tables().size() > 2) {
+    if (kind == 0 && schema.listWritableTables().size() > 2) {
       return createChanges("DROP TABLE " + table.name() + drawCascade());
     }
     if (kind == 1) {
@@ -240,7 +246,9 @@ record MigrationGenerator(
 
   private List<TestStatement> generateTruncate(TableSpec table) {
     String other =
-        choices.drawPercent(20) ? ", " + choices.drawElement(schema.tables()).name() : "";
+        choices.drawPercent(20)
+            ? ", " + choices.drawElement(schema.listWritableTables()).name()
+            : "";
     return createChanges("TRUNCATE " + table.name() + other + drawCascade());
   }
 

@@ -31,6 +31,13 @@ record RefusalProbe(
         AND NOT types <@ '{smallint,integer,bigint}' AND NOT types <@ '{text,character varying}'
       """;
 
+  private static final String GENERATED_KEYS =
+      """
+      SELECT 1 FROM pg_constraint, pg_attribute
+      WHERE contype = 'f' AND starts_with(conrelid::regclass::text, '%s') AND attgenerated = 's'
+        AND (attrelid = conrelid AND attnum = ANY (conkey) OR attrelid = confrelid AND attnum = ANY (confkey))
+      """;
+
   /**
    * Rows of a role, a column and a constraint. Foreign keys with the same columns and parent count
    * as one constraint, except that MATCH FULL depends on a column if only some are cleared.
@@ -58,12 +65,31 @@ record RefusalProbe(
       return Optional.of(Explanation.REFUSED_SET_NULL);
     }
     if (failure.message().contains("a foreign key from")
+        && !failure.message().contains("generated column")
         && queryAfter(statement, MIXED_KEYS).map(keys -> !keys.isEmpty()).orElse(true)) {
       return Optional.of(Explanation.REFUSED_KEY_TYPES);
+    }
+    if (failure.message().contains("generated column")
+        && (isGeneratedTypeChange(statement)
+            || (failure.message().contains("a foreign key from or to")
+                && queryAfter(statement, GENERATED_KEYS)
+                    .map(keys -> !keys.isEmpty())
+                    .orElse(true)))) {
+      return Optional.of(Explanation.REFUSED_GENERATED_COLUMN);
     }
     return failure.message().contains("under REPEATABLE READ") && hasRepeatableSnapshot()
         ? Optional.of(Explanation.REFUSED_AFTER_SNAPSHOT)
         : Optional.empty();
+  }
+
+  private boolean isGeneratedTypeChange(TestStatement statement) throws SQLException {
+    return CatalogSnapshot.readFrom(reference, namePrefix).columns().stream()
+        .anyMatch(
+            column ->
+                column.isGenerated()
+                    && statement
+                        .sql()
+                        .contains(column.table() + " ALTER COLUMN " + column.name() + " TYPE "));
   }
 
   /** Constraints that the transaction drops stay in force on the subject until it has committed. */

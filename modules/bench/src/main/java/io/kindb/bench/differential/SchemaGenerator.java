@@ -87,6 +87,7 @@ final class SchemaGenerator {
                       ValueType.NUMERIC,
                       ValueType.INTEGER_ARRAY,
                       ValueType.JSONB,
+                      ValueType.CASE_DOMAIN,
                       ValueType.CASE_ENUM)),
               false,
               ""));

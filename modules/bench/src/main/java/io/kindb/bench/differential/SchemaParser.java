@@ -28,11 +28,14 @@ record SchemaParser(CatalogSnapshot catalog) {
             .map(this::parseTable)
             .toList(),
         selectConstraints("FOREIGN KEY").map(this::parseForeignKey).toList(),
-        selectConstraints("CHECK")
-            .map(
-                check ->
-                    "ALTER TABLE %s ADD CONSTRAINT %s %s"
-                        .formatted(check.table(), check.name(), check.sql()))
+        Stream.concat(
+                selectConstraints("CHECK")
+                    .map(
+                        check ->
+                            "ALTER TABLE %s ADD CONSTRAINT %s %s"
+                                .formatted(check.table(), check.name(), check.sql())),
+                catalog.triggers().stream()
+                    .map(trigger -> trigger.sql().replace(" ON public.", " ON ")))
             .toList(),
         catalog.indexes().stream()
             .filter(index -> !isUniqueKey(index))
@@ -110,7 +113,9 @@ record SchemaParser(CatalogSnapshot catalog) {
                     column.notNull(),
                     column.defaultValue().isEmpty() || column.defaultValue().startsWith("nextval")
                         ? ""
-                        : "DEFAULT " + column.defaultValue()))
+                        : column.isGenerated()
+                            ? "GENERATED ALWAYS AS (" + column.defaultValue() + ") STORED"
+                            : "DEFAULT " + column.defaultValue()))
         .toList();
   }
 }

@@ -8,13 +8,20 @@ import java.util.stream.Collectors;
 /**
  * The tables of one case and their constraint graph.
  *
- * @param checkStatements the statements that add CHECK constraints to the tables
+ * @param checkStatements the statements that add CHECK constraints and triggers to the tables
  */
 record SchemaSpec(
     List<TableSpec> tables,
     List<ForeignKeySpec> foreignKeys,
     List<String> checkStatements,
     List<String> indexStatements) {
+  /** Returns the tables without the log of the triggers. */
+  List<TableSpec> listWritableTables() {
+    return tables.stream()
+        .filter(table -> !table.name().endsWith(FeatureGenerator.LOG_SUFFIX))
+        .toList();
+  }
+
   TableSpec getTable(String name) {
     return tables.stream().filter(table -> table.name().equals(name)).findFirst().orElseThrow();
   }

@@ -21,10 +21,14 @@ final class StatementGenerator {
   /** The rest of the current migration. */
   private final Queue<TestStatement> pendingStatements = new ArrayDeque<>();
 
+  /** How many migrations of {@link FeatureGenerator} still precede the other statements. */
+  private int remainingSetupCount;
+
   StatementGenerator(Choices choices, String namePrefix, boolean changesSchema) {
     this.choices = choices;
     this.namePrefix = namePrefix;
     this.changesSchema = changesSchema;
+    remainingSetupCount = choices.drawElement(List.of(0, 2, 6));
   }
 
   /**
@@ -34,6 +38,12 @@ final class StatementGenerator {
       DatabaseState database, TransactionState state, List<TestStatement> transaction) {
     if (state == TransactionState.FAILED) {
       discardMigration();
+    }
+    if (remainingSetupCount > 0 && pendingStatements.isEmpty()) {
+      remainingSetupCount--;
+      pendingStatements.addAll(
+          createFeatureGenerator(database)
+              .generateMigration(choices.drawElement(database.schema().listWritableTables())));
     }
     if (!pendingStatements.isEmpty()) {
       return pendingStatements.remove();
@@ -47,6 +57,9 @@ final class StatementGenerator {
         };
     if (control != null) {
       return new TestStatement.Control(control);
+    }
+    if (!database.catalog().viewColumns().isEmpty() && choices.drawPercent(5)) {
+      return createFeatureGenerator(database).generateViewQuery();
     }
     boolean inTransaction = state != TransactionState.IDLE;
     return changesSchema && choices.drawPercent(inTransaction ? 30 : 1)
@@ -69,6 +82,10 @@ final class StatementGenerator {
         new MigrationGenerator(choices, namePrefix, schema, database.catalog(), inTransaction)
             .generateMigration());
     return pendingStatements.remove();
+  }
+
+  private FeatureGenerator createFeatureGenerator(DatabaseState database) {
+    return new FeatureGenerator(choices, namePrefix, database.schema(), database.catalog());
   }
 
   private String generateBegin() {
@@ -106,7 +123,7 @@ final class StatementGenerator {
   private TestStatement generateDataStatement(SchemaSpec schema, Contents contents) {
     var values = new ValueGenerator(choices, schema, contents);
     var writes = new WriteGenerator(choices, schema, values);
-    TableSpec table = choices.drawElement(schema.tables());
+    TableSpec table = choices.drawElement(schema.listWritableTables());
     if (choices.drawPercent(contents.getRows(table.name()).size() < TARGET_ROW_COUNT ? 70 : 15)) {
       return writes.generateInsert(table);
     }

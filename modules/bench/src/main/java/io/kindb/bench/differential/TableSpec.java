@@ -55,7 +55,9 @@ record TableSpec(
   }
 
   TestStatement createInsert(ResultRow row) {
-    return new TestStatement.Insert(name, List.of(formatTuple(row, columns)), "");
+    List<ColumnSpec> stored = columns.stream().filter(column -> !column.isGenerated()).toList();
+    return new TestStatement.Insert(
+        name + " (" + ColumnSpec.joinNames(stored) + ")", List.of(formatTuple(row, stored)), "");
   }
 
   String formatCreate() {

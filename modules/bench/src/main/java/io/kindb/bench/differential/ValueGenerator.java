@@ -80,6 +80,9 @@ record ValueGenerator(Choices choices, SchemaSpec schema, Contents contents) {
               "%samount + 1 = %d", "%samount > %d", "%1$slabel = 'k%2$d' AND %1$samount > 20")
           .formatted(qualifier, choices.drawInteger(1, MAX_ORDINAL));
     }
+    if (kind == 8 && choices.drawPercent(50)) {
+      return generateSearch(table, qualifier);
+    }
     String predicate = generatePredicate(table, qualifier);
     return choices.drawPercent(60)
         ? predicate
@@ -88,6 +91,33 @@ record ValueGenerator(Choices choices, SchemaSpec schema, Contents contents) {
             + choices.drawText(" AND ", " OR ", " AND NOT ")
             + generatePredicate(table, qualifier)
             + ")";
+  }
+
+  /** Returns a condition that a GIN index can serve, often with an equality on its scope. */
+  private String generateSearch(TableSpec table, String qualifier) {
+    String search =
+        table.columns().stream()
+            .filter(column -> column.type() == ValueType.JSONB && choices.drawPercent(50))
+            .map(
+                column ->
+                    qualifier
+                        + column.name()
+                        + " @> "
+                        + generateExistingLiterals(table, List.of(column)).getFirst())
+            .findFirst()
+            .orElse(
+                choices
+                    .drawText(
+                        "%slabel ILIKE 'K%d%%'",
+                        "%slabel %% 'k%d'", "to_tsvector('simple', %slabel) @@ 'k%d:* | k30'")
+                    .formatted(qualifier, choices.drawInteger(1, 4)));
+    return search
+        + choices.drawText(
+            "",
+            " AND " + qualifier + "amount > 20",
+            " AND "
+                + generateEquality(
+                    table, List.of(choices.drawElement(table.columns())), qualifier));
   }
 
   private String generateEquality(TableSpec table, List<ColumnSpec> columns, String qualifier) {
@@ -113,7 +143,11 @@ record ValueGenerator(Choices choices, SchemaSpec schema, Contents contents) {
               column.type() == ValueType.INTEGER_ARRAY
                   ? choices.drawText(" && ", " @> ", " <@ ") + literal.get()
                   : " = ANY (ARRAY[%s]::%s[])"
-                      .formatted(choices.drawList(1, 3, literal), column.type());
+                      .formatted(
+                          choices.drawList(1, 3, literal),
+                          column.type() == ValueType.CASE_DOMAIN
+                              ? ValueType.INTEGER
+                              : column.type());
           default ->
               choices.drawText(" = ", " < ", " >= ", " <> ", " IS DISTINCT FROM ") + literal.get();
         };

@@ -20,6 +20,8 @@ enum ValueType {
   NUMERIC,
   INTEGER_ARRAY,
   JSONB,
+  /** A domain over integer that refuses 13, and that all cases share. */
+  CASE_DOMAIN,
   /** The enum of {@link #CREATE_ENUM}, which all cases share. */
   CASE_ENUM;
 
@@ -47,7 +49,7 @@ enum ValueType {
   /** Returns the value with the given small ordinal, as a query would return it. */
   String createValue(int ordinal) {
     return switch (this) {
-      case SMALLINT, INTEGER, BIGINT -> Integer.toString(ordinal);
+      case SMALLINT, INTEGER, BIGINT, CASE_DOMAIN -> Integer.toString(ordinal);
       case TEXT, VARCHAR, CASE_ENUM -> "k" + ordinal;
       case INTEGER_ARRAY ->
           ordinal < 10
@@ -65,7 +67,7 @@ enum ValueType {
       return "NULL";
     }
     return switch (this) {
-      case SMALLINT, INTEGER, BIGINT, NUMERIC -> value;
+      case SMALLINT, INTEGER, BIGINT, NUMERIC, CASE_DOMAIN -> value;
       case TEXT, VARCHAR, UUID, INTEGER_ARRAY, JSONB, CASE_ENUM -> "'" + value + "'";
       case BOOLEAN -> Boolean.toString(value.equals("t"));
     };

@@ -48,7 +48,9 @@ record WriteGenerator(Choices choices, SchemaSpec schema, ValueGenerator values)
     var literals = new HashMap<ColumnSpec, String>();
     schema.listForeignKeysOf(table).forEach(key -> values.assignReference(key, literals));
     for (ColumnSpec column : table.columns()) {
-      boolean usesDefault = column.options().startsWith("DEFAULT") && choices.drawPercent(30);
+      boolean usesDefault =
+          column.isGenerated()
+              || (column.options().startsWith("DEFAULT") && choices.drawPercent(30));
       literals.putIfAbsent(column, usesDefault ? "DEFAULT" : values.generateLiteral(column));
     }
     return literals;
