@@ -108,6 +108,8 @@ class ChangeLogTest extends PartitionTestBase {
         .extracting(CommittedChange::timestamp)
         .containsExactly(commitTimestamp);
     assertThat(call(new ReadChanges(HOLDER_ID, start, MAX_BYTES))).isEqualTo(new LogUnavailable());
+    assertThat(call(new ReadLog(HOLDER_ID, start, cursor, MAX_BYTES)))
+        .isEqualTo(new LogUnavailable());
   }
 
   @Test
