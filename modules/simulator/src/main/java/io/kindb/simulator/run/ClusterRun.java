@@ -274,8 +274,16 @@ public final class ClusterRun {
     } while (!(scenario == Scenario.BACKUP
             ? hasNoOpenWork(restored.cluster())
             : hasNoBacklog(restored.cluster()))
+        || hasPendingMoves(restored.cluster())
         || !runAudit(connection));
     restored.checker().checkTables();
+  }
+
+  /** The checker would read a replica that has just left its node, or has not arrived. */
+  private static boolean hasPendingMoves(SimulatedCluster cluster) {
+    return !(cluster.getSimulation().await(cluster.callAdmin(new AdminRequest.GetStatus()))
+            instanceof AdminResponse.Status status
+        && status.pendingMoveCount() == 0);
   }
 
   private static boolean hasNoOpenWork(SimulatedCluster cluster) {
