@@ -106,7 +106,7 @@ public final class BackupNode {
       case BackupRequest.Command command -> forwardCommand(command);
       case BackupRequest.Forward(BackupRequest command) ->
           runCommand((BackupRequest.Command) command);
-      case BackupRequest.Task task -> tasks.pollTask(task.taskId(), () -> runTask(task));
+      case BackupRequest.Task task -> tasks.pollTask(task, () -> runTask(task));
     };
   }
 

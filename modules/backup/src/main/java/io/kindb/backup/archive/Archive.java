@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * a repeated task, can only add objects to which no index leads.
  */
 public final class Archive {
+  /** A {@link BaseChunk} in its stored form. */
+  public record SealedChunk(DataObject object, byte[] bytes) {}
+
   private static final String INDEX_DIRECTORY = "index";
   private static final String BASE_DIRECTORY = "base";
   private static final String LOG_DIRECTORY = "log";
@@ -116,11 +119,20 @@ public final class Archive {
     return readObject(formatBaseDirectory(baseId) + MANIFEST_SUFFIX, BASE_MANIFEST_CODEC);
   }
 
-  /** {@code objectId} is random. */
-  public DataObject writeBaseChunk(long baseId, long objectId, int partitionId, BaseChunk chunk) {
+  /**
+   * Only computes, so that a caller can time that apart from the write. {@code objectId} is random.
+   */
+  public SealedChunk sealBaseChunk(long baseId, long objectId, int partitionId, BaseChunk chunk) {
     String name = "%s/%016x".formatted(formatBaseDirectory(baseId), objectId);
-    return new DataObject(
-        name, partitionId, partitionId, writeObject(name, BASE_CHUNK_CODEC, chunk));
+    byte[] content = version.encode(BASE_CHUNK_CODEC, chunk);
+    return new SealedChunk(
+        new DataObject(name, partitionId, partitionId, content.length),
+        ObjectFormat.sealContent(name, content));
+  }
+
+  public DataObject writeBaseChunk(SealedChunk chunk) {
+    getStore().putObject(chunk.object.name(), chunk.bytes);
+    return chunk.object;
   }
 
   public BaseChunk readBaseChunk(DataObject object) {

@@ -16,6 +16,11 @@ public final class TaskTable {
   /** A destination that hangs must not occupy all worker threads, which also sync the WAL. */
   private static final int MAX_RUNNING_COUNT = 8;
 
+  /** Leaves room for the log, however many of the coordinator's copies meet at this node. */
+  public static final int MAX_BASE_UPLOAD_COUNT = 4;
+
+  private static final long BUSY_DELAY_MILLIS = 50;
+
   /** Covers one poll. */
   public static final long CALL_TIMEOUT_MILLIS = 3 * POLL_MILLIS;
 
@@ -54,15 +59,20 @@ public final class TaskTable {
                             : Promise.of(Optional.empty())));
   }
 
-  /** Starts {@code work} unless {@code taskId} is known, and waits a moment for its result. */
-  public Promise<BackupResponse> pollTask(long taskId, Supplier<Promise<BackupResponse>> work) {
+  /**
+   * Starts {@code work} unless {@code task} is known or too many run, and waits a moment for its
+   * result.
+   */
+  public Promise<BackupResponse> pollTask(
+      BackupRequest.Task task, Supplier<Promise<BackupResponse>> work) {
+    long taskId = task.taskId();
     Promise<BackupResponse> result = resultsByTaskId.get(taskId);
     if (result == null) {
-      if (runningCount == MAX_RUNNING_COUNT) {
-        return Promise.of(
-            new BackupResponse.Failed(
-                "%d earlier tasks of a node are still waiting for the destination"
-                    .formatted(runningCount)));
+      if (runningCount
+          >= (task instanceof BackupRequest.UploadBase
+              ? MAX_BASE_UPLOAD_COUNT
+              : MAX_RUNNING_COUNT)) {
+        return loop.sleep(BUSY_DELAY_MILLIS).map(_ -> new BackupResponse.Pending());
       }
       runningCount++;
       result = Promise.start(work).andFinally(() -> finishTask(taskId));

@@ -11,6 +11,7 @@ import io.kindb.backup.archive.RestorableRange;
 import io.kindb.backup.archive.Timestamps;
 import io.kindb.backup.protocol.BackupRequest;
 import io.kindb.backup.protocol.BackupResponse;
+import io.kindb.backup.protocol.TaskTable;
 import io.kindb.control.metadata.MetadataState;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
@@ -29,7 +30,7 @@ import java.util.function.Function;
  * only from the time of the last copy on.
  */
 record BaseBuilder(BackupContext context) {
-  private static final int UPLOADS_PER_NODE = 3;
+
   private static final long MAX_INTERVAL_SECONDS = TimeUnit.DAYS.toSeconds(1);
 
   /** Bounds the index. */
@@ -105,7 +106,7 @@ record BaseBuilder(BackupContext context) {
     return Parallel.forEach(
             partitionIdsByNodeId.values(),
             partitionIdsByNodeId.size(),
-            partitionIds -> Parallel.forEach(partitionIds, UPLOADS_PER_NODE, upload))
+            partitionIds -> Parallel.forEach(partitionIds, TaskTable.MAX_BASE_UPLOAD_COUNT, upload))
         .map(_ -> objects);
   }
 

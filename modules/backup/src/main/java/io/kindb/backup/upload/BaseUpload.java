@@ -13,6 +13,7 @@ import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,20 +57,31 @@ public final class BaseUpload {
     long startMillis = loop.getMonotonicMillis();
     return loop.executeBlocking(
             () ->
-                archive.writeBaseChunk(
+                archive.sealBaseChunk(
                     request.baseId(), objectId, request.partitionId(), readNextChunk()))
         .then(
-            object -> {
-              objects.add(object);
-              return loop.getScheduler().isServingClients()
-                  ? loop.sleep(
-                      PAUSE_PER_WORK_DURATION
-                          * (loop.getMonotonicMillis() - startMillis)
-                          * Math.min(object.sizeBytes(), DataObject.TARGET_BYTES)
-                          / DataObject.TARGET_BYTES)
-                  : Promise.done();
+            chunk -> {
+              Promise<Unit> pause =
+                  startPause(loop.getMonotonicMillis() - startMillis, chunk.object());
+              return loop.executeBlocking(() -> archive.writeBaseChunk(chunk))
+                  .then(
+                      object -> {
+                        objects.add(object);
+                        return pause;
+                      });
             })
         .map(_ -> nextKey != null);
+  }
+
+  /** The write overlaps the pause, so the destination's latency is not multiplied. */
+  private Promise<Unit> startPause(long workMillis, DataObject object) {
+    return loop.getScheduler().isServingClients()
+        ? loop.sleep(
+            PAUSE_PER_WORK_DURATION
+                * workMillis
+                * Math.min(object.sizeBytes(), DataObject.TARGET_BYTES)
+                / DataObject.TARGET_BYTES)
+        : Promise.done();
   }
 
   private BaseChunk readNextChunk() {

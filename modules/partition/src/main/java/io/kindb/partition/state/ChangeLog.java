@@ -59,7 +59,12 @@ public final class ChangeLog {
   }
 
   public boolean needsRows() {
-    return isHeld() && holds.stream().anyMatch(Hold::needsRows);
+    for (Hold hold : holds) {
+      if (hold.needsRows) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public @Nullable Hold findHold(long holderId) {

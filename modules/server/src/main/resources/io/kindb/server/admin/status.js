@@ -95,7 +95,7 @@ function drawBackup({ backup }) {
   }
   const rows = backup.ranges.toReversed().map((range) => [range.earliestTime, range.latestTime]);
   return createElement('div', {}, [
-    createElement('p', {}, [backup.running ? 'Running to ' : 'Stopped, at ', createCode(backup.url)]),
+    createElement('p', {}, [`The backup to ${backup.url} is ${backup.running ? 'running' : 'stopped'}.`]),
     createElement('p', { class: 'warning' }, [backup.problem ?? '']),
     rows.length > 0 ? createTable(['Restorable from', 'To'], rows) : createText('warning', 'Not restorable: its first base is incomplete.'),
   ]);
