@@ -50,7 +50,7 @@ final class SnapshotLoader {
   void loadNow(int groupId, long fileId) {
     var file = new SnapshotFile(disk, fileId);
     try (GroupLoader loader = clearGroup(groupId)) {
-      while (file.loadNextChunk(loader) > 0) {}
+      while (file.loadNextChunks(loader) > 0) {}
     }
     recordLoaded(file);
   }
@@ -85,8 +85,8 @@ final class SnapshotLoader {
                     .then(
                         _ ->
                             throttle.executeBlocking(
-                                () -> file.loadNextChunk(loader), Integer::longValue))
-                    .map(chunkBytes -> chunkBytes > 0))
+                                () -> file.loadNextChunks(loader), Long::longValue))
+                    .map(byteCount -> byteCount > 0))
         .andFinally(loader::close);
   }
 

@@ -22,10 +22,14 @@ public final class SnapshotFile {
   /** The WAL's syncs would wait behind one sync of the whole file. */
   private static final long SYNC_INTERVAL_BYTES = 4 << 20;
 
+  /** On a busy node, the wait for a worker is much longer than the copy of one chunk. */
+  private static final int CHUNKS_PER_STEP = 16;
+
   private final Disk disk;
   private final String name;
   private Disk.@Nullable DiskFile file;
   private long offset;
+  private boolean isAtEnd;
 
   public SnapshotFile(Disk disk, long fileId) {
     this.disk = disk;
@@ -45,17 +49,22 @@ public final class SnapshotFile {
   }
 
   /**
-   * Passes the next chunk to {@code loader} and returns its size, or finishes {@code loader} at the
-   * end of the file and returns 0.
+   * Passes the next chunks to {@code loader} and returns their size, or finishes {@code loader} at
+   * the end of the file and returns 0.
    */
-  public int loadNextChunk(GroupLoader loader) {
-    byte[] chunk = readChunk();
-    if (chunk.length > 0) {
-      SnapshotChunks.loadChunk(chunk, loader);
-    } else {
+  public long loadNextChunks(GroupLoader loader) {
+    long startOffset = offset;
+    for (int count = 0; count < CHUNKS_PER_STEP && !isAtEnd; count++) {
+      byte[] chunk = readChunk();
+      isAtEnd = chunk.length == 0;
+      if (!isAtEnd) {
+        SnapshotChunks.loadChunk(chunk, loader);
+      }
+    }
+    if (offset == startOffset) {
       loader.finish();
     }
-    return chunk.length;
+    return offset - startOffset;
   }
 
   public void delete() {
