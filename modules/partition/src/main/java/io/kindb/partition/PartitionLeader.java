@@ -302,6 +302,8 @@ final class PartitionLeader {
         deleteLog.applyRetention();
         yield fence.advanceFence(advance);
       }
+      case PartitionRequest.MarkChanges mark ->
+          new MarkerSwitch(leadership, fence).switchMarkers(mark);
       case PartitionRequest.DropRelations(int[] relationIds) ->
           new RelationDropper(leadership, sequences).dropRelationsWhenWritable(relationIds);
       case PartitionRequest.ComputeChecksum(long checksumId) ->

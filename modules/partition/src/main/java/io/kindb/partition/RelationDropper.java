@@ -9,9 +9,11 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.storage.StorageReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Deletes the data of the tables, indexes and sequences that no live catalog version has. */
 record RelationDropper(Leadership leadership, SequenceAllocator sequences) {
@@ -24,13 +26,8 @@ record RelationDropper(Leadership leadership, SequenceAllocator sequences) {
    * stall the store.
    */
   Promise<PartitionResponse> dropRelationsWhenWritable(int[] relationIds) {
-    var writers = new ArrayList<LockOwner>();
-    for (int relationId : relationIds) {
-      Effect.KeySpan range = computeRelationRange(relationId);
-      leadership.pendingWrites.collectOwners(
-          range.startKey(), range.endKey(), Long.MAX_VALUE, writers);
-    }
-    return Leadership.awaitReleases(writers)
+    return awaitWriters(leadership, relationIds)
+        .then(_ -> stopMarking(relationIds))
         .then(_ -> leadership.storage.preloadReads(storage -> planDrop(storage, relationIds)))
         .then(_ -> leadership.storage.awaitWriteCapacity())
         .then(
@@ -38,6 +35,28 @@ record RelationDropper(Leadership leadership, SequenceAllocator sequences) {
                 leadership.isActive()
                     ? dropRelations(relationIds)
                     : Promise.of(leadership.createNotLeader()));
+  }
+
+  /** Completes when the writes to {@code relationIds} that are pending now have ended. */
+  static Promise<List<Unit>> awaitWriters(Leadership leadership, int... relationIds) {
+    var writers = new ArrayList<LockOwner>();
+    for (int relationId : relationIds) {
+      byte[] prefix = Keys.createRelationPrefix(leadership.getPartitionId(), relationId);
+      leadership.pendingWrites.collectOwners(
+          prefix, Bytes.computePrefixEnd(prefix), Long.MAX_VALUE, writers);
+    }
+    return Leadership.awaitReleases(writers);
+  }
+
+  /** A rewrite that is undone drops its markers, but not their table. */
+  private Promise<List<PartitionResponse>> stopMarking(int[] relationIds) {
+    return Promise.all(
+        leadership.state.getChangeMarkers().createImage().stream()
+            .filter(
+                mark -> Arrays.stream(relationIds).anyMatch(id -> id == mark.markerRelationId()))
+            .map(mark -> new Effect.MarkChanges(mark.tableId(), Effect.MarkChanges.STOP))
+            .map(leadership::replicateEffect)
+            .toList());
   }
 
   private Promise<PartitionResponse> dropRelations(int[] relationIds) {

@@ -71,6 +71,9 @@ public enum ClusterFeature {
   /** A role can have settings, a connection limit and membership in pg_monitor. */
   ROLE_OPTIONS(5),
 
+  /** A single statement rewrites a table while it accepts writes, if the primary key stays. */
+  ONLINE_REWRITES(5),
+
   /** The answer to a merged scan may omit the partitions that its loop does not lead. */
   PARTIAL_MERGED_SCANS(5),
 

@@ -225,8 +225,7 @@ public final class JobRunner {
    */
   private Promise<Unit> awaitRecentCascades() {
     Job job = getJob();
-    if (job.isWorkCancelled()
-        || job.getStep().works().stream().noneMatch(Work.Backfill.class::isInstance)) {
+    if (job.isWorkCancelled() || job.getStep().works().stream().noneMatch(Work::writesEntries)) {
       return Promise.done();
     }
     List<Integer> foreignKeyIds =
@@ -293,6 +292,8 @@ public final class JobRunner {
       case Work.RemoveStaleEntries _,
           Work.Backfill _,
           Work.CopyRows _,
+          Work.MarkChanges _,
+          Work.CopyChanges _,
           Work.RepairEntries _,
           Work.RepairRows _ ->
           "backfilling";

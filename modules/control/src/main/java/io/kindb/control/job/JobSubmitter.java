@@ -15,6 +15,7 @@ import io.kindb.control.plan.RolloutStep;
 import io.kindb.control.plan.SchemaChangePlanner;
 import io.kindb.control.scan.BlockWorker;
 import io.kindb.kvclient.Gateway;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.Database;
@@ -56,10 +57,12 @@ public final class JobSubmitter implements SchemaChanger {
                   Catalog base = jobBase.catalog();
                   SchemaChange change = jobBase.bindChange(base, binder);
 
+                  boolean rewritesOnline =
+                      jobs.gateway().clusterVersion().isActive(ClusterFeature.ONLINE_REWRITES);
                   var checks = new PendingChecks(base, change.target(), renamer);
                   List<RolloutStep> steps =
                       jobs.applyTimeZone(
-                          SchemaChangePlanner.planChange(base, change).stream()
+                          SchemaChangePlanner.planChange(base, change, rewritesOnline).stream()
                               .map(checks::convertStep)
                               .toList(),
                           settings.timeZone());

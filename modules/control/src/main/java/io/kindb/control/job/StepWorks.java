@@ -107,8 +107,7 @@ final class StepWorks {
 
   private Promise<Unit> finishWork(WorkCoordinator coordinator) {
     runningWork = null;
-    backfillInterrupted |=
-        coordinator.wasInterrupted() && coordinator.getWork() instanceof Work.Backfill;
+    backfillInterrupted |= coordinator.wasInterrupted() && coordinator.getWork().writesEntries();
     JobError error = coordinator.getError();
     Job job = leadership.getState().findJob(jobId);
     if (error != null && job != null) {

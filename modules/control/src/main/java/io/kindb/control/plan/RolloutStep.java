@@ -19,6 +19,8 @@ public record RolloutStep(CatalogDelta delta, List<Work> works, List<CatalogDelt
     for (Work work : works) {
       if (work instanceof Work.CopyRows copy && copy.scratchRelationId() != 0) {
         relationIds.add(copy.scratchRelationId());
+      } else if (work instanceof Work.MarkChanges mark) {
+        relationIds.add(mark.markerRelationId());
       }
     }
     return relationIds;
@@ -26,8 +28,7 @@ public record RolloutStep(CatalogDelta delta, List<Work> works, List<CatalogDelt
 
   /** Returns whether the step fills an index or the copy of a table. */
   public boolean hasBackfill() {
-    return works.stream()
-        .anyMatch(work -> work instanceof Work.Backfill || work instanceof Work.CopyRows);
+    return works.stream().anyMatch(work -> work.writesEntries() || work instanceof Work.CopyRows);
   }
 
   /** Returns this step with a next id of at least {@code minNextId} in all its versions. */

@@ -18,8 +18,16 @@ public final class SchemaChangePlanner {
 
   /** Returns the steps from {@code base} to the change's target; none if nothing changes. */
   public static List<RolloutStep> planChange(Catalog base, SchemaChange change) {
+    return planChange(base, change, /* rewritesOnline= */ false);
+  }
+
+  /**
+   * With {@code rewritesOnline}, a table that keeps its primary key is writable during its copy.
+   */
+  public static List<RolloutStep> planChange(
+      Catalog base, SchemaChange change, boolean rewritesOnline) {
     Catalog target = ReverseIndexAllocator.allocateIndexes(base, change.target());
-    var replacement = new StorageReplacement(base, target, change);
+    var replacement = new StorageReplacement(base, target, change, rewritesOnline);
     var returnPath = new ArrayDeque<Catalog>();
     returnPath.push(replacement.computeRolledBackCatalog());
     var steps = new ArrayList<RolloutStep>();
@@ -33,7 +41,10 @@ public final class SchemaChangePlanner {
           stage.reversible() ? computeDeltas(stage.catalog(), returnPath) : List.of();
       steps.add(new RolloutStep(deltas.getLast(), stage.works(), rollback));
       previous = stage.catalog();
-      returnPath.push(previous);
+      if (!CatalogDelta.compute(returnPath.getFirst(), previous).isEmpty()
+          || returnPath.size() == 1) {
+        returnPath.push(previous);
+      }
     }
     return steps;
   }
@@ -41,6 +52,10 @@ public final class SchemaChangePlanner {
   private static List<Stage> computeStages(Catalog base, StorageReplacement replacement) {
     var stages = new ArrayList<Stage>();
     Catalog previous = base;
+    for (List<Work> works : replacement.listOnlinePasses()) {
+      previous = replacement.computeOnlineCatalog();
+      stages.add(new Stage(previous, new ArrayList<>(works), /* reversible= */ true));
+    }
     for (Phase phase : Phase.values()) {
       Catalog catalog = replacement.computeCatalog(phase);
       var works = new ArrayList<>(replacement.listWorks(phase));

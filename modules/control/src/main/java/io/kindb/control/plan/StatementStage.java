@@ -292,8 +292,8 @@ public final class StatementStage {
       case Work.ValidateUnique unique -> List.of(unique.tableId());
       case Work.CopyRows copy -> List.of(copy.sourceTableId());
       case Work.RemoveStaleEntries removal -> List.of(removal.tableId());
-      case Work.RepairEntries _, Work.RepairRows _ ->
-          throw new IllegalArgumentException("work=%s belongs to no statement".formatted(work));
+      case Work.RepairEntries _, Work.RepairRows _, Work.MarkChanges _, Work.CopyChanges _ ->
+          throw new IllegalArgumentException("work=%s belongs to no block".formatted(work));
       case Work.ValidateReferences references -> {
         ForeignKey key =
             delta.foreignKeys().stream()

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * The catalog in each {@link Phase} of a change that may truncate or rewrite tables. Such a table
@@ -25,15 +26,19 @@ import java.util.TreeSet;
  * target definition in one version, with the foreign keys at both its ends. All other elements
  * follow a {@link CatalogTransition}.
  *
- * <p>The table is read-only from the first version until every version that reads the old storage
- * has drained, so no acknowledged write is lost or missed. From before a copy until after the
- * switch its foreign keys are suspended, so that no cascade changes it either. A foreign key that
- * the copy may violate is validated through a guarded <em>shadow key</em> on the copy.
+ * <p>An {@linkplain TableRewrite online rewrite} fills the copy in earlier versions, so only its
+ * last changes are left for these phases.
+ *
+ * <p>The table is read-only from the first phase until every version that reads the old storage has
+ * drained, so no acknowledged write is lost or missed. From before a copy until after the switch
+ * its foreign keys are suspended, so that no cascade changes it either. A foreign key that the copy
+ * may violate is validated through a guarded <em>shadow key</em> on the copy.
  */
 final class StorageReplacement {
   private final Catalog base;
   private final Catalog target;
   private final CatalogTransition transition;
+  private final boolean rewritesOnline;
 
   /** The target definitions of the truncated and rewritten tables. */
   private final NavigableMap<Integer, Table> replacedTables = new TreeMap<>();
@@ -55,7 +60,8 @@ final class StorageReplacement {
   private int nextId;
 
   /** {@code target} is that of {@code change}, completed with its reverse indexes. */
-  StorageReplacement(Catalog base, Catalog target, SchemaChange change) {
+  StorageReplacement(Catalog base, Catalog target, SchemaChange change, boolean rewritesOnline) {
+    this.rewritesOnline = rewritesOnline;
     this.base = base;
     this.target = target;
     nextId = target.nextId();
@@ -102,6 +108,23 @@ final class StorageReplacement {
     return Elements.withContents(catalog, nextId, tables.values(), keys.values());
   }
 
+  /** Returns the catalog of the versions of {@link #listOnlinePasses}. */
+  Catalog computeOnlineCatalog() {
+    Catalog catalog = transition.computeCatalog(Phase.ADD_DELETE_ONLY);
+    NavigableMap<Integer, Table> tables = Elements.mapById(catalog.tables(), Table::id);
+    addCopies(tables, TableRewrite::isOnline);
+    return Elements.withContents(catalog, nextId, tables.values(), catalog.foreignKeys());
+  }
+
+  /** Returns the works of each version that precedes the first phase. */
+  List<List<Work>> listOnlinePasses() {
+    var passes = new ArrayList<List<Work>>();
+    for (TableRewrite rewrite : rewrites.values()) {
+      passes.addAll(rewrite.listOnlinePasses(this::getNewId, List.copyOf(keysToValidate.values())));
+    }
+    return passes;
+  }
+
   /** Returns the base, but with the ids that the change has used still reserved. */
   Catalog computeRolledBackCatalog() {
     Catalog catalog = transition.computeRolledBackCatalog();
@@ -136,7 +159,13 @@ final class StorageReplacement {
       RowConversion conversion =
           Objects.requireNonNullElse(declaredConversion, RowConversion.createIdentity(baseTable));
       int scratchId = conversion.isRepeatable(table.primaryKeyColumnIds()) ? 0 : nextId++;
-      rewrites.put(table.id(), new TableRewrite(baseTable, table, conversion, scratchId));
+      int firstMarkerId = 0;
+      if (rewritesOnline && TableRewrite.keepsKeys(baseTable, table, conversion)) {
+        firstMarkerId = nextId;
+        nextId += TableRewrite.MARKER_RELATION_COUNT;
+      }
+      rewrites.put(
+          table.id(), new TableRewrite(baseTable, table, conversion, scratchId, firstMarkerId));
     }
   }
 
@@ -188,16 +217,21 @@ final class StorageReplacement {
       tables.put(id, Elements.withState(requireNonNull(tables.get(id)), ElementState.READ_ONLY));
     }
     if (phase == Phase.ADD_DELETE_ONLY) {
+      addCopies(tables, TableRewrite::isOnline);
       return;
     }
     keys.replaceAll((_, key) -> suspendIfCopied(key));
-    for (TableRewrite rewrite : rewrites.values()) {
-      Table copy = createReplacement(rewrite.target(), ElementState.DELETE_ONLY);
-      tables.put(copy.id(), copy);
-    }
+    addCopies(tables, _ -> true);
     if (phase == Phase.ADD_GUARDED) {
       shadowedKeys.forEach((id, key) -> keys.put(id, createShadowKey(id, key)));
     }
+  }
+
+  private void addCopies(Map<Integer, Table> tables, Predicate<TableRewrite> filter) {
+    rewrites.values().stream()
+        .filter(filter)
+        .map(rewrite -> createReplacement(rewrite.target(), ElementState.DELETE_ONLY))
+        .forEach(copy -> tables.put(copy.id(), copy));
   }
 
   private void applySwitch(Phase phase, Map<Integer, Table> tables, Map<Integer, ForeignKey> keys) {

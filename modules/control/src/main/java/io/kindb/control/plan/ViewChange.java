@@ -32,7 +32,7 @@ record ViewChange(
   static ViewChange compute(StagedCatalog staged, SchemaChange change) {
     Catalog previous = staged.view();
     Catalog target = ReverseIndexAllocator.allocateIndexes(previous, change.target());
-    var replacement = new StorageReplacement(previous, target, change);
+    var replacement = new StorageReplacement(previous, target, change, /* rewritesOnline= */ false);
     Map<Integer, Integer> reusedIds = findReusableIndexes(previous, target, staged.shared());
     var newKeyIds = new TreeMap<Integer, Integer>();
     Catalog view =

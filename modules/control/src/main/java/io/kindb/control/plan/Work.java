@@ -30,6 +30,8 @@ public sealed interface Work {
       case RemoveStaleEntries work -> List.of(work.tableId);
       case RepairEntries work -> List.of(work.tableId);
       case CopyRows work -> List.of(work.sourceTableId, work.targetTableId);
+      case MarkChanges work -> List.of(work.tableId);
+      case CopyChanges work -> work.copy.listElementIds(catalog);
       case RepairRows work -> work.rewrite.copy().listElementIds(catalog);
       case ValidateReferences work ->
           catalog.foreignKeys().stream()
@@ -39,11 +41,22 @@ public sealed interface Work {
     };
   }
 
+  /** Returns whether this work writes index entries, which an interrupted task may leave stale. */
+  default boolean writesEntries() {
+    return this instanceof Backfill || this instanceof CopyChanges;
+  }
+
   /** Returns whether this work may continue under the versions that other jobs publish. */
   default boolean canRunInBackground() {
     return switch (this) {
       case Backfill _, ValidateRows _, ValidateUnique _, ValidateReferences _ -> true;
-      case CopyRows _, RemoveStaleEntries _, RepairEntries _, RepairRows _ -> false;
+      case CopyRows _,
+          MarkChanges _,
+          CopyChanges _,
+          RemoveStaleEntries _,
+          RepairEntries _,
+          RepairRows _ ->
+          false;
     };
   }
 
@@ -73,7 +86,7 @@ public sealed interface Work {
     }
 
     @Override
-    public Work withTimeZone(ZoneId timeZone) {
+    public ValidateRows withTimeZone(ZoneId timeZone) {
       return new ValidateRows(tableId, notNullColumnIds, checks, matchFullKeys, timeZone.getId());
     }
 
@@ -99,7 +112,8 @@ public sealed interface Work {
   record ValidateReferences(int foreignKeyId, String constraintName) implements Work {}
 
   /**
-   * Converts the rows of a table that nothing changes, and inserts them into another.
+   * Converts the rows of a table, and inserts them into another. Changes of the table meanwhile
+   * need {@link CopyChanges}.
    *
    * @param conversion null in a job that format version 1 planned, which keeps all values
    * @param scratchRelationId if the new primary key is not repeatable, an id that no catalog uses
@@ -112,6 +126,27 @@ public sealed interface Work {
       @Since(2) @Nullable RowConversion conversion,
       @Since(2) int scratchRelationId)
       implements Work {}
+
+  /**
+   * Has every partition mark the later changes of a table in {@code markerRelationId}, an id that
+   * no catalog uses and whose data is reclaimed with the job.
+   */
+  @Tag(30)
+  @Since(5)
+  record MarkChanges(int tableId, int markerRelationId) implements Work {}
+
+  /**
+   * Repeats {@code copy}, which keeps the primary key, for the rows that are marked in {@code
+   * markerRelationId}. It maintains the indexes of the copies, and checks {@code validation}.
+   */
+  @Tag(31)
+  @Since(5)
+  record CopyChanges(CopyRows copy, int markerRelationId, ValidateRows validation) implements Work {
+    @Override
+    public Work withTimeZone(ZoneId timeZone) {
+      return new CopyChanges(copy, markerRelationId, validation.withTimeZone(timeZone));
+    }
+  }
 
   /** Removes the entries that an interrupted backfill added for rows that changed meanwhile. */
   @Tag(6)

@@ -10,7 +10,6 @@ import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.partition.protocol.PartitionResponse.Page;
-import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
@@ -80,7 +79,7 @@ final class Backfiller implements PageProcessor {
     return Parallel.forEach(
             buffer.listRuns(),
             PartitionAccess.REQUEST_CONCURRENCY,
-            run -> access.runInBatches(run.get(), key -> key, this::writeEntries))
+            run -> access.putEntries(run.get()))
         .then(
             _ -> Parallel.forEach(ranges, PartitionAccess.REQUEST_CONCURRENCY, this::recheckRange));
   }
@@ -129,12 +128,6 @@ final class Backfiller implements PageProcessor {
                 .formatted(length, Keys.MAX_COLUMNS_LENGTH, index.getIndex().name()));
       }
     }
-  }
-
-  private Promise<Unit> writeEntries(List<byte[]> batch) {
-    return access
-        .commitWrites(List.of(), batch.stream().<Write>map(Write.PutEntry::new).toList())
-        .map(_ -> Unit.VALUE);
   }
 
   private Promise<Unit> recheckRange(ScannedRange range) {

@@ -66,7 +66,12 @@ public record BlockWorker(
           validateReferences(
               rows, schema.getEdge(validation.foreignKeyId()), settings.cancellation());
       case Work.CopyRows copy -> copyRows(rows, copy);
-      case Work.Backfill _, Work.RemoveStaleEntries _, Work.RepairEntries _, Work.RepairRows _ ->
+      case Work.Backfill _,
+          Work.MarkChanges _,
+          Work.CopyChanges _,
+          Work.RemoveStaleEntries _,
+          Work.RepairEntries _,
+          Work.RepairRows _ ->
           throw new IllegalArgumentException("work=%s does not run in a block".formatted(work));
     };
   }

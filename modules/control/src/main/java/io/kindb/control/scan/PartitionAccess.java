@@ -4,6 +4,7 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.control.plan.Work;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.kvclient.CommitOutcome;
 import io.kindb.kvclient.CommitRequest;
@@ -35,8 +36,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
@@ -59,6 +62,9 @@ final class PartitionAccess {
 
   private static final int LARGE_PAGE_BYTES = 1 << 20;
   private static final int MAX_ROW_BYTES = RowCodec.MAX_PAYLOAD_LENGTH + LARGE_PAGE_BYTES;
+
+  private static final Set<AbortReason> VIOLATIONS =
+      EnumSet.of(AbortReason.ROW_EXISTS, AbortReason.ROW_ABSENT, AbortReason.ROW_CHANGED);
 
   private final Gateway gateway;
   private final TaskFence fence;
@@ -208,6 +214,11 @@ final class PartitionAccess {
                         }));
   }
 
+  /** Reads one or more of the first {@code keys}, which are in one partition. */
+  Promise<Rows> getFirstRows(List<byte[]> keys) {
+    return getFirstRows(keys, responseBytes);
+  }
+
   private Promise<Rows> getFirstRows(List<byte[]> keys, int maxBytes) {
 
     int partitionId = Keys.getPartitionId(keys.getFirst());
@@ -237,6 +248,31 @@ final class PartitionAccess {
         .runWithSize(gateway.loop(), maxBytes, null, read);
   }
 
+  Promise<Unit> markChanges(int partitionId, Work.MarkChanges work) {
+    return retry(
+        1,
+        tag ->
+            gateway
+                .router()
+                .send(
+                    partitionId,
+                    new PartitionRequest.MarkChanges(tag, work.tableId(), work.markerRelationId()))
+                .map(
+                    response ->
+                        response instanceof PartitionResponse.Done
+                            ? Optional.of(Unit.VALUE)
+                            : Optional.empty()));
+  }
+
+  Promise<Unit> putEntries(List<byte[]> entryKeys) {
+    return runInBatches(
+        entryKeys,
+        key -> key,
+        batch ->
+            commitWrites(List.of(), batch.stream().<Write>map(Write.PutEntry::new).toList())
+                .map(_ -> Unit.VALUE));
+  }
+
   Promise<Unit> removeEntries(List<byte[]> entryKeys) {
     return runInBatches(
         entryKeys,
@@ -253,8 +289,8 @@ final class PartitionAccess {
   }
 
   /**
-   * Commits {@code writes}. Yields false, having changed nothing, if a key must be absent and is
-   * not.
+   * Commits {@code writes}. Yields false, having changed nothing, if a row is not as a condition
+   * requires.
    */
   Promise<Boolean> commitWrites(List<Condition> conditions, List<Write> writes) {
     TransactionId age = gateway.committer().createTransactionId();
@@ -344,7 +380,7 @@ final class PartitionAccess {
   private static Optional<Boolean> interpretOutcome(CommitOutcome outcome) {
     return switch (outcome) {
       case CommitOutcome.Committed _ -> Optional.of(true);
-      case CommitOutcome.Aborted aborted when aborted.reason() == AbortReason.ROW_EXISTS ->
+      case CommitOutcome.Aborted aborted when VIOLATIONS.contains(aborted.reason()) ->
           Optional.of(false);
       case CommitOutcome.Aborted aborted when aborted.reason() == AbortReason.INCOMPLETE_RELATION ->
           throw RetryException.forAbort(aborted.reason(), null);

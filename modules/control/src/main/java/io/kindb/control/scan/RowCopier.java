@@ -6,7 +6,6 @@ import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowCodec;
-import io.kindb.catalog.RowConversion;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
@@ -14,20 +13,16 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.control.plan.Work;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.kvclient.Gateway;
-import io.kindb.kvclient.sequence.SequenceCache;
-import io.kindb.kvclient.sequence.SequenceGenerator;
 import io.kindb.partition.protocol.PartitionResponse.Page;
 import io.kindb.partition.protocol.Write.PutRow;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.transaction.RowConverter;
 import io.kindb.transaction.RowEvaluator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -36,7 +31,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Converts the rows of a table that nothing changes, and inserts them into its replacement.
+ * Converts the rows of a table, and inserts them into its replacement. Either nothing changes the
+ * table, or a {@link ChangeCopier} follows.
  *
  * <p>Invariant: each row is copied once, however often its task is repeated. A copy's stamp is
  * derived from its source's key, which tells an earlier attempt's copy from a duplicate key. If the
@@ -59,9 +55,7 @@ final class RowCopier implements PageProcessor {
   private final Work.CopyRows work;
   private final TableSchema source;
   private final TableSchema target;
-  private final RowConverter converter;
-  private final SequenceGenerator sequences;
-  private final long catalogVersion;
+  private final CopyConverter converter;
   private final Violations violations;
   private final NavigableMap<byte[], PutRow> copiesByKey = new TreeMap<>(Bytes.ORDER);
 
@@ -80,17 +74,9 @@ final class RowCopier implements PageProcessor {
     this.repairedPartitionIds = repairedPartitionIds;
     this.access = access;
     this.work = work;
-    catalogVersion = schema.getVersion();
     source = schema.getTable(work.sourceTableId());
     target = schema.getTable(work.targetTableId());
-    converter =
-        new RowConverter(
-            Objects.requireNonNullElse(
-                work.conversion(), RowConversion.createIdentity(source.getTable())),
-            target.getTable(),
-            evaluator,
-            gateway.loop().getRandom());
-    sequences = new SequenceGenerator(gateway, new SequenceCache());
+    converter = new CopyConverter(gateway, schema, work, evaluator);
     violations = new Violations(target.getTable(), evaluator);
   }
 
@@ -100,7 +86,8 @@ final class RowCopier implements PageProcessor {
         .scanRows(source.getId(), cursor)
         .then(
             page ->
-                drawSequenceValues(page.keys().size())
+                converter
+                    .drawSequenceValues(page.keys().size())
                     .map(sequenceValues -> convertRows(page, sequenceValues))
                     .then(
                         converted ->
@@ -125,16 +112,6 @@ final class RowCopier implements PageProcessor {
         batch -> access.insertAbsentRows(batch, this::checkSameSource));
   }
 
-  private Promise<List<List<Long>>> drawSequenceValues(int rowCount) {
-    var values = new ArrayList<Promise<List<Long>>>(rowCount);
-    for (int index = 0; index < rowCount; index++) {
-      values.add(
-          converter.drawSequenceValues(
-              sequence -> sequences.getNextValue(sequence, catalogVersion)));
-    }
-    return Promise.all(values).recover(PartitionAccess::convertRefusal);
-  }
-
   private PageCopies convertRows(Page page, List<List<Long>> sequenceValues) {
     var copies = new ArrayList<PutRow>();
     long sizeBytes = 0;
@@ -145,9 +122,7 @@ final class RowCopier implements PageProcessor {
       try {
         copies.add(
             createCopy(
-                key,
-                row.creationStamp(),
-                converter.convertRow(row.values(), sequenceValues.get(index))));
+                key, row.creationStamp(), converter.convertValues(row, sequenceValues.get(index))));
         sizeBytes += copies.getLast().key().length + copies.getLast().payload().length;
       } catch (SqlException violation) {
         handleViolation(violation);
@@ -172,12 +147,7 @@ final class RowCopier implements PageProcessor {
         throw violations.createNullValueError(columnId, values);
       }
     }
-    Row row = target.createRow(values, Row.deriveStamp(sourceKey));
-    // By the key stamp, a waiting statement tells its target from a later row with the same key.
-    // Only a row with column stamps stores it apart from the creation stamp.
-    var copy =
-        new Row(row.key(), 0, sourceStamp, row.creationStamp(), new long[values.length], values);
-    return new PutRow(copy.key(), target.getRowCodec().encodePayload(copy));
+    return converter.encodeCopy(target.createRow(values, Row.deriveStamp(sourceKey)), sourceStamp);
   }
 
   /** Replaces each copy with the one that an earlier attempt has stored, if there is one. */

@@ -28,12 +28,17 @@ final class RowValidator implements PageProcessor {
       PartitionAccess access, TableSchema table, Work.ValidateRows work, RowEvaluator evaluator) {
     this.access = access;
     this.table = table;
+    rowCheck = createZonedRowCheck(table, work, evaluator);
+  }
+
+  /** As {@link #createRowCheck}, in the time zone of {@code work}. */
+  static Consumer<Row> createZonedRowCheck(
+      TableSchema table, Work.ValidateRows work, RowEvaluator evaluator) {
     String timeZoneId = work.timeZoneId();
-    rowCheck =
-        createRowCheck(
-            table,
-            work,
-            timeZoneId == null ? evaluator : evaluator.withTimeZone(ZoneId.of(timeZoneId)));
+    return createRowCheck(
+        table,
+        work,
+        timeZoneId == null ? evaluator : evaluator.withTimeZone(ZoneId.of(timeZoneId)));
   }
 
   /** Returns a function that throws if a row of {@code schema} violates {@code work}. */

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** Executes the {@link ScanTask}s that are sent to one event loop. */
@@ -149,6 +150,9 @@ public final class ScanWorker {
               work.constraintName(),
               evaluator);
       case Work.CopyRows work -> new RowCopier(gateway, access, schema, work, evaluator, null);
+      case Work.MarkChanges work ->
+          cursor -> access.markChanges(cursor.partitionId(), work).map(_ -> Optional.empty());
+      case Work.CopyChanges work -> new ChangeCopier(gateway, access, schema, work, evaluator);
       case Work.RepairRows work ->
           new RowCopier(
               gateway,

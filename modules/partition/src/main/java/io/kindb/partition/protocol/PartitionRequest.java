@@ -445,6 +445,15 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
   @Tag(15)
   record DropRelations(int[] relationIds) implements PartitionRequest<PartitionResponse.Done> {}
 
+  /**
+   * Marks the later changes of a table in {@code markerRelationId}, until that relation is dropped
+   * or another is named. Each write that was decided before the request has its marker afterwards.
+   */
+  @Tag(110)
+  @Since(5)
+  record MarkChanges(FenceTag tag, int tableId, int markerRelationId)
+      implements PartitionRequest<PartitionResponse.MarkResponse> {}
+
   /** Lists the running roots, and the progress below them. */
   @Tag(16)
   record ListTombstones() implements PartitionRequest<PartitionResponse.Tombstones> {}

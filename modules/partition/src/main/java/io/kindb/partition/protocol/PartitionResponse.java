@@ -50,6 +50,9 @@ public sealed interface PartitionResponse {
   /** Whether a sequence's counter was stored. */
   sealed interface SetValueResponse extends PartitionResponse {}
 
+  /** {@link Done} or a {@link FenceRefusal}. */
+  sealed interface MarkResponse extends PartitionResponse {}
+
   /** Entries of the change log, or their absence. */
   sealed interface LogResponse extends PartitionResponse {}
 
@@ -58,10 +61,15 @@ public sealed interface PartitionResponse {
 
   /** The refusal of a request for its catalog version (I13). */
   sealed interface FenceRefusal
-      extends ReadResponse, LockResponse, StepResponse, AllocationResponse, SetValueResponse {}
+      extends MarkResponse,
+          ReadResponse,
+          LockResponse,
+          StepResponse,
+          AllocationResponse,
+          SetValueResponse {}
 
   @Tag(1)
-  record Done() implements WaitResponse, SetValueResponse {}
+  record Done() implements MarkResponse, WaitResponse, SetValueResponse {}
 
   /** The node does not lead the partition, or stopped leading while the request was in progress. */
   @Tag(2)

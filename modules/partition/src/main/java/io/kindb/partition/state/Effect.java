@@ -170,6 +170,13 @@ public sealed interface Effect {
   @Since(5)
   record StageDeletePage(DeleteLog.EncodedPage page) implements Effect {}
 
+  /** Puts the {@link ChangeMarkers} of the later changes of a table into another relation. */
+  @Tag(60)
+  @Since(5)
+  record MarkChanges(int tableId, int markerRelationId) implements Effect {
+    public static final int STOP = 0;
+  }
+
   /** The open barriers of snapshots. No barrier with an id above {@code watermark} has expired. */
   record Barriers(long watermark, List<ReadTime.OpenBarrier> openBarriers) {}
 

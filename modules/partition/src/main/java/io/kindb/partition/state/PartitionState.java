@@ -44,7 +44,8 @@ public final class PartitionState {
       @Since(4) List<SpilledCascade> spilledCascades,
       @Since(4) List<LastExclusiveWrites> exclusiveWrites,
       @Since(5) ChangeLog.@Nullable Image changeLog,
-      @Since(5) DeleteLog.@Nullable Image deleteLog) {}
+      @Since(5) DeleteLog.@Nullable Image deleteLog,
+      @Since(5) List<Effect.MarkChanges> markedTables) {}
 
   private static final Codec<Image> IMAGE_CODEC = RecordCodec.create(Image.class);
   private static final Image INITIAL_IMAGE =
@@ -58,7 +59,8 @@ public final class PartitionState {
           List.of(),
           List.of(),
           null,
-          null);
+          null,
+          List.of());
   private static final byte[] ENTRY_VALUE = {};
   private static final int MIN_BATCH_WRITE_COUNT = 48;
 
@@ -74,6 +76,7 @@ public final class PartitionState {
   private final Map<Integer, LastExclusiveWrites> exclusiveWritesByBucket = new TreeMap<>();
 
   private final StaleEntryStore staleEntries;
+  private final ChangeMarkers changeMarkers;
 
   private Fence fence;
   private List<HeldLocks> handedOverLocks;
@@ -102,6 +105,7 @@ public final class PartitionState {
     outcomes = new OutcomeTable(image.outcomes);
     changeLog = new ChangeLog(partitionId, storage, image.changeLog);
     deleteLog = new DeleteLog(partitionId, storage, image.deleteLog);
+    changeMarkers = new ChangeMarkers(storage, image.markedTables);
     image.prepared.forEach(prepare -> preparedById.put(prepare.id(), prepare));
     image.tombstones.forEach(this::putTombstone);
   }
@@ -142,7 +146,8 @@ public final class PartitionState {
             List.copyOf(spillStore.getCascades()),
             List.copyOf(getLastExclusiveWrites()),
             changeLogImage,
-            deleteLog.createImage()));
+            deleteLog.createImage(),
+            changeMarkers.createImage()));
   }
 
   public ChangeLog getChangeLog() {
@@ -166,6 +171,10 @@ public final class PartitionState {
     if (timestamp != 0) {
       changeLog.appendEntry(timestamp, Math.min(timestamp, getOldestVoteTimestamp()), command);
     }
+  }
+
+  public ChangeMarkers getChangeMarkers() {
+    return changeMarkers;
   }
 
   public Fence getFence() {
@@ -246,6 +255,7 @@ public final class PartitionState {
         removeRanges(cleanup.ranges());
       }
       case Effect.ForgetStaleEntries(int count) -> staleEntries.removeFirstElements(count);
+      case Effect.MarkChanges mark -> changeMarkers.applyEffect(mark);
       case Effect.AdvanceFence advance -> fence = fence.advanceTo(advance.fence());
       case Effect.ForgetOutcomes forget -> outcomes.forgetOutcomes(forget);
       case Effect.HandOverLocks handover -> handedOverLocks = handover.holders();
@@ -290,6 +300,7 @@ public final class PartitionState {
     for (int index = 0; index < mutation.deletePages().size(); index++) {
       deleteLog.addPage(mutation.deletePages().get(index));
     }
+    changeMarkers.markChanges(mutation.writes(), removedRanges);
     changeListener.onChange(timestamp, transactionId, mutation.writes(), removedRanges);
     mutation.tombstones().forEach(this::putTombstone);
     for (Mutation.ExclusiveWrite write : mutation.exclusiveWrites()) {
