@@ -18,7 +18,7 @@ import java.util.function.IntPredicate;
  * configured rate and a limit on the concurrent moves to each node. Repairs go first.
  */
 final class MoveScheduler {
-  static final int MAX_INCOMING_MOVE_COUNT = 8;
+  static final int MAX_INCOMING_MOVE_COUNT = 12;
 
   private final IntPredicate liveness;
   private double tokenCount = 1;

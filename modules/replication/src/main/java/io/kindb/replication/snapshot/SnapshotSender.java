@@ -15,6 +15,7 @@ import io.kindb.runtime.WorkClass;
 import io.kindb.storage.StorageSession;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,6 +104,7 @@ public final class SnapshotSender {
     private final Source source;
     private final CatchUp catchUp;
     private final long transferId = loop.getRandom().nextLong();
+    private List<byte[]> unsentChunks = List.of();
     private long offset;
     private boolean isAccepted = true;
 
@@ -124,7 +126,7 @@ public final class SnapshotSender {
               source.getGroupId(),
               options.snapshotChunkBytes(),
               SnapshotSender.this::allowsFiles);
-      return Promise.repeatWhile(() -> sendChunks(reader))
+      return Promise.repeatWhile(() -> runStep(reader))
           .andFinally(() -> closeReader(reader))
           .then(_ -> isAccepted ? sendFinish(header) : Promise.of(false));
     }
@@ -138,19 +140,23 @@ public final class SnapshotSender {
           .onValue(_ -> {});
     }
 
-    /** Yields whether more chunks may follow. */
-    private Promise<Boolean> sendChunks(ChunkReader reader) {
-      return throttle
-          .executeBlocking(
-              reader::readChunks, chunks -> chunks.stream().mapToLong(chunk -> chunk.length).sum())
-          .then(
-              chunks -> {
-                Promise<Boolean> sent = Promise.of(!chunks.isEmpty());
-                for (byte[] chunk : chunks) {
-                  sent = sent.then(isOpen -> isOpen ? sendFragments(chunk, 0) : Promise.of(false));
-                }
-                return sent;
-              });
+    /** Sends the chunks of the previous step while it reads more. Yields whether it has any. */
+    private Promise<Boolean> runStep(ChunkReader reader) {
+      Promise<Boolean> sent = Promise.of(true);
+      for (byte[] chunk : unsentChunks) {
+        sent = sent.then(isOpen -> isOpen ? sendFragments(chunk, 0) : Promise.of(false));
+      }
+      Promise<Boolean> read =
+          throttle
+              .executeBlocking(
+                  reader::readChunks,
+                  chunks -> chunks.stream().mapToLong(chunk -> chunk.length).sum())
+              .map(
+                  chunks -> {
+                    unsentChunks = chunks;
+                    return !chunks.isEmpty();
+                  });
+      return Promise.all(List.of(sent, read)).map(results -> !results.contains(false));
     }
 
     /** A chunk with a wide value goes in fragments, so that heartbeats pass between them. */
