@@ -449,7 +449,7 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
    * Marks the later changes of a table in {@code markerRelationId}, until that relation is dropped
    * or another is named. Each write that was decided before the request has its marker afterwards.
    */
-  @Tag(110)
+  @Tag(120)
   @Since(5)
   record MarkChanges(FenceTag tag, int tableId, int markerRelationId)
       implements PartitionRequest<PartitionResponse.MarkResponse> {}
