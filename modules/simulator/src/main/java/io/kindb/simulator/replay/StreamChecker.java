@@ -51,6 +51,8 @@ public final class StreamChecker {
   /** The rows that rewrites have copied, which no stream carries. */
   private final NavigableMap<byte[], byte[]> copiedValuesByKey = new TreeMap<>(Bytes.ORDER);
 
+  private final NavigableMap<byte[], Long> copyTimestampsByKey = new TreeMap<>(Bytes.ORDER);
+
   private final StreamReferenceChecker references = new StreamReferenceChecker(this::listRows);
 
   private EventLoop.@Nullable Timer secondSlotTimer;
@@ -227,11 +229,19 @@ public final class StreamChecker {
     for (Write write : commit.mutation().writes()) {
       TableSchema table = schema == null ? null : schema.findTable(Keys.getRelationId(write.key()));
       // The decision of a migration sorts before its rows, which are not copies.
-      if (table == null || table.getTable().isVisible() || !(write instanceof Write.PutRow put)) {
+      if (table == null || table.getTable().isVisible()) {
         return;
       }
-      copiedValuesByKey.put(
-          put.key(), RowCodec.createStoredValue(commit.timestamp(), put.payload()));
+      // A replica that is behind reports earlier copies of the row later.
+      if (copyTimestampsByKey.merge(write.key(), commit.timestamp(), Math::max)
+          > commit.timestamp()) {
+        continue;
+      }
+      if (write instanceof Write.PutRow(byte[] key, byte[] payload)) {
+        copiedValuesByKey.put(key, RowCodec.createStoredValue(commit.timestamp(), payload));
+      } else {
+        copiedValuesByKey.remove(write.key());
+      }
     }
   }
 }

@@ -112,6 +112,23 @@ class OnlineRewriteTest {
     assertTablesAreEqual();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id = 1", "title = 'task 1'"})
+  void statementThatBeginsToWaitDuringTheCopyFindsItsRow(String filter) {
+    createTables(1);
+    Promise<SqlResult> rewrite = startAndHoldAfterCopy(REWRITE);
+    SimulatedConnection holder = cluster.connect(0);
+    holder.query("BEGIN; SELECT FROM tasks WHERE id = 1 FOR UPDATE");
+    Promise<SqlResult> update =
+        cluster.connect(1).execute("UPDATE tasks SET points = 7 WHERE " + filter);
+
+    simulation.await(rewrite).requireSuccess();
+    holder.query("ROLLBACK");
+
+    simulation.await(update).requireSuccess();
+    assertThat(client.query("SELECT id FROM tasks WHERE points = 7")).containsExactly(List.of(1L));
+  }
+
   private void createTables(int seed) {
     cluster = SimulatedCluster.start(seed, 4, 8);
     simulation = cluster.getSimulation();

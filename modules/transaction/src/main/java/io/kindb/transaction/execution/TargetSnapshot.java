@@ -150,10 +150,15 @@ final class TargetSnapshot {
         && table.getTable().columns().get(columnId).isVisible();
   }
 
-  /** Returns whether the holder of a table lock may have replaced the rows of {@code table}. */
+  /**
+   * Returns whether a rewrite, whose copy the snapshot may have as a hidden table, or the holder of
+   * a table lock may have replaced the rows of {@code table}.
+   */
   boolean hasReplacedRows(TableSchema table, Schema attemptSchema) {
-    return requireNonNull(schema).findTable(table.getId()) == null
-        || SchemaAdoption.hasNewEpoch(schema.getTable(table.getId()), schema, attemptSchema);
+    TableSchema earlier = requireNonNull(schema).findTable(table.getId());
+    return earlier == null
+        || !earlier.getTable().isVisible()
+        || SchemaAdoption.hasNewEpoch(earlier, schema, attemptSchema);
   }
 
   /** See {@link io.kindb.transaction.TargetFilter}. */
