@@ -11,6 +11,7 @@ import io.kindb.storage.StorageSession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * Replaces a group's keys with those of a staged snapshot. One event loop loads one snapshot at a
@@ -82,12 +83,16 @@ final class SnapshotLoader {
             () ->
                 session
                     .awaitWriteCapacity()
-                    .then(
-                        _ ->
-                            throttle.executeBlocking(
-                                () -> file.loadNextChunks(loader), Long::longValue))
+                    .then(_ -> loadNextChunks(file, loader))
                     .map(byteCount -> byteCount > 0))
         .andFinally(loader::close);
+  }
+
+  private Promise<Long> loadNextChunks(SnapshotFile file, GroupLoader loader) {
+    Supplier<Long> step = () -> file.loadNextChunks(loader);
+    return file.hasFileParts()
+        ? throttle.executeCopy(step, Long::longValue)
+        : throttle.executeBlocking(step, Long::longValue);
   }
 
   private void recordLoaded(SnapshotFile file) {

@@ -11,7 +11,7 @@ import java.util.function.ToLongFunction;
  * Paces the blocking work of one event loop's catch-ups: reading old WAL entries, and reading and
  * installing snapshots.
  *
- * <p>While the loop serves clients, that work gets a quarter of the time. Its duration includes the
+ * <p>While the loop serves clients, that work gets a third of the time. Its duration includes the
  * waits for the disk, a processor and the loop, so the rate falls when clients need any of them.
  * See journal/design/catch-up.md.
  */
@@ -22,7 +22,7 @@ public final class CatchUpThrottle {
   /** A repair must also finish under overload. */
   private static final long MIN_BUSY_BYTES_PER_SECOND = 4 << 20;
 
-  private static final int INTERVAL_PER_WORK_DURATION = 4;
+  private static final int INTERVAL_PER_WORK_DURATION = 3;
 
   /** Work up to this cost is not delayed, so a member that is just behind catches up at once. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -42,18 +42,34 @@ public final class CatchUpThrottle {
    * @param byteCounter returns the number of bytes that a result has taken to read or write
    */
   public <T> Promise<T> executeBlocking(Supplier<T> work, ToLongFunction<T> byteCounter) {
-    long startNanos = loop.getMonotonicNanos();
-    return loop.executeBlocking(work)
-        .then(result -> chargeWork(startNanos, byteCounter.applyAsLong(result)).map(_ -> result));
+    return executeBlocking(work, byteCounter, INTERVAL_PER_WORK_DURATION);
   }
 
-  private Promise<Unit> chargeWork(long startNanos, long byteCount) {
+  /**
+   * As {@link #executeBlocking}, for a copy that mostly waits for its own syncs. Only the limit on
+   * bytes delays it.
+   */
+  public <T> Promise<T> executeCopy(Supplier<T> work, ToLongFunction<T> byteCounter) {
+    return executeBlocking(work, byteCounter, /* intervalPerDuration= */ 1);
+  }
+
+  private <T> Promise<T> executeBlocking(
+      Supplier<T> work, ToLongFunction<T> byteCounter, int intervalPerDuration) {
+    long startNanos = loop.getMonotonicNanos();
+    return loop.executeBlocking(work)
+        .then(
+            result ->
+                chargeWork(startNanos, byteCounter.applyAsLong(result), intervalPerDuration)
+                    .map(_ -> result));
+  }
+
+  private Promise<Unit> chargeWork(long startNanos, long byteCount, int intervalPerDuration) {
     long nowNanos = loop.getMonotonicNanos();
     long byteNanos = TimeUnit.SECONDS.toNanos(byteCount);
     long costNanos =
         loop.getScheduler().isServingClients()
             ? Math.clamp(
-                INTERVAL_PER_WORK_DURATION * (nowNanos - startNanos),
+                intervalPerDuration * (nowNanos - startNanos),
                 byteNanos / MAX_BUSY_BYTES_PER_SECOND,
                 byteNanos / MIN_BUSY_BYTES_PER_SECOND)
             : byteNanos / IDLE_BYTES_PER_SECOND;

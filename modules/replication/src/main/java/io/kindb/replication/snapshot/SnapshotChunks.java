@@ -64,14 +64,17 @@ final class SnapshotChunks {
         && Bytes.getInt(chunk, Integer.BYTES) == computeChecksum(chunk);
   }
 
+  static boolean isFilePart(byte[] chunk) {
+    return chunk[CONTENT_OFFSET] == FILE_PART_VERSION;
+  }
+
   static void loadChunk(byte[] chunk, GroupLoader loader) {
-    var reader = new ByteReader(chunk, CONTENT_OFFSET, chunk.length - CONTENT_OFFSET);
-    int version = reader.readByte();
-    if (version == FILE_PART_VERSION) {
+    if (isFilePart(chunk)) {
       loader.addFilePart(Arrays.copyOfRange(chunk, CONTENT_OFFSET + 1, chunk.length));
       return;
     }
-    UnknownFormatException.checkVersion("a snapshot chunk", version, PAIRS_VERSION);
+    var reader = new ByteReader(chunk, CONTENT_OFFSET, chunk.length - CONTENT_OFFSET);
+    UnknownFormatException.checkVersion("a snapshot chunk", reader.readByte(), PAIRS_VERSION);
     while (reader.getRemaining() > 0) {
       loader.put(reader.readBytes(), reader.readBytes());
     }

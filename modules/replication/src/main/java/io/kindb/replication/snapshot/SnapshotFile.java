@@ -30,6 +30,7 @@ public final class SnapshotFile {
   private Disk.@Nullable DiskFile file;
   private long offset;
   private boolean isAtEnd;
+  private boolean hasFileParts;
 
   public SnapshotFile(Disk disk, long fileId) {
     this.disk = disk;
@@ -58,6 +59,7 @@ public final class SnapshotFile {
       byte[] chunk = readChunk();
       isAtEnd = chunk.length == 0;
       if (!isAtEnd) {
+        hasFileParts = SnapshotChunks.isFilePart(chunk);
         SnapshotChunks.loadChunk(chunk, loader);
       }
     }
@@ -65,6 +67,11 @@ public final class SnapshotFile {
       loader.finish();
     }
     return offset - startOffset;
+  }
+
+  /** Returns whether the chunks that were loaded so far are only copied. */
+  public boolean hasFileParts() {
+    return hasFileParts;
   }
 
   public void delete() {
