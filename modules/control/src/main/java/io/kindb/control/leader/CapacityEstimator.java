@@ -51,6 +51,18 @@ final class CapacityEstimator {
     return limits;
   }
 
+  /** Returns the bytes that each member can hold, if it has reported them. */
+  Map<Integer, Long> computeCapacities(Topology topology) {
+    var capacities = new TreeMap<Integer, Long>();
+    for (int nodeId : topology.members().keySet()) {
+      DiskReport report = monitor.findDiskReport(nodeId);
+      if (report != null) {
+        capacities.put(nodeId, report.usage().computeCapacityBytes());
+      }
+    }
+    return capacities;
+  }
+
   private int computeLimit(int nodeId, DiskReport report, int heldCount, double meanReplicaBytes) {
     long capacityBytes = report.usage().computeCapacityBytes();
     long dataBytes = report.usage().dataBytes();

@@ -5,6 +5,7 @@ import io.kindb.control.image.Assignment;
 import io.kindb.control.image.ImageDelta;
 import io.kindb.control.image.Member;
 import io.kindb.control.image.Topology;
+import io.kindb.control.placement.ByteBalancer;
 import io.kindb.control.placement.LoadBalancer;
 import io.kindb.control.placement.Location;
 import io.kindb.control.placement.PlacementPlanner;
@@ -34,6 +35,7 @@ final class Rebalancer {
       List<Location> locations, int replicaCount, List<Integer> lowSpaceNodeIds) {}
 
   private final EventLoop loop;
+  private final NodeMonitor monitor;
   private final MoveScheduler scheduler;
   private final ZoneMonitor zoneMonitor;
   private final LearnerRetention retention;
@@ -51,6 +53,7 @@ final class Rebalancer {
 
   Rebalancer(EventLoop loop, NodeMonitor monitor) {
     this.loop = loop;
+    this.monitor = monitor;
     scheduler = new MoveScheduler(monitor::isLive);
     zoneMonitor = new ZoneMonitor(monitor);
     retention = new LearnerRetention(monitor);
@@ -62,10 +65,41 @@ final class Rebalancer {
     reportedMoveCounts.merge(groupId, moveCount, Math::max);
   }
 
-  void recordLoads(List<PartitionStatus> partitions) {
-    if (plan != null && plan.isDone()) {
-      loadBalancer.updateLeaders(plan.getValue(), partitions);
+  void recordLoads(Topology topology, List<PartitionStatus> partitions) {
+    if (plan == null || !plan.isDone()) {
+      return;
     }
+    List<List<Integer>> voters = plan.getValue();
+    loadBalancer.updateLeaders(voters, partitions);
+    long[] sizes = findSettledSizes(topology, partitions);
+    if (sizes != null) {
+      Map<Integer, Long> capacities = capacityEstimator.computeCapacities(topology);
+      Promise<List<List<Integer>>> basePlan = plan;
+      loop.executeBlocking(() -> ByteBalancer.exchangePartitions(voters, sizes, capacities))
+          .onValue(exchanged -> plan = basePlan.equals(plan) ? Promise.of(exchanged) : plan);
+    }
+  }
+
+  /** Returns the bytes of each group, or null while anything else may move replicas. */
+  private long @Nullable [] findSettledSizes(Topology topology, List<PartitionStatus> partitions) {
+    if (!countPendingMoves(topology).equals(Optional.of(0))
+        || topology.members().keySet().stream().anyMatch(topology::isLowOnSpace)
+        || !topology.assignments().stream().allMatch(this::isFullyLive)) {
+      return null;
+    }
+    long[] sizes = new long[topology.assignments().size()];
+    for (PartitionStatus partition : partitions) {
+      if (partition.load() == null) {
+        return null;
+      }
+      sizes[partition.partitionId()] = partition.load().dataBytes();
+    }
+    return sizes;
+  }
+
+  private boolean isFullyLive(Assignment assignment) {
+    return assignment.retainedLearners().isEmpty()
+        && assignment.voters().stream().allMatch(monitor::isLive);
   }
 
   /** Returns the number of groups that are not in place, or nothing while there is no plan. */

@@ -54,7 +54,7 @@ final class TopologyManager {
                 .then(_ -> inspector.listPartitions())
                 .map(
                     partitions -> {
-                      rebalancer.recordLoads(partitions);
+                      rebalancer.recordLoads(leadership.getState().image().topology(), partitions);
                       return Unit.VALUE;
                     }));
     leadership.repeatWhileActive(
