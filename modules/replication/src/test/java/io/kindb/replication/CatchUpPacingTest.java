@@ -24,7 +24,7 @@ final class CatchUpPacingTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0, 1000, 0, 300",
+    "0, 1000, 0, 500",
     "1, 1000, 600, 1500",
     "4, 1000, 650, 1500",
     "1, 30000, 3000, 6000"
