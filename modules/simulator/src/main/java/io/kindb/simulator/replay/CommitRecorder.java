@@ -7,6 +7,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect;
+import io.kindb.runtime.WorkClass;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,10 +26,18 @@ final class CommitRecorder {
    * @param appliedNanos a read that starts later must see the commit
    */
   record Commit(
-      Schema schema, List<Write> writes, long timestamp, long sentNanos, long appliedNanos) {}
+      Schema schema,
+      List<Write> writes,
+      long timestamp,
+      long sentNanos,
+      long appliedNanos,
+      WorkClass workClass) {}
 
   private record Attempt(
-      Schema schema, long sentNanos, Map<Integer, List<Write>> writesByPartitionId) {}
+      Schema schema,
+      long sentNanos,
+      WorkClass workClass,
+      Map<Integer, List<Write>> writesByPartitionId) {}
 
   private record Outcome(long timestamp, long appliedNanos) {}
 
@@ -56,7 +65,8 @@ final class CommitRecorder {
                     writes,
                     outcome.timestamp,
                     attempt.sentNanos,
-                    outcome.appliedNanos));
+                    outcome.appliedNanos,
+                    attempt.workClass));
           }
         });
     commits.sort(Comparator.comparingLong(Commit::timestamp));
@@ -68,12 +78,13 @@ final class CommitRecorder {
     if (request instanceof PartitionRequest.Envelope envelope
         && envelope.request() instanceof PartitionRequest.Prepare prepare
         && !prepare.tag().cascadeStep()) {
-      recordPrepare(envelope.partitionId(), prepare);
+      recordPrepare(envelope.partitionId(), prepare, envelope.workClass());
     }
   }
 
   /** A partition refuses a catalog version that no node holds. */
-  private void recordPrepare(int partitionId, PartitionRequest.Prepare prepare) {
+  private void recordPrepare(
+      int partitionId, PartitionRequest.Prepare prepare, WorkClass workClass) {
     Schema schema = cluster.findSchema(prepare.tag().version());
     if (schema == null) {
       return;
@@ -82,7 +93,8 @@ final class CommitRecorder {
         prepare.writes().stream().filter(write -> isReplayed(schema, write)).toList();
     if (!writes.isEmpty()) {
       attemptsById
-          .computeIfAbsent(prepare.id(), _ -> new Attempt(schema, getNowNanos(), new TreeMap<>()))
+          .computeIfAbsent(
+              prepare.id(), _ -> new Attempt(schema, getNowNanos(), workClass, new TreeMap<>()))
           .writesByPartitionId
           .put(partitionId, writes);
     }

@@ -10,6 +10,7 @@ import io.kindb.catalog.RowPatch;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.WorkClass;
 import io.kindb.simulator.replay.CommitRecorder.Commit;
 import io.kindb.simulator.replay.ReplayedTable.PendingDeleteRow;
 import java.nio.ByteBuffer;
@@ -105,7 +106,10 @@ final class ReplayedDatabase {
       edges.forEach(this::recordReferences);
       commit.writes().forEach(this::applyWrite);
       removedUids.removeAll(writtenRowsByUid.keySet());
-      removedUids.forEach(uid -> recordRemoval(uid, false));
+      // An online rewrite also removes the copy of a row that only has a new primary key.
+      if (commit.workClass() != WorkClass.BACKFILL) {
+        removedUids.forEach(uid -> recordRemoval(uid, false));
+      }
       for (Write write : commit.writes()) {
         // The replay finds the descendants of a tree itself, so a wrong one shows as a lost row.
         boolean isTreeRoot = write instanceof Write.DeleteTreeRow delete && delete.isRoot();
