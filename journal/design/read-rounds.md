@@ -51,3 +51,19 @@ p50; p99 in ms at 50,000 requests/s, with 65 µs for each frame. Each row includ
 - **Forwarding under pacing.** In the same mix it lowers a list's p50 from 26 to 18 ms, but raises the frames of a request from 2.9 to 4.1, and every other request's latency by 2 to 8%.
   While a backlog drains, the p99 of a read by key is 30 to 36 ms instead of 26. So at first a loop that paced forwarded nothing. [On real machines](pacing-controller.md#24-machines) it was then turned on.
 - **Entries read by key.** An entry has no version. Taking it for a row failed 22 tests, so it has no vote bound, and is confirmed and validated as before.
+
+## Busy parents on slow links
+
+On 24 real machines, two lists a second still took 1 to 5 s. A quarter of those machines had round trips of 10 to 20 ms. My first table had shown it, with 2 s at a round trip of 20 ms, and I had read that as a bound.
+`BusyParentBenchmark` reproduces it, with as many lists as writes of one parent. A trace showed that a partial barrier waited for the period of slow global ones, after any round above 25 ms.
+
+| Lists: p50; p99 in ms, each from one run | 20 writes/s | 100 | 300 |
+|---|---|---|---|
+| Before | 250; 1,049 | 1,011; 2,024 | |
+| A partial barrier waits only after a round of 150 ms | 180; 819 | 695; 1,033 | 858; 1,232 |
+| **And scans include prepared entries** | 163; 656 | 628; 955 | 723; 1,045 |
+| Not kept: also no round before the barrier | 164; 691 | 585; 875 | 645; 926 |
+| Not kept: a barrier after the first restart, on a prototype of the third row | 246; 887 | 378; 867 | 527; 719 |
+
+The slowest list of the kept design took 2 s. The barriers also slow that parent's writes: their p50 is 20, 150 and 200 ms. A list makes three attempts of about five rounds, each as slow as the slowest of 20 nodes, and
+half of those rounds read a second page, because deleted children leave stale entries. A larger first page after a restart is the next thing to try.

@@ -51,6 +51,9 @@ public final class BarrierTimestamp {
   private static final int MIN_ROUNDS_PER_PERIOD = 6;
   private static final long MAX_PERIOD_MILLIS = 4_096;
 
+  /** A partial barrier delays few partitions, so only a round that shows a fault postpones it. */
+  private static final long MAX_FAST_PARTIAL_ROUND_MILLIS = 150;
+
   /** The result of a round in which a partition reports an expired barrier. */
   private static final long EXPIRED = Long.MAX_VALUE;
 
@@ -104,14 +107,16 @@ public final class BarrierTimestamp {
                     .map(
                         _ -> {
                           long elapsedMillis = gateway.loop().getMonotonicMillis() - startMillis;
-                          (elapsedMillis > RoundMonitor.MAX_FAST_ROUND_MILLIS ? slowIds : fastIds)
+                          (elapsedMillis > MAX_FAST_PARTIAL_ROUND_MILLIS ? slowIds : fastIds)
                               .add(id);
                           return elapsedMillis;
                         }))
         .map(Collections::max)
         .then(
             roundMillis ->
-                awaitBarrierPeriod(roundMillis)
+                (roundMillis > MAX_FAST_PARTIAL_ROUND_MILLIS
+                        ? awaitBarrierPeriod(roundMillis)
+                        : Promise.done())
                     .then(
                         _ ->
                             runPartialBarrier(

@@ -191,17 +191,23 @@ public final class PendingWrites {
     }
   }
 
-  /** Returns the keys in {@code [startKey, endKey)} that have a write of their own, in no order. */
-  public List<byte[]> listKeys(byte[] startKey, byte[] endKey) {
+  /**
+   * Returns the keys in {@code [startKey, endKey)} that have a write of their own, with a vote up
+   * to {@code timestamp}, in no order.
+   */
+  public List<byte[]> listKeys(byte[] startKey, byte[] endKey, long timestamp) {
     var keys = new ArrayList<byte[]>();
     for (Run run : runs) {
-      if (run instanceof SortedRun sorted) {
+      if (run instanceof SortedRun sorted && sorted.voteTimestamp <= timestamp) {
         sorted.visitKeys(startKey, endKey, keys::add);
       }
     }
-    writes
-        .subSet(new PendingWrite(startKey, 0, null), new PendingWrite(endKey, 0, null))
-        .forEach(write -> keys.add(write.key));
+    for (PendingWrite write :
+        writes.subSet(new PendingWrite(startKey, 0, null), new PendingWrite(endKey, 0, null))) {
+      if (write.voteTimestamp <= timestamp) {
+        keys.add(write.key);
+      }
+    }
     return keys;
   }
 

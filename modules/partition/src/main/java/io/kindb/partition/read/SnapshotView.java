@@ -327,9 +327,13 @@ public final class SnapshotView {
         visible =
             addEntries(
                 visible,
-                pendingWrites.listKeys(coveredStart, coveredEnd),
+                pendingWrites.listKeys(coveredStart, coveredEnd, Long.MAX_VALUE),
                 descending,
                 Integer.MAX_VALUE);
+      } else if (isConfirmedAtTimestamp(scan)) {
+        List<byte[]> preparedKeys =
+            pendingWrites.listKeys(coveredStart, coveredEnd, Math.max(timestamp, observedClock));
+        visible = addEntries(visible, preparedKeys, descending, limit);
       } else {
         visible =
             addEntries(visible, listCommittedEntries(coveredStart, coveredEnd), descending, limit);
@@ -341,6 +345,17 @@ public final class SnapshotView {
       end = descending ? coveredStart : end;
     }
     return new Batch(limit, maxBytes);
+  }
+
+  /**
+   * Returns whether the reader confirms each entry at its row, at this timestamp. That read decides
+   * about a prepared entry, so the scan need not wait for its outcome. A reader of the newest state
+   * would take it for a stale one.
+   */
+  private static boolean isConfirmedAtTimestamp(PartitionRequest.Scan scan) {
+    return scan instanceof PartitionRequest.ScanEntries entries
+        && entries.rowTableId() != 0
+        && (scan.time() instanceof ReadTime.Snapshot || entries.rowRecipient() != null);
   }
 
   /** Returns the first {@code limit} keys of {@code entries} and {@code addedKeys} together. */

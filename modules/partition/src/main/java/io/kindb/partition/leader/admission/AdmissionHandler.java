@@ -49,7 +49,7 @@ public final class AdmissionHandler {
       EntryPage page = EntryPage.read(storage, prefix, endKey, remainingCount);
       var entryKeys = new ArrayList<>(page.entryKeys());
       // The outcome of an acknowledged insert may still wait for a log entry.
-      entryKeys.addAll(leadership.pendingWrites.listKeys(prefix, endKey));
+      entryKeys.addAll(leadership.pendingWrites.listKeys(prefix, endKey, Long.MAX_VALUE));
       for (byte[] entryKey : entryKeys) {
         remainingCount -= Math.ceilDiv(entryKey.length, Keys.MAX_SHORT_KEY_LENGTH);
       }
