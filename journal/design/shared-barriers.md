@@ -28,6 +28,8 @@ The two pauses ran on different commits. I did not run unshared barriers at 50,0
 The goal, a rise of the others' p99 by less than 20%, is met for the mix as a whole. **It is not met for writes alone**, whose p99 rises by 20 to 85%: one in seven still meets a barrier, and would have to be below one in a hundred.
 The blocks pay for it with the pause. That grows with the number of waiters, so fewer than eight concurrent snapshots never pause.
 
+At first every snapshot asked the coordinating loop, which cost a lone statement a round trip. A test of `SKIP LOCKED` counted it. Now a loop runs its own barrier until the coordinator reports contention. The figures above precede that change.
+
 ## Not built
 
 - One unavailable partition still fails every global snapshot, and a cluster still allows 1,024 pinned ones.

@@ -27,6 +27,12 @@ public final class SharedBarriers {
   private static final long CALL_TIMEOUT_MILLIS = 1_000;
   private static final long AVOIDANCE_MILLIS = 3_000;
 
+  /** Requests of two nodes within this time are contention. */
+  private static final long OVERLAP_MILLIS = 50;
+
+  /** Contention is presumed to last this long. */
+  private static final long SHARING_MILLIS = 2_000;
+
   /** Commits run freely after a barrier for its own duration, once for each such many waiters. */
   private static final int WAITERS_PER_PAUSE_FACTOR = 8;
 
@@ -45,6 +51,12 @@ public final class SharedBarriers {
   private final LinkedHashMap<BarrierRequest, Group> waitingGroups = new LinkedHashMap<>();
   private boolean busy;
   private long avoidanceEndMillis = Long.MIN_VALUE;
+  private long sharingEndMillis = Long.MIN_VALUE;
+
+  // The state of a coordinating loop.
+  private int lastSourceNodeId = Network.NO_NODE;
+  private long lastRequestMillis = Long.MIN_VALUE;
+  private long contentionEndMillis = Long.MIN_VALUE;
 
   SharedBarriers(EventLoop loop, PartitionRouter router, ClusterVersion clusterVersion) {
     this.loop = loop;
@@ -55,15 +67,29 @@ public final class SharedBarriers {
   /** Starts to answer the requests of other loops. */
   public void serveRequests(Runner runner) {
     loop.getMessenger()
-        .serve(
-            BarrierRequest.SERVICE,
-            (_, request) ->
-                joinNextBarrier(request, runner)
-                    .map(timestamp -> new Answer(Result.CLOSED, timestamp))
-                    .recover(failure -> Promise.of(new Answer(describeFailure(failure), 0))));
+        .serve(BarrierRequest.SERVICE, (nodeId, request) -> handleRequest(nodeId, request, runner));
   }
 
-  /** If the coordinating loop does not answer, this one uses {@code runner} itself. */
+  private Promise<Answer> handleRequest(int sourceNodeId, BarrierRequest request, Runner runner) {
+    long nowMillis = loop.getMonotonicMillis();
+    if (sourceNodeId != lastSourceNodeId && nowMillis < lastRequestMillis + OVERLAP_MILLIS) {
+      contentionEndMillis = nowMillis + SHARING_MILLIS;
+    }
+    lastSourceNodeId = sourceNodeId;
+    lastRequestMillis = nowMillis;
+    boolean isContended = nowMillis < contentionEndMillis;
+    if (request.isNotice()) {
+      return Promise.of(new Answer(Result.FAILED, 0, isContended));
+    }
+    return joinNextBarrier(request, runner)
+        .map(timestamp -> new Answer(Result.CLOSED, timestamp, isContended))
+        .recover(failure -> Promise.of(new Answer(describeFailure(failure), 0, isContended)));
+  }
+
+  /**
+   * Without contention this loop uses {@code runner} itself, which saves a round trip. It also does
+   * if the coordinating loop does not answer.
+   */
   public Promise<Long> requestTimestamp(BarrierRequest request, Runner runner) {
     int nodeId = router.findBatchNodeId(COORDINATING_PARTITION_ID);
     if (nodeId == Network.NO_NODE
@@ -71,10 +97,13 @@ public final class SharedBarriers {
         || !clusterVersion.isActive(ClusterFeature.SHARED_BARRIERS)) {
       return joinNextBarrier(request, runner);
     }
-    return loop.getMessenger()
-        .call(
-            BarrierRequest.SERVICE, nodeId, COORDINATING_PARTITION_ID, request, CALL_TIMEOUT_MILLIS)
-        .recover(_ -> Promise.of(new Answer(Result.FAILED, 0)))
+    if (loop.getMonotonicMillis() >= sharingEndMillis) {
+      callCoordinator(
+          nodeId,
+          new BarrierRequest(request.tag(), request.partitionCount(), /* isNotice= */ true));
+      return joinNextBarrier(request, runner);
+    }
+    return callCoordinator(nodeId, request)
         .then(
             answer ->
                 switch (answer.result()) {
@@ -86,6 +115,21 @@ public final class SharedBarriers {
                     yield joinNextBarrier(request, runner);
                   }
                 });
+  }
+
+  /** Never fails. */
+  private Promise<Answer> callCoordinator(int nodeId, BarrierRequest request) {
+    return loop.getMessenger()
+        .call(
+            BarrierRequest.SERVICE, nodeId, COORDINATING_PARTITION_ID, request, CALL_TIMEOUT_MILLIS)
+        .recover(_ -> Promise.of(new Answer(Result.FAILED, 0, /* isContended= */ false)))
+        .map(
+            answer -> {
+              if (answer.isContended()) {
+                sharingEndMillis = loop.getMonotonicMillis() + SHARING_MILLIS;
+              }
+              return answer;
+            });
   }
 
   private static Result describeFailure(RuntimeException failure) {

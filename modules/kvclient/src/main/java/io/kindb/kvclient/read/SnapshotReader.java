@@ -87,7 +87,8 @@ final class SnapshotReader {
       return new BarrierTimestamp(gateway, sender, /* recordsTombstones= */ true).chooseTimestamp();
     }
     sender.throwIfCancelled();
-    var request = new BarrierRequest(sender.getTag(), sender.getPartitionCount());
+    var request =
+        new BarrierRequest(sender.getTag(), sender.getPartitionCount(), /* isNotice= */ false);
     return sender
         .interruptOnCancel(
             gateway

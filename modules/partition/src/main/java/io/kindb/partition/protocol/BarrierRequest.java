@@ -8,9 +8,11 @@ import io.kindb.runtime.codec.RecordCodec;
 /**
  * Asks any node for the timestamp of a global snapshot, from a barrier that it opens after this
  * request has arrived (I6).
+ *
+ * @param isNotice whether the sender runs the barrier itself, and only wants to learn of contention
  */
 @Since(5)
-public record BarrierRequest(FenceTag tag, int partitionCount) {
+public record BarrierRequest(FenceTag tag, int partitionCount, boolean isNotice) {
   public static final Service<BarrierRequest, Answer> SERVICE =
       new Service<>(35, RecordCodec.create(BarrierRequest.class), RecordCodec.create(Answer.class));
 
@@ -27,7 +29,12 @@ public record BarrierRequest(FenceTag tag, int partitionCount) {
     FAILED
   }
 
-  /** {@code timestamp} is 0 unless the result is {@link Result#CLOSED}. */
+  /**
+   * The outcome of a request. That of a notice is {@link Result#FAILED}.
+   *
+   * @param timestamp 0 unless the result is {@link Result#CLOSED}
+   * @param isContended whether several nodes have recently needed barriers at the same time
+   */
   @Since(5)
-  public record Answer(Result result, long timestamp) {}
+  public record Answer(Result result, long timestamp, boolean isContended) {}
 }

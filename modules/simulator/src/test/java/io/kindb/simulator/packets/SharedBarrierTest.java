@@ -55,6 +55,8 @@ class SharedBarrierTest {
     int overlapCount = 0;
     for (int id = 1; id <= ROW_COUNT; id++) {
       simulation.runFor(2_000);
+      simulation.await(startBlocks(10 * NODE_COUNT));
+      simulation.runFor(500);
       Promise<SqlResult> earlierBlock = cluster.connect(1).execute(formatBlock(id));
       simulation.runFor(15);
       writer.query("UPDATE counters SET value = 1 WHERE id = " + id);
@@ -67,12 +69,13 @@ class SharedBarrierTest {
 
   @Test
   void snapshotsOutlastACoordinatorThatDoesNotAnswer() {
+    simulation.await(startBlocks(10 * NODE_COUNT));
     simulation.setCallDelay(request -> request instanceof BarrierRequest ? 600_000 : 0);
     long startMillis = simulation.getNowMillis();
 
     simulation.await(startBlocks(NODE_COUNT)).forEach(SqlResult::requireSuccess);
 
-    assertThat(simulation.getNowMillis() - startMillis).isLessThan(1_500);
+    assertThat(simulation.getNowMillis() - startMillis).isBetween(1_000L, 1_500L);
   }
 
   private Promise<List<SqlResult>> startBlocks(int count) {
