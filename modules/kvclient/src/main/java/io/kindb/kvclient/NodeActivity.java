@@ -2,6 +2,8 @@ package io.kindb.kvclient;
 
 /** When one event loop last heard from a node, whichever partition answered. */
 final class NodeActivity {
+  private static final int RESIGNATION_LOSS_COUNT = 3;
+
   long lastResponseMillis = Long.MIN_VALUE;
   long nextPingMillis = Long.MIN_VALUE;
 
@@ -11,11 +13,25 @@ final class NodeActivity {
   /** Set by the first route that times the node out, so that the others need not wait as well. */
   boolean silent;
 
+  /** The leaderships that the node has lost since it was last seen to have any. */
+  private int lossCount;
+
   /**
-   * Set when the node has lost one leadership, until it is seen to have any. It may have given up
-   * all because it is degraded, so routes ask another replica for the leader.
+   * Returns whether the node may have given up all leaderships, because it is degraded or down.
+   * Routes then ask another replica for the leader.
    */
-  boolean mayHaveResigned;
+  boolean mayHaveResigned() {
+    return lossCount >= RESIGNATION_LOSS_COUNT;
+  }
+
+  /** A node that names its successor may only be returning a few leaderships. */
+  void recordLostLeadership(boolean namesSuccessor) {
+    lossCount = namesSuccessor ? lossCount + 1 : RESIGNATION_LOSS_COUNT;
+  }
+
+  void recordLeadership() {
+    lossCount = 0;
+  }
 
   void recordResponse(long nowMillis) {
     lastResponseMillis = nowMillis;

@@ -120,9 +120,9 @@ final class PartitionRoute {
 
   int getLeaderNodeId() {
     getLastLeaderNodeId();
-    if (leaderActivity.mayHaveResigned && deliveries.isEmpty()) {
+    if (leaderActivity.mayHaveResigned() && deliveries.isEmpty()) {
       Arrays.stream(cluster.getReplicaNodeIds(partitionId))
-          .filter(nodeId -> !activities.apply(nodeId).mayHaveResigned)
+          .filter(nodeId -> !activities.apply(nodeId).mayHaveResigned())
           .findFirst()
           .ifPresent(nodeId -> setPresumedLeader(nodeId, true));
     }
@@ -135,12 +135,12 @@ final class PartitionRoute {
     expectsRedirect = isRedirectExpected;
   }
 
-  private void setReportedLeader(int nodeId) {
+  private void setReportedLeader(int nodeId, boolean isRedirect) {
     if (nodeId != leaderNodeId && !expectsRedirect) {
-      leaderActivity.mayHaveResigned = true;
+      leaderActivity.recordLostLeadership(isRedirect);
     }
     setPresumedLeader(nodeId, false);
-    leaderActivity.mayHaveResigned = false;
+    leaderActivity.recordLeadership();
   }
 
   boolean isLeaderMissing() {
@@ -265,7 +265,7 @@ final class PartitionRoute {
     if (response != null && !(response instanceof PartitionResponse.NotLeader)) {
       pingIntervalMillis = MIN_PING_INTERVAL_MILLIS;
       expectsRedirect &= nodeId != leaderNodeId;
-      activities.apply(nodeId).mayHaveResigned = false;
+      activities.apply(nodeId).recordLeadership();
       deliveries.removeElement(delivery);
       delivery.result.complete(response);
     } else if (!delivery.result.isDone() && nodeId == delivery.nodeId) {
@@ -282,7 +282,7 @@ final class PartitionRoute {
       callLeader(delivery);
     } else if (suggestedNodeId != Network.NO_NODE
         && delivery.redirectCount++ < MAX_REDIRECT_COUNT) {
-      setReportedLeader(suggestedNodeId);
+      setReportedLeader(suggestedNodeId, /* isRedirect= */ true);
       callLeader(delivery);
     } else {
       searchLeader();
@@ -341,7 +341,7 @@ final class PartitionRoute {
   }
 
   private void adoptLeader(int nodeId) {
-    setReportedLeader(nodeId);
+    setReportedLeader(nodeId, /* isRedirect= */ false);
     leaderMissing = false;
     for (Delivery delivery : deliveries.listElements()) {
       if (delivery.nodeId != leaderNodeId && !delivery.result.isDone()) {

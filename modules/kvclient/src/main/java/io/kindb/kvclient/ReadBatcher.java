@@ -249,6 +249,7 @@ final class ReadBatcher {
       if (answers != null
           && answers.responses().get(index) instanceof ReadResponse response
           && isTermUnchanged(item.partitionId(), item.followedTerm())) {
+        activity.recordLeadership();
         batch.results.get(index).complete(response);
       } else {
         fallback.apply(item).forwardTo(batch.results.get(index));
