@@ -32,6 +32,13 @@ The benchmark with `tunnelled 4 kill 16 2`, one seed. The figures are for the 14
 
 The first change alone removed the three barriers of the zone's loss under the uniform mix, and its slowest request fell from 1,607 to 1,012 ms.
 
+On 24 machines at 25,000 requests/s, with these changes, a node's loss and return were then invisible. A zone's loss had a p99 of 1.6 s in its worst second, and of 200 ms after 7 s. Its return had 325 ms in its worst 10 s, with a third more messages. No barrier was logged, and nearly all statements above 1 s were lists.
+
+Two later changes:
+
+- A node counts as resigned only after three redirects without an answer between them. Without reports, the benchmark's worst second of the return fell from 20.0 to 18.5 frames a request, and its p99 from 30 to 28 ms.
+- The old leader holds requests during a transfer too. At first it redirected them to a target that still named it, and I had raised the limit on redirects instead, which a slow disk defeated.
+
 ## Not built
 
 | Option | Why not |

@@ -42,9 +42,7 @@ final class PartitionRoute {
   private static final long SILENCE_MILLIS = 200;
   private static final long MIN_PING_INTERVAL_MILLIS = 5;
   private static final long MAX_PING_INTERVAL_MILLIS = 50;
-
-  /** The target of a transfer names the old leader until that has told it to campaign. */
-  private static final int MAX_REDIRECT_COUNT = 4;
+  private static final int MAX_REDIRECT_COUNT = 2;
 
   private static final class Delivery extends LinkedSet.Element<Delivery> {
     final Promise<PartitionResponse> result = new Promise<>();

@@ -9,7 +9,6 @@ import io.kindb.partition.state.PartitionState;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
 import io.kindb.runtime.ClusterVersion;
-import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
@@ -87,7 +86,7 @@ final class PartitionReplica implements StateMachine {
    * when it can, or after a short timeout, which saves the gateway from polling for the leader.
    */
   @Nullable Promise<Unit> findElectionWait() {
-    if (leader != null || followsOtherNode()) {
+    if (leader != null || host.getFollowedTerms().getTerm(replica.getGroupId()) != 0) {
       return null;
     }
     if (electionWait == null || electionWait.isDone()) {
@@ -96,12 +95,6 @@ final class PartitionReplica implements StateMachine {
       electionWait = wait;
     }
     return electionWait;
-  }
-
-  private boolean followsOtherNode() {
-    int nodeId = getLeaderNodeId();
-    return nodeId != Network.NO_NODE
-        && nodeId != host.getContext().runtime().getNetwork().getLocalNodeId();
   }
 
   /** The waiting requests run in a later task, since they may propose. */
