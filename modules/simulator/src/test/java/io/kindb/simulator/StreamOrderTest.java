@@ -41,10 +41,11 @@ class StreamOrderTest extends SlotTestBase {
     assertThatThrownBy(this::createSlot).hasMessageContaining("must be foreign_keys or commit");
     connection.query("SET kindb.stream_order = 'commit'");
     createSlot();
-    connection.query("DELETE FROM projects");
-
-    assertThat(readChanges(1, openSlot(1)))
-        .containsExactly("DELETE projects 1", "DELETE tasks 2", "DELETE comments 3");
+    deleteWithStalledCascade("DELETE FROM projects");
+    SlotReader reader = openSlot(1);
+    assertThat(readChanges(1, reader)).containsExactly("DELETE projects 1");
+    finishCascade();
+    assertThat(readChanges(1, reader)).containsExactly("DELETE tasks 2", "DELETE comments 3");
   }
 
   @Test
