@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param expressions null unless the index has a predicate or an expression in its key
  * @param includedColumnIds the INCLUDE list. No entry stores them, since every read confirms its
  *     entry at the row.
+ * @param deferral null unless the index is that of a DEFERRABLE constraint
  */
 public record Index(
     int id,
@@ -26,7 +27,8 @@ public record Index(
     boolean constraint,
     ElementState state,
     @Since(3) @Nullable IndexExpressions expressions,
-    @Since(5) List<Integer> includedColumnIds) {
+    @Since(5) List<Integer> includedColumnIds,
+    @Since(5) ForeignKey.@Nullable Timing deferral) {
   public Index(
       int id,
       String name,
@@ -35,7 +37,7 @@ public record Index(
       boolean constraint,
       ElementState state,
       @Nullable IndexExpressions expressions) {
-    this(id, name, kind, columnIds, constraint, state, expressions, List.of());
+    this(id, name, kind, columnIds, constraint, state, expressions, List.of(), null);
   }
 
   /** Creates a plain index. */
@@ -102,21 +104,44 @@ public record Index(
 
   public Index withName(String newName) {
     return new Index(
-        id, newName, kind, columnIds, constraint, state, expressions, includedColumnIds);
+        id, newName, kind, columnIds, constraint, state, expressions, includedColumnIds, deferral);
   }
 
   public Index withExpressions(IndexExpressions newExpressions) {
     return new Index(
-        id, name, kind, columnIds, constraint, state, newExpressions, includedColumnIds);
+        id, name, kind, columnIds, constraint, state, newExpressions, includedColumnIds, deferral);
   }
 
   public Index withIncludedColumns(List<Integer> newColumnIds) {
-    return new Index(id, name, kind, columnIds, constraint, state, expressions, newColumnIds);
+    return new Index(
+        id, name, kind, columnIds, constraint, state, expressions, newColumnIds, deferral);
+  }
+
+  public Index withTiming(ForeignKey.Timing timing) {
+    return new Index(
+        id,
+        name,
+        kind,
+        columnIds,
+        constraint,
+        state,
+        expressions,
+        includedColumnIds,
+        timing == ForeignKey.Timing.NOT_DEFERRABLE ? null : timing);
+  }
+
+  public ForeignKey.Timing getTiming() {
+    return deferral == null ? ForeignKey.Timing.NOT_DEFERRABLE : deferral;
+  }
+
+  /** Returns whether a transaction may see its own duplicates in this unique index. */
+  public boolean isDeferrable() {
+    return deferral != null;
   }
 
   /** Returns the index as that of the UNIQUE constraint {@code constraintName}. */
   public Index toConstraint(String constraintName) {
     return new Index(
-        id, constraintName, kind, columnIds, true, state, expressions, includedColumnIds);
+        id, constraintName, kind, columnIds, true, state, expressions, includedColumnIds, deferral);
   }
 }

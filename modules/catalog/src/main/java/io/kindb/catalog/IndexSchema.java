@@ -6,6 +6,7 @@ import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An index of one catalog version, with the encoding of its entries. */
@@ -192,7 +193,17 @@ public final class IndexSchema {
    * Returns the entries that differ between two versions of a row. Null stands for an absent row.
    */
   public EntryChanges computeEntryChanges(@Nullable Row oldRow, @Nullable Row newRow) {
+    if (index.isInverted() && oldRow != null && newRow != null && hasSameInputs(oldRow, newRow)) {
+      return EntryChanges.compare(List.of(), List.of());
+    }
     return EntryChanges.compare(computeEntryKeys(oldRow), computeEntryKeys(newRow));
+  }
+
+  private boolean hasSameInputs(Row oldRow, Row newRow) {
+    return Arrays.equals(oldRow.key(), newRow.key())
+        && keyCodec.computeReferenceId(oldRow) == keyCodec.computeReferenceId(newRow)
+        && index.columnIds().stream()
+            .allMatch(id -> Objects.deepEquals(oldRow.values()[id], newRow.values()[id]));
   }
 
   /**

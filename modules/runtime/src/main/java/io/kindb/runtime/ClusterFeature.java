@@ -98,7 +98,7 @@ public enum ClusterFeature {
 
   /**
    * The catalog has views, domains, generated columns, and indexes with INCLUDE or NULLS NOT
-   * DISTINCT.
+   * DISTINCT, and DEFERRABLE UNIQUE constraints.
    */
   VIEWS_AND_DOMAINS(5),
   /** Every store has had a boot that created the marker of its WAL's end. */

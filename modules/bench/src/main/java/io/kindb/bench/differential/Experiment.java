@@ -46,7 +46,9 @@ final class Experiment implements AutoCloseable {
         script.add(table.createInsert(row).sql());
       }
     }
-    schema.checkStatements().forEach(script::add);
+    schema.checkStatements().stream()
+        .filter(sql -> !sql.contains("DEFERRABLE"))
+        .forEach(script::add);
     schema.indexStatements().stream()
         .filter(sql -> sql.startsWith("CREATE UNIQUE"))
         .forEach(script::add);
@@ -54,6 +56,10 @@ final class Experiment implements AutoCloseable {
     shuffleList(schema.foreignKeys(), random)
         .forEach(key -> script.add(key.formatAdd() + " NOT VALID"));
     connection.executeSql(script.toString());
+    // This fails, and is omitted, if the transaction has duplicates whose check is deferred.
+    schema.checkStatements().stream()
+        .filter(sql -> sql.contains("DEFERRABLE"))
+        .forEach(connection::runStatement);
   }
 
   /** The first orders ascend or descend by a key column, since a shuffle rarely gives those. */

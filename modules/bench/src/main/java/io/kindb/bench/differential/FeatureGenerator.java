@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Generates the migrations of views, generated columns, GIN indexes, other index options and
- * triggers.
+ * Generates the migrations of views, generated columns, GIN indexes, other index options,
+ * deferrable UNIQUE constraints and triggers.
  */
 record FeatureGenerator(
     Choices choices, String namePrefix, SchemaSpec schema, CatalogSnapshot catalog) {
@@ -34,12 +34,20 @@ record FeatureGenerator(
   static final String LOG_SUFFIX = "log";
 
   List<TestStatement> generateMigration(TableSpec table) {
-    return switch (choices.drawInteger(0, 9)) {
+    return switch (choices.drawInteger(0, 10)) {
       case 0, 1 -> createChanges(generateView(table));
       case 2 -> createChanges(generateViewChange());
       case 3, 4 -> createChanges(formatAlter(table, generateGeneratedColumn()));
       case 5, 6 -> createChanges(generateGinIndex(table));
       case 7 -> generateUniqueIndex(table);
+      case 8 ->
+          createChanges(
+              formatAlter(
+                  table,
+                  "ADD UNIQUE (%s) DEFERRABLE%s"
+                      .formatted(
+                          choices.drawText("label", "amount, label"),
+                          choices.drawText("", " INITIALLY DEFERRED"))));
       default -> generateTriggerChange(table);
     };
   }

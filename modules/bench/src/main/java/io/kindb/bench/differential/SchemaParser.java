@@ -29,7 +29,8 @@ record SchemaParser(CatalogSnapshot catalog) {
             .toList(),
         selectConstraints("FOREIGN KEY").map(this::parseForeignKey).toList(),
         Stream.concat(
-                selectConstraints("CHECK")
+                catalog.constraints().stream()
+                    .filter(constraint -> constraint.sql().matches("CHECK.*|UNIQUE.*DEFERRABLE.*"))
                     .map(
                         check ->
                             "ALTER TABLE %s ADD CONSTRAINT %s %s"
@@ -38,7 +39,7 @@ record SchemaParser(CatalogSnapshot catalog) {
                     .map(trigger -> trigger.sql().replace(" ON public.", " ON ")))
             .toList(),
         catalog.indexes().stream()
-            .filter(index -> !isUniqueKey(index))
+            .filter(index -> !isUniqueKey(index) && !isDeferrable(index))
             .map(index -> index.sql().replace(" ON public.", " ON "))
             .toList());
   }
@@ -51,10 +52,16 @@ record SchemaParser(CatalogSnapshot catalog) {
         listColumns(table),
         primaryKey.map(this::parseKey).orElse(List.of()),
         catalog.indexes().stream()
-            .filter(index -> index.table().equals(table) && isUniqueKey(index))
+            .filter(
+                index -> index.table().equals(table) && isUniqueKey(index) && !isDeferrable(index))
             .filter(index -> primaryKey.filter(key -> key.name().equals(index.name())).isEmpty())
             .map(this::parseKey)
             .toList());
+  }
+
+  private boolean isDeferrable(Definition index) {
+    return selectConstraints("UNIQUE")
+        .anyMatch(key -> key.name().equals(index.name()) && key.sql().contains("DEFERRABLE"));
   }
 
   /** Returns whether {@code index} is unique and has only columns. */

@@ -8,7 +8,8 @@ import java.util.stream.Collectors;
 /**
  * The tables of one case and their constraint graph.
  *
- * @param checkStatements the statements that add CHECK constraints and triggers to the tables
+ * @param checkStatements the statements that add CHECK constraints, deferrable UNIQUE constraints
+ *     and triggers to the tables
  */
 record SchemaSpec(
     List<TableSpec> tables,

@@ -75,7 +75,9 @@ final class StatementGenerator {
   private TestStatement startMigration(DatabaseState database, boolean inTransaction) {
     SchemaSpec schema = database.schema();
     // PostgreSQL refuses DDL on a table with pending checks.
-    if (inTransaction && schema.foreignKeys().stream().anyMatch(key -> !key.deferral().isEmpty())) {
+    if (inTransaction
+        && database.catalog().constraints().stream()
+            .anyMatch(constraint -> constraint.sql().contains("DEFERRABLE"))) {
       pendingStatements.add(new TestStatement.Control("SET CONSTRAINTS ALL IMMEDIATE"));
     }
     pendingStatements.addAll(

@@ -120,7 +120,8 @@ final class Elements {
         index.constraint(),
         state,
         index.expressions(),
-        index.includedColumnIds());
+        index.includedColumnIds(),
+        index.deferral());
   }
 
   static Index withState(Index index, ElementState state) {

@@ -3,6 +3,7 @@ package io.kindb.simulator.run;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedConnection;
@@ -22,6 +23,7 @@ final class DocumentWorkload implements Workload {
   private static final int DOCUMENT_COUNT = 40;
   private static final int AUTHOR_COUNT = 4;
   private static final int SLUG_COUNT = 30;
+  private static final int RANK_COUNT = 6;
   private static final String LAST_LABEL = "l999";
 
   /** Each statement is idempotent. */
@@ -53,20 +55,23 @@ final class DocumentWorkload implements Workload {
           "CREATE INDEX IF NOT EXISTS documents_tags ON documents USING gin (tags)",
           "CREATE INDEX IF NOT EXISTS documents_tags ON documents USING gin (author_id, tags, slug gin_trgm_ops)",
           "CREATE INDEX IF NOT EXISTS documents_body ON documents USING gin (parent_id, (body::jsonb)) WHERE NOT archived",
-          "CREATE INDEX IF NOT EXISTS documents_body ON documents USING gin (to_tsvector('simple', slug || ' ' || tags[1]))");
+          "CREATE INDEX IF NOT EXISTS documents_body ON documents USING gin (to_tsvector('simple', slug || ' ' || tags[1]))",
+          "ALTER TABLE ranks DROP CONSTRAINT ranks_rank_key, ADD CONSTRAINT ranks_rank_key UNIQUE (rank) INITIALLY DEFERRED");
 
   private static final Set<SqlState> WRITE_ERRORS =
       Set.of(SqlState.FOREIGN_KEY_VIOLATION, SqlState.UNIQUE_VIOLATION);
 
   private final Choices choices;
   private final RunStatistics statistics;
+  private final int clusterVersion;
   private final NavigableSet<String> acknowledgedLabels =
       new TreeSet<>(List.of("l000", LAST_LABEL));
 
   /** The label that is being added, or the last one that was. */
   private String newestLabel = LAST_LABEL;
 
-  DocumentWorkload(Choices choices, RunStatistics statistics) {
+  DocumentWorkload(Choices choices, RunStatistics statistics, int clusterVersion) {
+    this.clusterVersion = clusterVersion;
     this.choices = choices;
     this.statistics = statistics;
   }
@@ -83,6 +88,13 @@ final class DocumentWorkload implements Workload {
           estimate interval NOT NULL, due time NOT NULL);
         CREATE UNIQUE INDEX documents_slug ON documents (lower(slug)) WHERE NOT archived"""
             .formatted(LAST_LABEL));
+    connection.query(
+        "CREATE TABLE ranks (id int PRIMARY KEY, rank int UNIQUE, previous int); INSERT INTO ranks SELECT i, i FROM generate_series(0, %d) i"
+            .formatted(RANK_COUNT - 1));
+    if (ClusterFeature.TEXT_SEARCH.isActiveIn(clusterVersion)) {
+      connection.query(VERSION_5_INDEXES.getLast());
+      connection.query(choices.drawElement(VERSION_5_INDEXES));
+    }
   }
 
   @Override
@@ -90,6 +102,7 @@ final class DocumentWorkload implements Workload {
     return List.of(
         new ClientRole(2, 600, this::writeRows),
         new ClientRole(1, 600, this::checkRows),
+        new ClientRole(2, 1_500, this::swapRanks),
         new ClientRole(1, 4_000, this::changeSchema));
   }
 
@@ -127,6 +140,33 @@ final class DocumentWorkload implements Workload {
                       || (!labelExists
                           && result.getSqlState() == SqlState.INVALID_TEXT_REPRESENTATION);
               if (!isExpected) {
+                result.requireSuccess();
+              }
+              return Unit.VALUE;
+            });
+  }
+
+  /** Swaps two ranks in separate statements, or leaves a duplicate that the commit must refuse. */
+  private Promise<Unit> swapRanks(Client client) {
+    int first = choices.drawIndex(RANK_COUNT);
+    int second = choices.drawIndex(RANK_COUNT);
+    String sql =
+        choices.drawChance(30)
+            ? "UPDATE ranks SET rank = %d WHERE id = %d; SELECT 1"
+                .formatted(choices.drawIndex(RANK_COUNT + 2), first)
+            :
+"""
+UPDATE ranks SET previous = rank WHERE id = %1$d;
+UPDATE ranks SET rank = (SELECT rank FROM ranks WHERE id = %2$d) WHERE id = %1$d;
+UPDATE ranks SET rank = (SELECT previous FROM ranks WHERE id = %1$d) WHERE id = %2$d"""
+                .formatted(first, second);
+    return client
+        .execute(sql)
+        .map(
+            result -> {
+              if (!result.isTransientFailure()
+                  && (result.error() == null
+                      || result.getSqlState() != SqlState.UNIQUE_VIOLATION)) {
                 result.requireSuccess();
               }
               return Unit.VALUE;
@@ -184,6 +224,7 @@ final class DocumentWorkload implements Workload {
           DECLARE document_cursor CURSOR FOR SELECT state::text, tags[1] FROM documents ORDER BY id;
           MOVE %d IN document_cursor; FETCH ALL FROM document_cursor"""
               .formatted(1 + choices.drawIndex(DOCUMENT_COUNT));
+      case 8 -> "SELECT count(*), count(DISTINCT rank) FROM ranks";
       case 7 -> formatComparison(drawSearch(label));
       case 3, 4 ->
           formatComparison(

@@ -46,7 +46,9 @@ final class WorkloadMix {
         workloads.add(new CheckThenActWorkload(choices, statistics));
       }
       if (choices.drawChance(25)) {
-        workloads.add(new DocumentWorkload(choices, statistics));
+        workloads.add(
+            new DocumentWorkload(
+                choices, statistics, cluster.getMachine(0).getMaxClusterVersion()));
       }
       if (choices.drawChance(25)) {
         workloads.add(new SequenceWorkload(choices, statistics));

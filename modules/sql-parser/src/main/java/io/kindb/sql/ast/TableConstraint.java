@@ -12,10 +12,14 @@ public sealed interface TableConstraint {
 
   record PrimaryKey(@Nullable String name, List<String> columnNames) implements TableConstraint {}
 
-  record Unique(@Nullable String name, List<String> columnNames, List<String> includedNames)
+  record Unique(
+      @Nullable String name,
+      List<String> columnNames,
+      List<String> includedNames,
+      ForeignKey.Timing timing)
       implements TableConstraint {
     public Unique(@Nullable String name, List<String> columnNames) {
-      this(name, columnNames, List.of());
+      this(name, columnNames, List.of(), ForeignKey.Timing.NOT_DEFERRABLE);
     }
   }
 

@@ -129,8 +129,8 @@ final class ConstraintConverter {
     if (node.acceptTokens(FOREIGN, KEY) || node.peekToken() == REFERENCES) {
       return readForeignKey(node);
     }
-    if (attributes.timing() != ForeignKey.Timing.NOT_DEFERRABLE) {
-      throw node.createUnsupportedError("DEFERRABLE on a constraint other than a foreign key");
+    if (node.peekToken() != UNIQUE) {
+      checkNotDeferrable(node, "on a PRIMARY KEY or CHECK constraint");
     }
     if (node.acceptTokens(CHECK)) {
       return new Check(name, ExpressionConverter.readExpression(node), attributes.notValid());
@@ -146,6 +146,12 @@ final class ConstraintConverter {
     return readKey(node, false);
   }
 
+  private void checkNotDeferrable(SyntaxNode node, String context) {
+    if (attributes.timing() != ForeignKey.Timing.NOT_DEFERRABLE) {
+      throw node.createUnsupportedError("DEFERRABLE " + context);
+    }
+  }
+
   private TableConstraint readKey(SyntaxNode node, boolean isPrimaryKey) {
     List<String> declaredNames =
         node.readOptionalList(RULE_names_without_overlaps, NameConverter::readSimpleNames);
@@ -155,13 +161,18 @@ final class ConstraintConverter {
           if (declaredNames.isEmpty()
               && columnName == null
               && parameters.acceptTokens(USING, INDEX)) {
+            checkNotDeferrable(node, "with USING INDEX");
             return new TableConstraint.UsingIndex(
                 name, isPrimaryKey, NameConverter.readSimpleNames(parameters).getFirst());
           }
           List<String> columnNames = chooseColumns(node, declaredNames);
           return isPrimaryKey
               ? new PrimaryKey(name, columnNames)
-              : new Unique(name, columnNames, DdlConverter.readIncludedNames(parameters));
+              : new Unique(
+                  name,
+                  columnNames,
+                  DdlConverter.readIncludedNames(parameters),
+                  attributes.timing());
         });
   }
 

@@ -40,7 +40,7 @@ class ParseErrorTest {
       CREATE TABLE t (a int GENERATED ALWAYS AS (1) VIRTUAL) => a generated column that is not STORED
       CREATE TABLE t (a int UNIQUE NULLS NOT DISTINCT) => NULLS NOT DISTINCT
       CREATE TABLE t (a int, PRIMARY KEY (a) INCLUDE (b)) => INCLUDE
-      CREATE TABLE t (a int UNIQUE DEFERRABLE) => DEFERRABLE on a constraint other than a foreign key
+      CREATE TABLE t (a int PRIMARY KEY DEFERRABLE) => DEFERRABLE on a PRIMARY KEY or CHECK constraint
       CREATE TABLE t (a int REFERENCES p ON DELETE SET DEFAULT) => the referential action SET DEFAULT
       CREATE TABLE t (a int REFERENCES p MATCH PARTIAL) => MATCH PARTIAL
       CREATE INDEX ON t USING gist (a) => index access method "gist"

@@ -43,6 +43,11 @@ record ArbiterResolver(TableSchema table, Scope scope) {
       if (index.isUnique()
           && index.getIndex().state() == ElementState.PUBLIC
           && isArbiter.test(index.getIndex())) {
+        if (index.getIndex().isDeferrable()) {
+          throw new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters");
+        }
         arbiters.add(Optional.of(index));
       }
     }

@@ -9,6 +9,7 @@ import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.TableConstraint;
 import io.kindb.sql.ast.TableConstraint.Check;
@@ -132,7 +133,11 @@ final class ConstraintCommands {
                 true,
                 ElementState.PUBLIC)
             .withIncludedColumns(
-                IndexCommands.resolveIncludedColumns(draft, getTable(), key.includedNames()));
+                IndexCommands.resolveIncludedColumns(draft, getTable(), key.includedNames()))
+            .withTiming(key.timing());
+    if (index.isDeferrable()) {
+      draft.checkFeature(ClusterFeature.VIEWS_AND_DOMAINS, "a DEFERRABLE UNIQUE constraint");
+    }
     draft.editTable(tableId, table -> table.indexes.add(index));
   }
 

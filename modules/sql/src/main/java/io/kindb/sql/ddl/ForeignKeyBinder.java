@@ -6,6 +6,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.TableConstraint.References;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -111,12 +112,23 @@ final class ForeignKeyBinder {
                     && index.isPlain()
                     && index.columnIds().size() == columnIds.size()
                     && index.columnIds().containsAll(columnIds))
-        .findFirst()
+        .min(Comparator.comparing(Index::isDeferrable))
+        .map(this::checkNotDeferrable)
         .orElseThrow(
             () ->
                 createInvalidKeyError(
                     "there is no unique constraint matching given keys for referenced table \"%s\""
                         .formatted(parent.name())));
+  }
+
+  private Index checkNotDeferrable(Index index) {
+    if (index.isDeferrable()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot use a deferrable unique constraint for referenced table \"%s\""
+              .formatted(parent.name()));
+    }
+    return index;
   }
 
   private static boolean hasDuplicates(List<Integer> columnIds) {

@@ -80,7 +80,8 @@ final class IndexCommands {
               false,
               ElementState.PUBLIC,
               plain ? null : definition,
-              includedIds);
+              includedIds,
+              null);
       draft.editTable(table.id(), builder -> builder.indexes.add(index));
     }
   }

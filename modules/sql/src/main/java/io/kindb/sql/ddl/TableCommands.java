@@ -1,6 +1,7 @@
 package io.kindb.sql.ddl;
 
 import io.kindb.catalog.ElementState;
+import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
@@ -167,7 +168,9 @@ final class TableCommands {
         indexesByKey.put(key.columnNames(), merged.size());
       }
       Integer index =
-          constraint instanceof Unique unique && unique.includedNames().isEmpty()
+          constraint instanceof Unique unique
+                  && unique.includedNames().isEmpty()
+                  && unique.timing() == ForeignKey.Timing.NOT_DEFERRABLE
               ? indexesByKey.putIfAbsent(unique.columnNames(), merged.size())
               : null;
       if (index == null) {

@@ -113,6 +113,7 @@ public record IndexScan(
   public boolean hasUniquePrefix() {
     return index != null
         && index.isUnique()
+        && !index.getIndex().isDeferrable()
         && prefix.values().size() >= index.getKeyColumns().size()
         && !prefix.values().contains(new KeyValues.Null());
   }

@@ -49,9 +49,11 @@ final class ConstraintCatalogs {
   }
 
   static ForeignKey.Timing getTiming(CatalogConstraint constraint) {
-    return constraint instanceof OfForeignKey foreignKey
-        ? foreignKey.key().timing()
-        : ForeignKey.Timing.NOT_DEFERRABLE;
+    return switch (constraint) {
+      case OfKey key -> key.key().index().getTiming();
+      case OfCheck _ -> ForeignKey.Timing.NOT_DEFERRABLE;
+      case OfForeignKey foreignKey -> foreignKey.key().timing();
+    };
   }
 
   static boolean isValidated(CatalogConstraint constraint) {
@@ -76,7 +78,8 @@ final class ConstraintCatalogs {
         .addColumn("indnullsnotdistinct", BOOLEAN, index -> index.index().hasNullsNotDistinct())
         .addColumn("indisprimary", BOOLEAN, OfIndex::isPrimaryKey)
         .addConstants(BOOLEAN, false, "indisexclusion", "indisclustered", "indisreplident")
-        .addConstants(BOOLEAN, true, "indimmediate", "indisvalid", "indisready", "indislive")
+        .addColumn("indimmediate", BOOLEAN, index -> !index.index().isDeferrable())
+        .addConstants(BOOLEAN, true, "indisvalid", "indisready", "indislive")
         .addColumn(
             "indkey",
             INT2VECTOR,

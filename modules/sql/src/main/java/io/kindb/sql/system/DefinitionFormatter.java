@@ -111,6 +111,11 @@ final class DefinitionFormatter {
     return getConstraintKeyword(constraint)
         + " "
         + body
+        + switch (ConstraintCatalogs.getTiming(constraint)) {
+          case NOT_DEFERRABLE -> "";
+          case INITIALLY_IMMEDIATE -> " DEFERRABLE";
+          case INITIALLY_DEFERRED -> " DEFERRABLE INITIALLY DEFERRED";
+        }
         + (ConstraintCatalogs.isValidated(constraint) ? "" : " NOT VALID");
   }
 
@@ -155,12 +160,7 @@ final class DefinitionFormatter {
     if (key.setsPartOfKeyNull()) {
       text.append(' ').append(formatColumns(constraint.table(), key.nulledColumnIds()));
     }
-    return text
-        + switch (key.timing()) {
-          case NOT_DEFERRABLE -> "";
-          case INITIALLY_IMMEDIATE -> " DEFERRABLE";
-          case INITIALLY_DEFERRED -> " DEFERRABLE INITIALLY DEFERRED";
-        };
+    return text.toString();
   }
 
   private static String formatColumns(Table table, List<Integer> columnIds) {

@@ -2,8 +2,10 @@ package io.kindb.transaction.constraint;
 
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.transaction.buffer.RowDelta;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which changes to check, and how.
@@ -33,6 +35,16 @@ public record CheckRequest(
   /** Returns whether the check of {@code edge} is left to the commit. */
   boolean defersCheck(Edge edge) {
     return !isCommit() && timing.isDeferred(edge.getForeignKey());
+  }
+
+  /**
+   * Returns the UNIQUE value that {@code delta} newly takes in {@code index}, unless its check is
+   * left to the commit.
+   */
+  byte @Nullable [] findCheckedUniqueKey(IndexSchema index, RowDelta delta) {
+    return !isCommit() && timing.isDeferred(index.getIndex())
+        ? null
+        : RowConditions.computeNewUniqueKey(index, delta);
   }
 
   /**

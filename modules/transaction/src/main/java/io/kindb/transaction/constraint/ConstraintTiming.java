@@ -4,6 +4,7 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -21,12 +22,12 @@ public final class ConstraintTiming {
   static final ConstraintTiming IMMEDIATE = new ConstraintTiming(false, Map.of());
 
   private final @Nullable Boolean allDeferred;
-  private final Map<Integer, Boolean> deferredByForeignKeyId;
+  private final Map<Integer, Boolean> deferredByConstraintId;
 
   private ConstraintTiming(
-      @Nullable Boolean allDeferred, Map<Integer, Boolean> deferredByForeignKeyId) {
+      @Nullable Boolean allDeferred, Map<Integer, Boolean> deferredByConstraintId) {
     this.allDeferred = allDeferred;
-    this.deferredByForeignKeyId = deferredByForeignKeyId;
+    this.deferredByConstraintId = deferredByConstraintId;
   }
 
   /** Returns the state after SET CONSTRAINTS. An empty {@code constraintNames} means ALL. */
@@ -35,13 +36,18 @@ public final class ConstraintTiming {
     if (constraintNames.isEmpty()) {
       return new ConstraintTiming(deferred, Map.of());
     }
-    var settings = new HashMap<>(deferredByForeignKeyId);
+    var settings = new HashMap<>(deferredByConstraintId);
     for (String name : constraintNames) {
       List<ForeignKey> foreignKeys =
           catalog.foreignKeys().stream().filter(key -> key.name().equals(name)).toList();
+      List<Index> uniqueKeys =
+          catalog.tables().stream()
+              .flatMap(table -> table.indexes().stream())
+              .filter(index -> index.isDeferrable() && index.name().equals(name))
+              .toList();
       boolean namesOtherConstraint =
-          catalog.tables().stream().anyMatch(table -> hasConstraint(table, name));
-      if (foreignKeys.isEmpty() && !namesOtherConstraint) {
+          catalog.tables().stream().anyMatch(table -> hasImmediateConstraint(table, name));
+      if (foreignKeys.isEmpty() && uniqueKeys.isEmpty() && !namesOtherConstraint) {
         throw new SqlException(
             SqlState.UNDEFINED_OBJECT, "constraint \"%s\" does not exist".formatted(name));
       }
@@ -51,25 +57,32 @@ public final class ConstraintTiming {
             SqlState.WRONG_OBJECT_TYPE, "constraint \"%s\" is not deferrable".formatted(name));
       }
       foreignKeys.forEach(key -> settings.put(key.id(), deferred));
+      uniqueKeys.forEach(key -> settings.put(key.id(), deferred));
     }
     return new ConstraintTiming(allDeferred, settings);
   }
 
   /** Returns the state after a table rewrite has given the foreign key {@code oldId} a new id. */
   public ConstraintTiming withReplacedKey(int oldId, int newId) {
-    var settings = new HashMap<>(deferredByForeignKeyId);
-    settings.compute(newId, (_, _) -> deferredByForeignKeyId.get(oldId));
+    var settings = new HashMap<>(deferredByConstraintId);
+    settings.compute(newId, (_, _) -> deferredByConstraintId.get(oldId));
     return new ConstraintTiming(allDeferred, settings);
   }
 
   boolean isDeferred(ForeignKey foreignKey) {
-    if (!foreignKey.isDeferrable()) {
+    return isDeferred(foreignKey.id(), foreignKey.timing());
+  }
+
+  boolean isDeferred(Index index) {
+    return isDeferred(index.id(), index.getTiming());
+  }
+
+  private boolean isDeferred(int constraintId, ForeignKey.Timing declared) {
+    if (declared == ForeignKey.Timing.NOT_DEFERRABLE) {
       return false;
     }
-    Boolean deferred = deferredByForeignKeyId.getOrDefault(foreignKey.id(), allDeferred);
-    return deferred != null
-        ? deferred
-        : foreignKey.timing() == ForeignKey.Timing.INITIALLY_DEFERRED;
+    Boolean deferred = deferredByConstraintId.getOrDefault(constraintId, allDeferred);
+    return deferred != null ? deferred : declared == ForeignKey.Timing.INITIALLY_DEFERRED;
   }
 
   /** Returns what the delete of a referenced row does on {@code edge}. */
@@ -110,10 +123,11 @@ public final class ConstraintTiming {
     };
   }
 
-  private static boolean hasConstraint(Table table, String name) {
+  private static boolean hasImmediateConstraint(Table table, String name) {
     return table.primaryKeyName().equals(name)
         || table.indexes().stream()
-            .anyMatch(index -> index.constraint() && index.name().equals(name))
+            .anyMatch(
+                index -> index.constraint() && !index.isDeferrable() && index.name().equals(name))
         || table.checks().stream().anyMatch(check -> check.name().equals(name));
   }
 }

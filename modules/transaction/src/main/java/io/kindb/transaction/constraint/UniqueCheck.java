@@ -131,7 +131,7 @@ final class UniqueCheck {
       claims.add(new Claim(delta, row, null, row.key()));
     }
     for (IndexSchema index : delta.table().getIndexes()) {
-      byte[] prefix = RowConditions.computeNewUniqueKey(index, delta);
+      byte[] prefix = request.findCheckedUniqueKey(index, delta);
       if (prefix != null) {
         claims.add(new Claim(delta, row, index, prefix));
       }

@@ -107,7 +107,7 @@ final class WriteLocks {
       addKey(request, row.key());
     }
     for (IndexSchema index : delta.table().getIndexes()) {
-      byte[] prefix = RowConditions.computeNewUniqueKey(index, delta);
+      byte[] prefix = request.findCheckedUniqueKey(index, delta);
       if (prefix != null) {
         addKey(request, prefix);
       }
