@@ -12,6 +12,9 @@ final class FenceArray<T> {
   private static final int INITIAL_CAPACITY = 2;
   private static final int HEADS_PER_CACHE_LINE = 4;
 
+  /** A larger array is first halved until the rest has this size. */
+  private static final int MAX_SCANNED_COUNT = 128;
+
   /** Two words for each key, which follow its group id. */
   private long[] heads = new long[2 * INITIAL_CAPACITY];
 
@@ -36,26 +39,40 @@ final class FenceArray<T> {
   int findFloor(byte[] key) {
     long firstWord = readWord(key, 0);
     long secondWord = readWord(key, 1);
+    int start = 0;
+    int end = count;
+    while (end - start > MAX_SCANNED_COUNT) {
+      int middle = (start + end) >>> 1;
+      if (compareBound(middle, key, firstWord, secondWord) <= 0) {
+        start = middle;
+      } else {
+        end = middle;
+      }
+    }
     // The loads of a binary search depend on each other. These do not, so their misses overlap.
     int lowerCount = 0;
     int notHigherCount = 0;
-    for (int index = HEADS_PER_CACHE_LINE; index < count; index += HEADS_PER_CACHE_LINE) {
+    for (int index = start + HEADS_PER_CACHE_LINE; index < end; index += HEADS_PER_CACHE_LINE) {
       int order = compareHead(index, firstWord, secondWord);
       lowerCount += order < 0 ? 1 : 0;
       notHigherCount += order <= 0 ? 1 : 0;
     }
-    int low = 1 + lowerCount * HEADS_PER_CACHE_LINE;
-    for (int high = Math.min(count, (notHigherCount + 1) * HEADS_PER_CACHE_LINE); low < high; ) {
+    int low = start + 1 + lowerCount * HEADS_PER_CACHE_LINE;
+    for (int high = Math.min(end, start + (notHigherCount + 1) * HEADS_PER_CACHE_LINE);
+        low < high; ) {
       int middle = (low + high) >>> 1;
-      int order = compareHead(middle, firstWord, secondWord);
-      order = order != 0 ? order : Arrays.compareUnsigned(keys[middle], key);
-      if (order <= 0) {
+      if (compareBound(middle, key, firstWord, secondWord) <= 0) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
     return low - 1;
+  }
+
+  private int compareBound(int index, byte[] key, long firstWord, long secondWord) {
+    int order = compareHead(index, firstWord, secondWord);
+    return order != 0 ? order : Arrays.compareUnsigned(keys[index], key);
   }
 
   private int compareHead(int index, long firstWord, long secondWord) {

@@ -1,6 +1,7 @@
 package io.kindb.partition.leader.cascade;
 
 import io.kindb.catalog.Keys;
+import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -111,6 +112,8 @@ public final class StaleEntryCollector {
       }
     }
     var removals = new ArrayList<Promise<Unit>>();
+    // Storage is faster with keys in order, and a GIN index has many for each page.
+    keysByPartitionId.values().forEach(keys -> keys.sort(Bytes.ORDER));
     keysByPartitionId.forEach(
         (partitionId, keys) -> removals.add(executor.removeEntries(partitionId, keys)));
     return Promise.all(removals);
