@@ -6,7 +6,7 @@ A wrong delete was final, and the only backup was a dump through one node. Backu
 
 ## The log
 
-No option below was benchmarked, and the log's cost to the mix is unmeasured.
+No option below was benchmarked against another. `backup-checks.md` has the log's cost to the mix.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -31,4 +31,4 @@ The second suggested that a late duplicate of an acquisition could revive a hold
 
 Of 80 fault seeds, 40 ran a backup and restored a cut on 1, 3 or 5 nodes, nearly always at a random change or just before it. All equalled the applied changes and passed the audit.
 
-Still missing: a metric and the status page, mutations of L2 to L4, real processes under the mix with kills, and every speed figure.
+That was too few: `backup-checks.md` has the later checks, and the write that they found missing.
