@@ -203,7 +203,7 @@ class StagedChangeCrashTest {
           INSERT INTO tasks SELECT n, n %% 4, 'task ' || n FROM generate_series(1, %d) n"""
                   .formatted(TASK_COUNT));
       simulation.runFor(2_000);
-      int leaderIndex = cluster.listMetadataLeaders().getFirst();
+      int leaderIndex = electMetadataLeaderWithoutPartitions();
       gatewayIndex = leaderIsGateway ? leaderIndex : (leaderIndex + 1) % NODE_COUNT;
       migration = cluster.connect(gatewayIndex);
       observerIndex = (leaderIndex + 2) % NODE_COUNT;
@@ -226,6 +226,24 @@ class StagedChangeCrashTest {
             }
           });
       lastResult = executeStatements(statements);
+    }
+
+    /** The crash of a partition's leader would end the block's row locks, and so the block. */
+    private int electMetadataLeaderWithoutPartitions() {
+      for (int attempt = 0; attempt < 10; attempt++) {
+        int nodeIndex = cluster.listMetadataLeaders().getFirst();
+        if (!cluster
+            .connect(nodeIndex)
+            .query("SELECT leader_node_id FROM kindb.partitions")
+            .contains(List.of((long) cluster.getNodeId(nodeIndex)))) {
+          return nodeIndex;
+        }
+        cluster.stopNode(nodeIndex);
+        cluster.startNode(nodeIndex);
+        cluster.waitUntilReady();
+        simulation.runFor(6_000);
+      }
+      throw new AssertionError("each of 10 metadata leaders also led a partition");
     }
 
     List<List<Object>> finishWithoutFault() {
