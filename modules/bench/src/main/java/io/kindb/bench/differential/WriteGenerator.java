@@ -73,6 +73,11 @@ record WriteGenerator(Choices choices, SchemaSpec schema, ValueGenerator values)
   }
 
   private String generateOnConflict(TableSpec table) {
+    // PostgreSQL refuses a deferrable arbiter only once a row has passed its other checks.
+    if (schema.checkStatements().stream()
+        .anyMatch(sql -> sql.contains(table.name() + " ") && sql.contains("DEFERRABLE"))) {
+      return "";
+    }
     String target = " ON CONFLICT (" + ColumnSpec.joinNames(table.drawKey(choices)) + ") ";
     return switch (choices.drawInteger(0, 9)) {
       case 0, 1 -> " ON CONFLICT DO NOTHING";
