@@ -12,6 +12,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [DDL beside a long backfill](design/background-jobs.md)
 - [One scheduler, one kind of window, and admission for large cascades](design/background-scheduler.md)
 - [One window for all peers](design/background-window.md)
+- [Checking and measuring backups](design/backup-checks.md)
 - [The baseline](design/baseline.md)
 - [The load generator and its model](design/benchmark-generator.md)
 - [Checking a transaction block at its commit](design/block-history.md)
@@ -75,6 +76,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [What an operator can see](design/monitoring.md)
 - [Databases and schemas](design/namespaces.md)
 - [A node in 512 MB](design/node-memory.md)
+- [Rewrites that accept writes](design/online-rewrites.md)
 - [Measuring moves, schema changes and failover](design/operations-measurement.md)
 - [Ordered indexes](design/ordered-indexes.md)
 - [Witnesses and an overlay on 48 nodes](design/overlay.md)
@@ -111,6 +113,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Barriers that snapshots share](design/shared-barriers.md)
 - [The simulated runtime](design/simulated-runtime.md)
 - [The whole-cluster simulation](design/simulation.md)
+- [Snapshots as files](design/snapshot-files.md)
 - [Snapshots across a leadership transfer](design/snapshot-handover.md)
 - [Spilling to disk](design/spilling.md)
 - [The planner and executor](design/sql-executor.md)
@@ -492,6 +495,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A window, a wide result row and JSON exponents each stopped a node](bugs/single-query-stops-node.md)
 - [The size estimate of a small delete waited for unavailable partitions](bugs/size-estimate-waited-for-an-outage.md)
 - [The size estimates of one delete exhausted every heap](bugs/size-estimates-exhausted-every-heap.md)
+- [SKIP LOCKED returned a row that its statement could not see](bugs/skip-locked-returned-a-later-row.md)
 - [SKIP LOCKED returned rows twice under a random order](bugs/skip-locked-returned-rows-twice.md)
 - [A slot could be invalidated far below the stated limit](bugs/slot-invalidated-below-its-limit.md)
 - [A backfill at its minimum pace might never finish](bugs/slow-backfill-never-finishes.md)

@@ -38,5 +38,8 @@ Eight simulated workers took 800 jobs from three nodes with 256 partitions, each
 Restarts were one cause, as guessed. The larger one was that a taken job's entry stayed for up to 400 ms, and every worker read the rows of all those.
 Sending the removals at once did little by itself: the index's leader waited 100 ms for more. Removing the entry in the job's own commit was not tried, since it adds a participant.
 
-On real nodes, a queue now reaches 0.30 to 0.32 times PostgreSQL's rate, instead of a tenth. On a busy machine, one worker alone took 4.8 ms a job, and each of eight 14 ms:
-a worker first tries the oldest row, which another usually holds, then probes the rest, and then races the others for the first free one. A lock flag in the row's read would save two of these rounds.
+With all four changes, real nodes took 1,633 and 1,645 jobs a second, 0.30 to 0.32 times PostgreSQL's rate. But reading the newest versions [gave wrong answers](../bugs/skip-locked-returned-a-later-row.md), and was removed with the smaller page.
+The removal of stale entries alone gives 22.9 simulated ms and 180 reads a job, and nearly every job restarts once.
+
+Two things remain to try. A restart could keep its uncertain snapshot instead of taking a global one. And a lock flag in a row's read would save two rounds:
+a worker first tries the oldest row, which another usually holds, then probes the rest, and then races the others for the first free one.

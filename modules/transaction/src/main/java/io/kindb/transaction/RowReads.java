@@ -24,13 +24,6 @@ public interface RowReads {
   /** Opens a cursor. It needs no closing: it ends with the attempt. */
   RowCursor scanRows(ScanRange range);
 
-  /**
-   * As {@link #scanRows}, for SKIP LOCKED. Under READ COMMITTED, it reads an index's entries at the
-   * snapshot, but their rows in the newest versions, so that no concurrent write restarts it. It
-   * omits the rows that have lost their entries since: their writers' locks could have been met.
-   */
-  RowCursor scanRowsToLock(ScanRange range);
-
   /** As {@link #scanRows}, for a GIN index. */
   RowCursor searchRows(TermSearch search);
 

@@ -2,9 +2,9 @@ package io.kindb.simulator.lock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.TwoClientTestBase;
@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,7 +33,7 @@ class JobQueueTest extends TwoClientTestBase {
         "UPDATE jobs SET locked_at = now() WHERE id = (%s) RETURNING id",
         "%s"
       })
-  void eachJobIsTakenOnceWithFewReads(String statementFormat) {
+  void eachJobIsTakenOnceWithBoundedReads(String statementFormat) {
     cluster.waitUntilLatestVersionIsActive();
     client.query(
         "CREATE TABLE jobs (id int PRIMARY KEY, run_at timestamptz, locked_at timestamptz)");
@@ -65,9 +66,37 @@ class JobQueueTest extends TwoClientTestBase {
                     })
                 .toList()));
     assertThat(takenIds).hasSize(JOB_COUNT).doesNotHaveDuplicates();
-    assertThat(readCount[0]).isLessThan(25L * JOB_COUNT);
-    assertThat(cluster.countRetries(0, RetryException.Reason.READ_RESTART))
-        .isLessThan(JOB_COUNT / 100);
+    assertThat(readCount[0]).isLessThan(200L * JOB_COUNT);
+  }
+
+  @Test
+  void claimIsNeverEmptyWhileJobsAreInsertedAtTheHead() {
+    client.query("CREATE TABLE jobs (id int PRIMARY KEY, priority int, taken bool)");
+    client.query("CREATE INDEX ON jobs (taken, priority)");
+    client.query("INSERT INTO jobs SELECT n, n, false FROM generate_series(1, 500) n");
+    int[] nextId = {0};
+    var claimedCounts = new ArrayList<Integer>();
+    var loops = new ArrayList<Promise<Unit>>();
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      SimulatedConnection producer = cluster.connect(nodeIndex);
+      SimulatedConnection worker = cluster.connect(nodeIndex);
+      loops.add(
+          Promise.repeatWhile(
+              () ->
+                  producer
+                      .execute("INSERT INTO jobs VALUES (%d, %<d, false)".formatted(--nextId[0]))
+                      .map(result -> result.error() == null && claimedCounts.size() < 300)));
+      loops.add(
+          Promise.repeatWhile(
+              () ->
+                  takeJob(
+                          worker,
+                          "UPDATE jobs SET taken = true WHERE id = (SELECT id FROM jobs WHERE taken = false"
+                              + " ORDER BY priority LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id")
+                      .map(rows -> claimedCounts.add(rows.size()) && claimedCounts.size() < 300)));
+    }
+    simulation.await(Promise.all(loops));
+    assertThat(claimedCounts).hasSizeGreaterThanOrEqualTo(300).containsOnly(1);
   }
 
   private static Promise<List<List<@Nullable Object>>> takeJob(

@@ -276,20 +276,6 @@ public record IndexScan(
     return source.readCursor(frame, this, frame.getRowReads().scanRows(range));
   }
 
-  /** As {@link #openExpecting}, for SKIP LOCKED. See {@link RowReads#scanRowsToLock}. */
-  RowSource openToLock(Frame frame, long expectedRowCount) {
-    return RowSource.defer(
-        frame.evaluateOnce(
-            row ->
-                openRanges(
-                    frame,
-                    row,
-                    expectedRowCount,
-                    range ->
-                        source.readCursor(
-                            frame, this, frame.getRowReads().scanRowsToLock(range)))));
-  }
-
   @Override
   public RowSource openExpecting(Frame frame, long expectedRowCount) {
     return open(frame, expectedRowCount);

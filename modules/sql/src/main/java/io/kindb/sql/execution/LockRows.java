@@ -36,9 +36,6 @@ public record LockRows(
   /** How many rows SKIP LOCKED reads beyond its limit, and how many it probes at once. */
   private static final int EXPECTED_SKIPPED_ROW_COUNT = 32;
 
-  /** The same, for a first page whose rows are each read from a partition of their own. */
-  private static final int FIRST_SKIPPED_ENTRY_COUNT = 12;
-
   /** After this many consecutive rows have failed their recheck, later ones are probed together. */
   private static final int MAX_SINGLE_RECHECK_COUNT = 4;
 
@@ -145,20 +142,6 @@ public record LockRows(
     boolean skipsRows = policy == WaitPolicy.SKIP_LOCKED;
     if (skipsRows) {
       frame.getRowReads().forbidUncertainScans();
-    }
-    // A suspended portal would read the rows under a catalog version that may have ended.
-    if (skipsRows
-        && frame.getExecution().findDemand(this) == null
-        && !frame.getExecution().locksSubqueriesOnDemand()
-        && (input instanceof Filter filter ? filter.input() : input) instanceof IndexScan scan
-        && scan.index() != null
-        && frame.getExecution().findProfile() == null
-        && (!(input instanceof Filter filter)
-            || !filter.predicate().containsMatch(BoundSlot.class::isInstance))) {
-      RowSource rows = scan.openToLock(frame, rowLimit + FIRST_SKIPPED_ENTRY_COUNT);
-      return input instanceof Filter filter
-          ? rows.mapBatches(batch -> Filter.filterBatch(frame, batch, filter.predicate()))
-          : rows;
     }
     if (!(input instanceof Sort)) {
       return locker.openInput(

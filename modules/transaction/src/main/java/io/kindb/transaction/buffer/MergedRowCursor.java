@@ -30,9 +30,7 @@ final class MergedRowCursor implements RowCursor {
 
   private static final int MAX_OWN_BATCH_SIZE = 1024;
 
-  /** Reads the rows of the entries. */
-  private final KeyReader rowKeys;
-
+  private final KeyReader keys;
   private final BufferView buffer;
   private final int visibleChangeCount;
   private final TableSchema table;
@@ -53,8 +51,8 @@ final class MergedRowCursor implements RowCursor {
   private int fetchSize;
   private long rowBytes;
 
-  MergedRowCursor(KeyReader keys, KeyReader rowKeys, BufferView buffer, ScanRange range) {
-    this.rowKeys = rowKeys;
+  MergedRowCursor(KeyReader keys, BufferView buffer, ScanRange range) {
+    this.keys = keys;
     this.buffer = buffer;
     visibleChangeCount = buffer.getSize();
     table = range.table();
@@ -102,7 +100,7 @@ final class MergedRowCursor implements RowCursor {
       moveOwnRows(null, rows);
       return Promise.of(false);
     }
-    return RowReader.fetchFirstRows(rowKeys, page, this::getRowKey)
+    return RowReader.fetchFirstRows(keys, page, this::getRowKey)
         .map(
             storedRows -> {
               int position = 0;

@@ -223,14 +223,7 @@ public final class RowReader {
 
   /** Opens a scan. It sees the changes that are buffered now, and no later ones. */
   public RowCursor openCursor(ScanRange range) {
-    return openCursor(range, keys);
-  }
-
-  /**
-   * As {@link #openCursor(ScanRange)}, but {@code rowKeys} reads the rows of an index's entries.
-   */
-  public RowCursor openCursor(ScanRange range, KeyReader rowKeys) {
-    return new MergedRowCursor(keys, rowKeys, view, range);
+    return new MergedRowCursor(keys, view, range);
   }
 
   /** As the overload for a range. */

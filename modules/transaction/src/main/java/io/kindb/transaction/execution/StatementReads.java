@@ -122,19 +122,6 @@ final class StatementReads implements RowReads {
   }
 
   @Override
-  public RowCursor scanRowsToLock(ScanRange range) {
-    if (state.getRepeatableSnapshot() != null || pinnedView != null || readsEarlierCatalog()) {
-      return scanRows(range);
-    }
-    hasQueried = true;
-    var latestKeys =
-        new KeyReader(
-            state.getGateway(), schema, null, state.createCancellationCheck(cancellation));
-    return RowCursor.defer(
-        prepareRead(range.table(), range.index()).map(_ -> reader.openCursor(range, latestKeys)));
-  }
-
-  @Override
   public ValueCursor scanValues(ScanRange range, RowProjection projection) {
     hasQueried = true;
 
