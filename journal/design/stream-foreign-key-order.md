@@ -15,3 +15,9 @@ The rejected options were reasoned about, and not built.
 | Too many delayed rows | Send the oldest, at a fixed limit | An error, which would stop a subscriber that checks no key. A limit that follows the node's memory, with which a resumed stream would differ |
 
 A delete is acknowledged up to 200 ms before its tombstones are removed. `pg_current_wal_lsn()` therefore waits for the tombstones of ended cascades; otherwise the way back to PostgreSQL could miss the last delete.
+
+## On real processes
+
+A PostgreSQL 15 subscriber enforced all foreign keys as NO ACTION, with its internal triggers set to `ENABLE ALWAYS`. It followed the scattered mix through a kill of its node, added, rewritten and dropped columns, a join,
+a delete of 500,000 rows with a second kill, and that delete's undo. Its only error was the lost connection, and all tables were equal after the delete and after the undo.
+Four nodes, the subscriber, the generator and a simulator shared two CPUs, so the run gives no usable timing: the delete took 76 s, the slot lagged by 60 s, and the mix was served at a quarter of its rate.
