@@ -121,7 +121,7 @@ public final class CascadeDriver implements CascadeExecutor {
     Tombstone tombstone = handle.getTombstone();
     var levelId =
         new CascadeLevel.Id(
-            tombstone.getCascade(), tombstone.catalogVersion(), tombstone.depth() + 1);
+            tombstone.getCascade(), tombstone.catalogVersion(), tombstone.computeStepDepth());
     levelsById
         .computeIfAbsent(levelId, id -> new CascadeLevel(gateway, this, id, handle.getThresholds()))
         .addTombstone(handle);

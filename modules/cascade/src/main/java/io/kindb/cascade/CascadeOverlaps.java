@@ -30,6 +30,8 @@ import java.util.stream.IntStream;
 final class CascadeOverlaps {
   private static final long POLL_MILLIS = 2_000;
   private static final long RETRY_DELAY_MILLIS = 20;
+  private static final int WAVE_PAUSE_DIVISOR = 32;
+  private static final long MAX_WAVE_PAUSE_MILLIS = 250;
 
   private final Gateway gateway;
 
@@ -75,9 +77,11 @@ final class CascadeOverlaps {
   private Promise<List<CascadeAddress>> runWaves(TransactionId cascadeId) {
     var overlaps = new LinkedHashSet<CascadeAddress>();
     long[] previousBatchCount = {-1};
+    long startMillis = gateway.loop().getMonotonicMillis();
     return Promise.repeatWhile(
             () ->
-                pollPartitions(cascadeId, new int[0])
+                pauseWaves(startMillis)
+                    .then(_ -> pollPartitions(cascadeId, new int[0]))
                     .map(
                         responses -> {
                           overlaps.addAll(mergeOverlaps(responses));
@@ -89,6 +93,13 @@ final class CascadeOverlaps {
                           return changed;
                         }))
         .map(_ -> List.copyOf(overlaps));
+  }
+
+  /** A long chain has a pending tombstone in few partitions, so each wave would end at once. */
+  private Promise<Unit> pauseWaves(long startMillis) {
+    long ageMillis = gateway.loop().getMonotonicMillis() - startMillis;
+    long pauseMillis = Math.min(ageMillis / WAVE_PAUSE_DIVISOR, MAX_WAVE_PAUSE_MILLIS);
+    return pauseMillis == 0 ? Promise.done() : gateway.loop().sleep(pauseMillis);
   }
 
   private static List<CascadeAddress> mergeOverlaps(List<Overlaps> responses) {

@@ -21,6 +21,9 @@ public enum ClusterFeature {
   /** A scan of entries that opens a barrier includes the prepared ones, and waits for none. */
   BARRIER_ENTRY_SCANS(5),
 
+  /** The tombstones of a deep cascade are spilled at once, and their steps share one depth. */
+  DETACHED_TOMBSTONES(5),
+
   /** Heartbeats report free space, and the image has the disk state of each member. */
   DISK_REPORTS(5),
 

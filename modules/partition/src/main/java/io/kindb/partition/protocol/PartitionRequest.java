@@ -402,7 +402,9 @@ public sealed interface PartitionRequest<R extends PartitionResponse> {
     /** Every level of a chain has an open request, so deep ones are repeated less often. */
     @Override
     public long getExtraWaitMillis() {
-      return longPoll ? Math.min(MAX_EXTRA_WAIT_MILLIS, WAIT_MILLIS_PER_DEPTH * depth) : 0;
+      return longPoll && depth < Tombstone.DETACHED_DEPTH
+          ? Math.min(MAX_EXTRA_WAIT_MILLIS, WAIT_MILLIS_PER_DEPTH * depth)
+          : 0;
     }
   }
 

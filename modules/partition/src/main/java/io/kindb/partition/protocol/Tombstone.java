@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * referenced meanwhile (I7).
  *
  * @param cascadeId the transaction that deleted the root
- * @param depth 0 for a root
+ * @param depth 0 for a root; see also {@link #DETACHED_DEPTH}
  * @param creatorEntryKey the entry whose step created this tombstone; empty for a root
  * @param primaryKeyValues for a root, its key columns in {@code ValueCodec}'s form
  * @param childRanges at least one. The root of a long cascade omits those that are finished.
@@ -36,6 +36,12 @@ public record Tombstone(
     @Since(2) List<CascadeAddress> overlaps,
     @Since(4) @Nullable TransactionId permitAge) {
 
+  /**
+   * The least depth of a <i>detached</i> tombstone, which says nothing about its real depth. It is
+   * always spilled, so no step waits for it, and the tombstones below it are detached too.
+   */
+  public static final int DETACHED_DEPTH = 1 << 30;
+
   /** The entries that reference the deleted row through one foreign key. */
   public record ChildRange(int foreignKeyId, byte[] prefix) {}
 
@@ -48,6 +54,15 @@ public record Tombstone(
 
   public CascadeAddress getCascade() {
     return new CascadeAddress(cascadeId, rootPartitionId);
+  }
+
+  public boolean isDetached() {
+    return depth >= DETACHED_DEPTH;
+  }
+
+  /** All detached tombstones share one depth for their steps, which can then share batches. */
+  public int computeStepDepth() {
+    return Math.min(depth + 1, DETACHED_DEPTH);
   }
 
   public Tombstone withChildRanges(List<ChildRange> newRanges) {

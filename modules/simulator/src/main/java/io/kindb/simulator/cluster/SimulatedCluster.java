@@ -123,6 +123,12 @@ public final class SimulatedCluster {
     return startInVersion(seed, nodeCount, partitionCount, ClusterVersion.LATEST);
   }
 
+  public static SimulatedCluster startWithOneLoop(
+      long seed, int nodeCount, int partitionCount, CascadeThresholds thresholds) {
+    var request = new AdminRequest.Initialize(partitionCount, REPLICA_COUNT, nodeCount);
+    return start(seed, request, /* maxLoopCount= */ 1, thresholds, ClusterVersion.LATEST);
+  }
+
   /** As {@link #startWithOneLoop}, with the node of index i in zone i modulo {@code zoneCount}. */
   public static SimulatedCluster startInZones(
       long seed, int nodeCount, int partitionCount, int zoneCount) {

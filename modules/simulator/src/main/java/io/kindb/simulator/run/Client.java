@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 
 /** A client that sends one request at a time, and moves to another node when its node fails. */
 final class Client {
-  private static final List<String> CASCADE_WAITS = List.of("0", "100ms", "5s", "60s");
+  private static final List<String> CASCADE_WAITS = List.of("0", "100ms", "5s", "60s", "60s");
 
   /** The default of 1 s alone would let deadlocks take most of a run's time. */
   private static final List<String> DEADLOCK_TIMEOUTS = List.of("5ms", "20ms", "100ms", "1s");

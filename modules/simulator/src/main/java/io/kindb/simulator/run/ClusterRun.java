@@ -84,7 +84,8 @@ public final class ClusterRun {
     cluster =
         SimulatedCluster.startWithReplicas(
             seed,
-            replicaCount + sizes.nextInt(2),
+            // Only a cluster of six or more nodes forwards reads.
+            replicaCount + sizes.nextInt(2) + (seed % 8 == 0 ? 3 : 0),
             partitionCount,
             replicaCount,
             drawThresholds(new Choices(sizes)),
@@ -131,7 +132,9 @@ public final class ClusterRun {
         choices.drawNumber(3, 12, defaults.maxLocalCost(), defaults.maxLocalCost()),
         choices.drawNumber(1, 8, defaults.minSubtreeRowCount()),
         choices.drawNumber(1, 8, defaults.maxPointRemovalCount()),
-        choices.drawNumber(1, 8 << 10, (int) defaults.memoryLimitBytes()));
+        choices.drawNumber(1, 8 << 10, (int) defaults.memoryLimitBytes()),
+        choices.drawNumber(1, 2, defaults.minDetachedDepth()),
+        /* minDetachedRowsPerPartition= */ 0);
   }
 
   private void createTables() {

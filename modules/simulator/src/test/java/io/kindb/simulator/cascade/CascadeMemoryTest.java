@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
 import io.kindb.partition.PartitionHost;
+import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -25,6 +26,16 @@ class CascadeMemoryTest {
 
   /** In all replicas together. Without a bound, each has nearly {@link #ROW_COUNT}. */
   private static final int MAX_TOMBSTONE_COUNT = 6_000;
+
+  /** Only a lack of memory then spills a tombstone, however deep it is. */
+  private static final CascadeThresholds UNDETACHED_THRESHOLDS =
+      new CascadeThresholds(
+          CascadeThresholds.DEFAULT.maxLocalCost(),
+          CascadeThresholds.DEFAULT.minSubtreeRowCount(),
+          CascadeThresholds.DEFAULT.maxPointRemovalCount(),
+          CascadeThresholds.DEFAULT.memoryLimitBytes(),
+          /* minDetachedDepth= */ Integer.MAX_VALUE,
+          /* minDetachedRowsPerPartition= */ 0);
 
   private SimulatedCluster cluster;
   private Simulation simulation;
@@ -192,7 +203,7 @@ class CascadeMemoryTest {
   }
 
   private void loadComments(int workspaceCount, int threadLength, boolean hasTwoPaths) {
-    cluster = SimulatedCluster.startWithOneLoop(0, NODE_COUNT, 12);
+    cluster = SimulatedCluster.startWithOneLoop(0, NODE_COUNT, 12, UNDETACHED_THRESHOLDS);
     simulation = cluster.getSimulation();
     SimulatedConnection connection = cluster.connect(0);
     connection.query("CREATE TABLE workspaces (id int PRIMARY KEY)");

@@ -12,11 +12,19 @@ package io.kindb.partition.leader.cascade;
  *     range deletions
  * @param memoryLimitBytes the limit of each kind of cascade memory on one event loop: roots, other
  *     tombstones, and unfinished steps. A node lowers it to a share of its memory budget
+ * @param minDetachedDepth from this depth on, no step waits for the tombstone that it creates
+ * @param minDetachedRowsPerPartition but only if its level has this many for each partition, since
+ *     the completion then needs all partitions
  */
 public record CascadeThresholds(
-    int maxLocalCost, int minSubtreeRowCount, int maxPointRemovalCount, long memoryLimitBytes) {
+    int maxLocalCost,
+    int minSubtreeRowCount,
+    int maxPointRemovalCount,
+    long memoryLimitBytes,
+    int minDetachedDepth,
+    int minDetachedRowsPerPartition) {
   public static final CascadeThresholds DEFAULT =
-      new CascadeThresholds(512, 1_024, 4_096, 256L << 20);
+      new CascadeThresholds(512, 1_024, 4_096, 256L << 20, 8, 1);
 
   private static final int RESERVE_DIVISOR = 32;
 
@@ -26,7 +34,15 @@ public record CascadeThresholds(
         maxLocalCost,
         minSubtreeRowCount,
         maxPointRemovalCount,
-        Math.min(memoryLimitBytes, maxBytes));
+        Math.min(memoryLimitBytes, maxBytes),
+        minDetachedDepth,
+        minDetachedRowsPerPartition);
+  }
+
+  /** Returns whether the {@code width} tombstones at {@code depth} are to be detached. */
+  boolean detachesLevel(int depth, int width, int partitionCount) {
+    return depth >= minDetachedDepth
+        && width >= (long) minDetachedRowsPerPartition * partitionCount;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.kindb.partition.leader.cascade;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.Schema;
 import io.kindb.partition.leader.CatalogFence;
 import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.leader.PendingMutation;
@@ -14,9 +15,11 @@ import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Step;
+import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.RowLock;
+import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -63,6 +66,7 @@ final class StepBatch {
   private final List<RowStep> steps;
   private final Consumer<List<RowStep>> remainderConsumer;
   private final PartitionRequest.ApplySteps firstRequest;
+  private final int tombstoneDepth;
   private final List<byte[]> rowKeys;
   private final Promise<Unit> applied = new Promise<>();
   private int localCost;
@@ -92,6 +96,7 @@ final class StepBatch {
     this.nulledRows = nulledRows;
     this.steps = steps;
     firstRequest = steps.getFirst().run.request;
+    tombstoneDepth = selectTombstoneDepth(steps.getFirst().run.schema);
     steps.sort(ORDER);
     rowKeys = new ArrayList<>(steps.size());
     for (RowStep step : steps) {
@@ -99,6 +104,16 @@ final class StepBatch {
         rowKeys.add(step.rowKey);
       }
     }
+  }
+
+  private int selectTombstoneDepth(Schema schema) {
+    int depth = firstRequest.depth();
+    boolean detaches =
+        context
+                .thresholds()
+                .detachesLevel(depth, firstRequest.tombstoneWidth(), schema.getPartitionCount())
+            && leadership.hasFeature(ClusterFeature.DETACHED_TOMBSTONES);
+    return detaches ? Tombstone.DETACHED_DEPTH : depth;
   }
 
   /** Completes when the batch is applied. Its steps may still wait for their descendants. */
@@ -290,7 +305,7 @@ final class StepBatch {
     int previousRowCount = deleter.getLocalRowCount();
     long previousKeyBytes = writes.getKeyBytes();
     RowDeleter.StepResult result =
-        deleter.applyStep(step.edge, step.rowKey, step.referenceId, firstRequest.depth());
+        deleter.applyStep(step.edge, step.rowKey, step.referenceId, tombstoneDepth);
     step.changedRow = result.changedRow();
     step.firstPages = result.firstPages();
     step.localRowCount = deleter.getLocalRowCount() - previousRowCount;

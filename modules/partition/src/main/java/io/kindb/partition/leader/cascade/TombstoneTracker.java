@@ -107,7 +107,8 @@ public final class TombstoneTracker {
     List<Tombstone> created = List.copyOf(mutation.tombstones());
     if (created.isEmpty()) {
       leadership.propose(effect, onApplied);
-    } else if (budget.admitsDescendant(created.getFirst().cascadeId())) {
+    } else if (!created.getFirst().isDetached()
+        && budget.admitsDescendant(created.getFirst().cascadeId())) {
       proposedBatches.add(created);
       created.forEach(this::reserveMemory);
       leadership.propose(
