@@ -37,7 +37,7 @@ This was the plan, with an estimated floor of four to five round trips. I reject
 | Send only steps that can leave no tombstone, through a follower that vouches for the term | Half a round trip of six or eight; a whole one on three nodes, where the receiver is a follower. None for a task |
 | Remove the entry in the commit that moves a row, and trust entries | The same as the last, but a wrong cascade would then depend on every writer and schema change, not on one comparison at the row |
 
-So the floor is two round trips for each level. The acknowledgement has never waited for the removal of tombstones, although the review that proposed this had assumed so.
+So the floor for steps is two round trips for each level; [small trees](tree-deletes.md) now avoid them. The acknowledgement has never waited for the removal of tombstones, although the review that proposed this had assumed so.
 
 ## SET NULL on rows that are deleted anyway
 

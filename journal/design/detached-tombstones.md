@@ -19,7 +19,7 @@ The first two columns alternated, and differ only in the threshold.
 | 1,000 × 100 | 7.5 (19); 7.1 (23) | 6.9 (20) | 5.2 (17); 6.0 (19) |
 | 1 × 5,000 | 11.2 (12); 7.7 (10) | 9.4 (12) | |
 
-So only a large cascade gains. With 1,000 threads a partition gets four rows in a round, and the fixed cost of its log entries remains. A single chain still takes a replicated step for each row.
+With the final threshold, one more run of the first row took 13.3 s (49, and 8 afterwards). So only a large cascade gains. With 1,000 threads a partition gets four rows in a round, and the fixed cost of its log entries remains. A single chain still takes a replicated step for each row.
 100,000 direct children took 0.7 s (2.2), so a threaded row still costs about five times as much. I did not run five million rows.
 
 ## Tried and dropped

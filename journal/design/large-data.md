@@ -39,3 +39,18 @@ The load of all rows took 935 s before and 725 s afterwards, but other changes o
 | An LRU cache with priority for filters; memory-mapped files | 31 and 33 µs for a get |
 
 A get of an absent key still costs 15 µs in nine sorted runs, and gets were still 53% of a later profile of the load. Untried: RocksDB's MultiGet on the workers, and one scan for each run of ascending new keys.
+
+## A cold cascade, not yet fixed
+
+Three nodes with one loop and 512 MB each shared four CPUs of a busy machine. They held 1.9 million rows in 32 partitions, had just restarted, and their files were dropped from the page cache ten times a second.
+One idle delete of a 500,000-row tree took **60 s**, in one run. That and the benchmark's reads around it, 70 s in all, used 236 s of CPU and read 6.3 GB, although the three stores together had 1.5 GB.
+
+| Share of one node's samples | % |
+|---|--:|
+| Loads on workers: gets; scans | 14; 9 |
+| Gets in RocksDB on the loop | 5 |
+| Compaction | 15 |
+| The JIT compiler | 16 |
+
+So the run was bound by CPU and by repeated reads, not by waiting for the disk, and a prefetch alone would not help. I infer that a block is read many times because the steps of its rows arrive in different batches, and a row's SET NULL reads it a second time.
+To try, in this order: one MultiGet for a sorted batch; retaining all loads of a batch, which exceed the 32 kB of a round; and loading a row's child ranges with the row, which saves a round of loads and one evaluation.
