@@ -39,6 +39,11 @@ An uploader that ignores `LogUnavailable` survived for several minutes of seeds,
 
 A profile of one of those nodes, with a backup for part of its 45 s, had about 50 of 2,217 Java samples in the log and the backup, 14 of them in Zstandard. It omits RocksDB's flushes and compactions.
 
+## Speed
+
+`docs/performance.md` has the figures. At 2.8 million rows a restore was only five times as fast as one from a dump, and a profile gave 37% to the JVM's start and compilers, 17% to clearing new pages, and 8% to RocksDB.
+The guess that the SST writer needed work was wrong: at 50 million rows the unchanged code loads 13 times the small dump's rows a second. Loading those rows with COPY took 42 minutes, partly beside a simulator, which is why only 400 seeds ran on the final code.
+
 ## Changes from reading the code, not measured
 
 - A base paused for five times its work while the node served clients, and the work included the write. So S3's latency would have counted six times. The write now overlaps the pause.
