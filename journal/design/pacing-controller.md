@@ -78,12 +78,14 @@ So the transfer of leaderships under load is the first suspect, rather than cold
 
 ## The adopted design
 
+The CPU time of this design on local nodes was not measured, for want of a quiet machine. It adds uncontended locks and one copy of each message.
+
 The I/O loop cost three local nodes 13 to 20% of their CPU time, for hand-offs between threads that saved no packet. So each loop keeps its own connections, and there is no I/O loop.
 While the node paces, all loops append to the connection of one of them, which the sum of the two node ids selects. Both ends choose the same, and the work spreads over the loops.
 
 Without congestion the timing is that of release 0.3.0. Four of the five tests that failed with the first design then pass unchanged, so they depended on its extra hand-offs.
-The `UPDATE 40` of `LostWaiterSnapshotTest` was PostgreSQL's answer. `PacketCountTest` required fewer than 4 frames a request, a goal that is withdrawn. It now requires fewer than 5, and a faster read:
-8.9 ms at 4.6 frames, where the earlier pacer had 11.4 ms at 2.7.
+The `UPDATE 40` of `LostWaiterSnapshotTest` was PostgreSQL's answer. `PacketCountTest` required fewer than 4 frames a request, a goal that is withdrawn. It now bounds the latency, and the frames by the network's capacity. A read took
+8.9 ms at 4.6 frames, where the earlier pacer had 11.4 ms at 2.7. With forwarded lists it takes 9.9 ms at 5.7, once the backlog has drained. Before that, the p99 of single windows varies from 18 to 30 ms.
 
 `MixLatencyBenchmark`, with three loops, one seed, a frame cost of 27 µs and a contention delay of 650 µs. Cells are frames a request, and p50; p99 of a read in ms.
 

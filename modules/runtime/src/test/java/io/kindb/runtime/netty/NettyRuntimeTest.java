@@ -153,6 +153,8 @@ class NettyRuntimeTest {
   @Test
   void loopStopsReadingWhileItsMessagesWaitForAStuckLoop() throws Exception {
     NettyRuntime peer = startPeer(2, 2, "secret");
+    // Any loop may serve the handshake, and a message is lost if that fails.
+    call(0, LOOP_INDEX, 2, 0, new byte[0]).join();
     var resumed = new CompletableFuture<Unit>();
     peer.getEventLoop(1).execute(resumed::join);
     try {
