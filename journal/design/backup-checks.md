@@ -36,6 +36,7 @@ An uploader that ignores `LogUnavailable` survived for several minutes of seeds,
 |---|---|---|
 | Three nodes and the generator on two CPUs, saturated, in alternating blocks of 20 s | 245, 188, 248, 174 and 224, 204, 174, 192 | The machine's load reached 178, and the blocks vary by more than the effect |
 | Two one-node clusters at once, saturated, each backed up in turn | 66, 77, 97, 86, 79, 86 and 79, 71, 111, 133, 72, 82 | The two got unequal shares of the CPUs, so their batches differed |
+| The same at a fixed rate, as `scripts/measure-backup overhead` now runs | None | It was interrupted after 200 s, before its report. Run it next, on idle CPUs |
 
 A profile of one of those nodes, with a backup for part of its 45 s, had about 50 of 2,217 Java samples in the log and the backup, 14 of them in Zstandard. It omits RocksDB's flushes and compactions.
 
