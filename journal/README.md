@@ -6,6 +6,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 
 ## Design
 
+- [Release 0.4.0 on 48 machines](design/48-machines.md)
 - [Accepted SQL has PostgreSQL's meaning, or is refused](design/accepted-sql.md)
 - [Advisory locks](design/advisory-locks.md)
 - [Backfill: stale entries, and yielding to clients](design/backfill.md)
@@ -34,6 +35,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Pending deferred checks run before DDL](design/deferred-checks-before-ddl.md)
 - [Fewer serial rounds in deletes](design/delete-rounds.md)
 - [Design review](design/design-review.md)
+- [Detached tombstones](design/detached-tombstones.md)
 - [Showing an operator what is slow](design/diagnosis.md)
 - [Excusing differences from PostgreSQL](design/differential-testing.md)
 - [Reads from the disk](design/disk-reads.md)
@@ -89,6 +91,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Placement: a limit for each node, and no repair of a silent zone](design/placement-limits.md)
 - [Placement: copysets that are recovered, not stored](design/placement.md)
 - [Runs beside PostgreSQL](design/postgres-comparison.md)
+- [Public schemas](design/public-schemas.md)
 - [Query rewrites](design/query-rewrites.md)
 - [Raft without heartbeats](design/raft-quiescence.md)
 - [The read path](design/read-path.md)
@@ -223,6 +226,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A decommissioned node exited without draining its clients](bugs/decommission-drops-clients.md)
 - [A decommission failed a running dump](bugs/decommission-fails-dump.md)
 - [One delete of a deep and wide tree exhausted every heap](bugs/deep-cascade-exhausted-every-heap.md)
+- [A deferred duplicate was reported as 40001](bugs/deferred-duplicate-reported-as-40001.md)
 - [A delayed commit took effect after its advisory lock had passed on](bugs/delayed-commit-followed-the-next-lock-holder.md)
 - [A delayed setval followed the next holder of its advisory lock](bugs/delayed-setval-follows-the-next-lock-holder.md)
 - [A delete during the commit of a migration failed with XX000](bugs/delete-during-commit-internal-error.md)

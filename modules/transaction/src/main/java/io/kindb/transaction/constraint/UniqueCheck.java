@@ -184,7 +184,9 @@ final class UniqueCheck {
     if (holder.version() == 0) {
       return Promise.failed(violation);
     }
-    return hasKeyAssumedAbsent(table, holder)
+    // A deferrable key is no arbiter of ON CONFLICT, so a repetition would meet its holder again.
+    boolean isDeferrable = claim.index != null && claim.index.getIndex().isDeferrable();
+    return !isDeferrable && hasKeyAssumedAbsent(table, holder)
         ? Promise.failed(new RetryException(Reason.KEY_CONFLICT))
         : new DeletedAncestorCheck(scope, member)
             .failUnlessAncestorDeleted(table, holder, violation);
