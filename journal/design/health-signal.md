@@ -43,7 +43,7 @@ On links of up to 20 ms the limit is now three ticks.
 ## Result
 
 With one of nine nodes starved, the slowest request of the other nodes' clients fell from 10 to 11 s to 2.3 to 2.8 s, and their p99 was normal after 3 s instead of never
-([three runs each](../../docs/performance.md#failures-and-restarts)). No restart is involved, so the warm-up has no part in this. The goal of 1.5 s is missed: in one traced run, the node
+([three runs each](restart-under-load.md#results-with-256-partitions)). No restart is involved, so the warm-up has no part in this. The goal of 1.5 s is missed: in one traced run, the node
 reported its problem after 1.0 s and led nothing after 1.5 s, and the slowest requests were lists.
 
 One weakness remains, seen in one run on three nodes. A node that stayed starved had 23 leaderships 30 s after the fault began, and reported its problem; probably it had counted as recovered once.

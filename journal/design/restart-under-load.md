@@ -54,4 +54,37 @@ which suggests that the other nodes recompile code when they first take a branch
 `/ready` is about clients, and says nothing of the node's replicas. `kindb check-restart` evaluates two ordinary status reports on the client, so it works while an upgrade still has the old cluster version.
 It is conservative: any problem, absent member or pending move blocks it, whichever node would be next.
 
-[Performance](../../docs/performance.md#failures-and-restarts) has the three runs beside 0.3.0. Their steady p99 is higher than that of 0.3.0. That build had many other changes, and I did not find out which one caused it.
+## Results with 256 partitions
+
+These precede [the fixes for changing leaders](leader-changes.md). The steady p99 is higher than that of 0.3.0. That build had many other changes, and I did not find out which one caused it.
+
+Nine nodes in three zones, each with two CPUs and 2 GB, share a quiet 32-core AMD EPYC machine. They hold 0.5 million rows in 256 partitions, and serve the mix at half of
+their saturated rate. The builds alternated, three runs each, and no answer was wrong. A fault lasts 12 s, and a starved node has a tenth of its CPUs.
+*Others* are the clients of the two zones without a fault, and the *pool* uses all nodes. *Normal* is the end of the last second with a p99 above 50 ms.
+
+| Phase | 0.3.0, others: slowest, s | Normal after, s | 0.4.0, others: slowest, s | Normal after, s | 0.3.0, pool: slowest, s | Normal after, s | 0.4.0, pool: slowest, s | Normal after, s |
+|---|---|---|---|---|---|---|---|---|
+| A node is killed | 1.2; 1.1; 0.5 | 3; 3; 2 | 1.3; 0.7; 1.1 | 4; 2; 3 | 1.4; 1.2; 0.9 | 2; 3; 2 | 1.5; 0.8; 1.1 | 4; 2; 3 |
+| It returns | 1.1; 1.0; 1.2 | 5; 6; 7 | 0.2; 0.1; 0.2 | 0; 0; 4 | 1.3; 1.5; 1.7 | 6; 6; 7 | 0.3; 0.4; 0.3 | 0; 0; 4 |
+| A node is paused | 0.9; 1.1; 1.0 | 2; 3; 2 | 1.0; 0.9; 1.3 | 2; 2; 3 | 12; 12; 12 | 2; 3; 2 | 12; 12; 12 | 2; 2; 3 |
+| It resumes | 0.2; 0.1; 0.1 | 0; 0; 0 | 0.1; 0.1; 0.2 | 0; 0; 1 | 0.3; 0.2; 0.3 | 1; 0; 0 | 0.2; 0.3; 0.4 | 0; 0; 1 |
+| A node is starved | 10; 11; 10 | Never | **2.3; 2.8; 2.5** | 3; 3; 3 | 10; 11; 11 | Never | 4.4; 3.1; 3.9 | Never |
+| It recovers | 4.0; 4.5; 4.2 | 7; 9; 8 | 0.1; 0.1; 0.2 | 0; 0; 0 | 4.0; 4.8; 4.4 | 7; 9; 8 | 0.2; 0.1; 0.2 | 0; 0; 0 |
+| A zone is killed | 1.0; 0.7; 0.7 | 4; 3; 3 | 0.8; 0.5; 0.9 | 2; 2; 3 | 2.1; 1.0; 1.0 | 4; 10; 3 | 1.0; 0.7; 0.9 | 3; 2; 2 |
+| It returns | 3.6; 1.7; 1.9 | 16; 9; 10 | 0.3; 0.1; 0.2 | **27**; 0; 0 | 5.1; 2.3; 3.5 | 17; 10; 10 | 0.6; 0.2; 0.3 | 32; 0; 5 |
+| A zone is paused | 1.0; 1.0; 1.0 | 3; 2; 2 | 1.1; 0.9; 1.0 | 2; 2; 3 | 14; 13; 12 | 4; 3; 3 | 13; 12; 13 | 3; 2; 5 |
+| It resumes | 0.5; 0.2; 0.2 | 1; 2; 3 | 0.2; 0.2; 0.2 | 1; 1; 0 | 0.4; 0.4; 0.3 | 1; 2; 3 | 0.3; 0.3; 0.5 | 1; 1; 1 |
+| A zone is starved | 11; 10; 9.8 | Never | 1.9; 1.4; 1.9 | **Never**; 4; 9 | 11; 12; 10 | Never | 4.7; 4.6; 8.7 | Never |
+| It recovers | 5.0; 5.4; 3.9 | 10; 11; 8 | 0.2; 0.1; 0.1 | **12**; 0; 0 | 4.8; 5.7; 4.4 | 10; 11; 8 | 0.2; 0.2; 0.2 | 12; 0; 0 |
+
+The goals for the others are 1.5 s and 5 s for a node, and 3 s and 10 s for a zone. The bold figures miss them. The pool does not poll `/ready`, so it keeps using a paused or starved node.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Saturated rate, thousand requests/s | 55; 64; 61 | 50; 58; 65 |
+| Steady p99 of the pool, ms | 10; 12; 8 | 13; 13; 17 |
+| Its p99 during a rolling restart of one node of each zone, ms | 2,376; 3,047; 1,737 | 20; **26**; **53** |
+| Its slowest request then, s | 4.9; 6.2; 3.9 | 0.8; 0.4; 0.6 |
+| Duration of that phase, s | 24; 22; 22 | 115; 114; 114 |
+
+The goal, at most twice the steady p99, was met in one run of three. In both releases no request of the rolling restart got 40003 or lost its connection without 57P01.

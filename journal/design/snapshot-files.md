@@ -39,9 +39,20 @@ A file is sent while it grows, in the existing checksummed chunks. So the stagin
 | The same | Busy, 3,125 | 13 | 29 |
 | Also 12 moves to a node instead of 8, and reading while sending | Quiet, 3,125 | 29 | 48 |
 
-Without clients, one node filled two others at about 110 MB/s. The run of the old build on the quiet machine failed, because an interrupted run had left it chunks of the new format. **So no gain over pairs is established under load.**
+Without clients, one node filled two others at about 110 MB/s. The run of the old build on the quiet machine failed, probably on staged chunks of the new format.
 
 A join, which has one recipient, was always slower than a decommission, which has three. I inferred that the recipient's throttle counted the syncs of its copy as work, and waited three times as long after each.
 That copy is now limited only in bytes, and other work gets a third of the time instead of a quarter, since the clients' p99 was 10 ms against a limit of 50.
+
+The final build, against the same commit with pairs and the old limits, had half the data, 500 requests/s and seven CPUs of a machine with a load average of 30. Two runs with pairs did not start, because they cannot read a staged file.
+
+| | Files, three runs | Pairs, one run |
+|---|---|--:|
+| Join, MB/s | 26; 25; 34 | 25 |
+| Decommission, MB/s | 40; 32; 41 | 28 |
+| p99 in the join, ms | 39; 90; 52 | 58 |
+
+**So the goal of 53 MB/s is missed, and no gain is established for a join.** My inference about the recipient's throttle is not confirmed either. These joins are only two waves of twelve moves, so a move's fixed costs and each wave's slowest sender weigh more than in a node's 256.
+The next step is to time the phases of each move: waiting, sending, installing and promotion. I changed limits three times without that evidence.
 
 Three concurrent deletes of 500,000 rows during such a join took 81, 81 and 123 s on the busy machine before these changes, and 39, 41 and 67 s on the quiet one. The promise is 60 s, so this is an open issue. Their cause was not examined.
