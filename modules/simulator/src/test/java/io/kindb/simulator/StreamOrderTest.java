@@ -73,6 +73,21 @@ class StreamOrderTest extends SlotTestBase {
   }
 
   @Test
+  void replacedKeyOutlastsTheReferenceThatItsCascadeExempts() {
+    connection.query(
+        """
+        CREATE TABLE links (id int PRIMARY KEY, source_id int REFERENCES tasks ON DELETE CASCADE,
+          target_id int REFERENCES tasks ON DELETE SET NULL DEFERRABLE INITIALLY DEFERRED)""");
+    connection.query("INSERT INTO tasks VALUES (4, 1); INSERT INTO links VALUES (5, 2, 4)");
+    deleteWithStalledCascade(
+        "BEGIN; UPDATE tasks SET id = 6 WHERE id = 4; DELETE FROM projects; COMMIT");
+    finishCascade();
+
+    assertThat(readChanges(1, openSlot(1)))
+        .containsSubsequence("DELETE links 5", "DELETE tasks 4", "DELETE projects 1");
+  }
+
+  @Test
   void reusedKeyEndsTheDelayOfItsRow() {
     deleteWithStalledCascade("DELETE FROM projects");
     connection.query("DELETE FROM users");

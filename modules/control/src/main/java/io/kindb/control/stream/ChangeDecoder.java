@@ -182,6 +182,7 @@ final class ChangeDecoder {
                       row.key(),
                       requireNonNull(row.oldValue()),
                       row.hasTombstone(),
+                      logged.cascadeId() == null && !row.hasTombstone(),
                       isPublished(table, Publication.Operation.DELETE)));
         } else {
           changes.add(new Change(table, row.key(), row.oldValue(), row.newValue()));

@@ -24,9 +24,9 @@ import java.util.Set;
  * Holds back the DELETE of a row until no other row of the consumer references it (L6).
  *
  * <p>A deleted row is <i>pinned</i> while it has a tombstone. If a blocking key references its
- * table, it is pinned while its delete has any tombstone, since that cascade may exempt a
- * reference. A row is delayed exactly while a pinned row leads to it through references of delayed
- * rows.
+ * table, or the delete may be a key update, it is pinned while its delete has any tombstone, since
+ * that cascade may exempt a reference. A row is delayed exactly while a pinned row leads to it
+ * through references of delayed rows.
  *
  * <p>Invariant: the state depends only on the log, and a {@link StreamPosition} has all of it.
  */
@@ -212,8 +212,9 @@ final class DeleteDelayer {
     }
     Cascade cascade = cascadesById.get(node.delete.deleteId());
     if (cascade == null
-        || node.table.getChildEdges().stream()
-            .noneMatch(edge -> edge.getDeleteBehavior().isBlocking())) {
+        || (!node.delete.mayBeKeyUpdate()
+            && node.table.getChildEdges().stream()
+                .noneMatch(edge -> edge.getDeleteBehavior().isBlocking()))) {
       return false;
     }
     cascade.pinnedNodes.add(node);
