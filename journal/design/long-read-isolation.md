@@ -13,7 +13,7 @@ Three one-loop nodes shared six busy CPUs, with 300,000 rows and twelve scanning
 | 64 KiB | 0.7; 5.5 | 0.9; 26; 2.2 | 1.1; 29; 5.0 |
 | 24 KiB | 0.8; 5.7 | 1.0; 14; 2.2 | 0.6; 37; 3.9 |
 
-Scans run at half their rate meanwhile. Smaller rounds did not help index scans, so their pages were limited too. That final form is not measured; `scripts/measure-isolation` is written for it.
+Scans run at half their rate meanwhile. Smaller rounds did not help index scans, so their pages were limited too. In one run of the final form, table scans still raised the p99 from 4.6 to 24 ms, against a goal of three times.
 
 **Wrong guess.** The change was reverted once, because `WideRowTest.setNullThatNeedsTransactionsRunsFewAtATime` then saw no reservation for reads, and the small rounds seemed to escape the budget.
 The test measured the wrong memory class. Its lower bound had held only because of the DELETE's own scan.
