@@ -226,7 +226,9 @@ public final class ClusterRun {
                 .orElseThrow());
     workloads.forEach(workload -> workload.checkFinalState(connection));
     waitUntil(
-        "the audit compares every replica", () -> runAudit(connection), CASCADE_DEADLINE_MILLIS);
+        "the audit compares every replica, and none is moving",
+        () -> runAudit(connection) && !hasPendingMoves(cluster),
+        CASCADE_DEADLINE_MILLIS);
     if (changeChecker != null) {
       changeChecker.checkTables();
       statistics.addCount("change read from the log", changeChecker.countReadChanges());
