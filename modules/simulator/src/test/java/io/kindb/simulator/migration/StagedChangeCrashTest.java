@@ -3,6 +3,7 @@ package io.kindb.simulator.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.ElementState;
+import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Promise;
@@ -69,6 +70,8 @@ class StagedChangeCrashTest {
   enum Victim {
     GATEWAY,
     METADATA_LEADER,
+    /** The metadata leader also leads partitions, so its crash can end the block's row locks. */
+    METADATA_AND_PARTITION_LEADER,
     /** The metadata leader is also the gateway. */
     BOTH
   }
@@ -88,10 +91,11 @@ class StagedChangeCrashTest {
   /** The gateway is only slow, and continues after the metadata leader has given its block up. */
   @Test
   void pausedGatewayCannotCommitAReversedBlock() {
-    List<List<Object>> migratedSchema = new Run(ADDING_STATEMENTS, false).finishWithoutFault();
+    List<List<Object>> migratedSchema =
+        new Run(ADDING_STATEMENTS, Victim.GATEWAY).finishWithoutFault();
     var outcomes = new ArrayList<Boolean>();
     for (int stage = 1; ; stage++) {
-      var run = new Run(ADDING_STATEMENTS, false);
+      var run = new Run(ADDING_STATEMENTS, Victim.GATEWAY);
       if (!run.advanceToStage(stage)) {
         break;
       }
@@ -114,7 +118,7 @@ class StagedChangeCrashTest {
                 "ALTER TABLE tasks ADD CONSTRAINT link FOREIGN KEY (label_id) REFERENCES labels ON DELETE CASCADE; CREATE INDEX titles ON tasks (title)",
                 "BEGIN; ALTER TABLE tasks DROP CONSTRAINT link; DROP INDEX titles; INSERT INTO tasks VALUES (0, 1, 'kept')",
                 "COMMIT"),
-            false);
+            Victim.GATEWAY);
     run.simulation.runUntil(() -> run.rowsCommitted);
     run.cluster.crashNode(run.gatewayIndex);
     Promise<SqlResult> delete =
@@ -141,34 +145,36 @@ class StagedChangeCrashTest {
 
   @Test
   void disconnectReversesTheBlock() {
-    var run = new Run(ADDING_STATEMENTS.subList(0, ADDING_STATEMENTS.size() - 1), false);
+    var run = new Run(ADDING_STATEMENTS.subList(0, ADDING_STATEMENTS.size() - 1), Victim.GATEWAY);
     run.simulation.await(run.lastResult).requireSuccess();
     run.migration.close();
     assertThat(run.awaitSchema()).isEqualTo(run.initialSchema);
   }
 
   private static void crashAtEveryStage(List<String> statements, Victim victim) {
-    List<List<Object>> migratedSchema = new Run(statements, false).finishWithoutFault();
+    List<List<Object>> migratedSchema = new Run(statements, Victim.GATEWAY).finishWithoutFault();
     var outcomes = new ArrayList<Boolean>();
     for (int stage = 1; ; stage++) {
-      var run = new Run(statements, victim == Victim.BOTH);
+      var run = new Run(statements, victim);
       if (!run.advanceToStage(stage)) {
         break;
       }
       int nodeIndex =
-          victim == Victim.METADATA_LEADER
-              ? run.cluster.listMetadataLeaders().getFirst()
-              : run.gatewayIndex;
+          switch (victim) {
+            case GATEWAY, BOTH -> run.gatewayIndex;
+            case METADATA_LEADER, METADATA_AND_PARTITION_LEADER ->
+                run.cluster.listMetadataLeaders().getFirst();
+          };
       run.cluster.crashNode(nodeIndex);
       run.simulation.runFor(stage % 2 == 0 ? 100 : 3_000);
       run.cluster.startNode(nodeIndex);
       outcomes.add(run.checkOutcome(migratedSchema));
     }
     assertThat(outcomes).hasSizeGreaterThan(2 * statements.size());
-    if (victim == Victim.METADATA_LEADER) {
-      assertThat(outcomes).containsOnly(true);
-    } else {
-      assertThat(outcomes).startsWith(false).endsWith(true);
+    switch (victim) {
+      case METADATA_LEADER -> assertThat(outcomes).containsOnly(true);
+      case METADATA_AND_PARTITION_LEADER -> assertThat(outcomes).contains(false).endsWith(true);
+      case GATEWAY, BOTH -> assertThat(outcomes).startsWith(false).endsWith(true);
     }
   }
 
@@ -189,7 +195,7 @@ class StagedChangeCrashTest {
     private int startedStatementCount;
     private @Nullable Promise<SqlResult> delete;
 
-    Run(List<String> statements, boolean leaderIsGateway) {
+    Run(List<String> statements, Victim victim) {
       cluster
           .connect(0)
           .query(
@@ -203,8 +209,10 @@ class StagedChangeCrashTest {
           INSERT INTO tasks SELECT n, n %% 4, 'task ' || n FROM generate_series(1, %d) n"""
                   .formatted(TASK_COUNT));
       simulation.runFor(2_000);
-      int leaderIndex = electMetadataLeaderWithoutPartitions();
-      gatewayIndex = leaderIsGateway ? leaderIndex : (leaderIndex + 1) % NODE_COUNT;
+      int leaderIndex =
+          electMetadataLeader(
+              /* leadsPartitions= */ victim == Victim.METADATA_AND_PARTITION_LEADER);
+      gatewayIndex = victim == Victim.BOTH ? leaderIndex : (leaderIndex + 1) % NODE_COUNT;
       migration = cluster.connect(gatewayIndex);
       observerIndex = (leaderIndex + 2) % NODE_COUNT;
       observer = cluster.connect(observerIndex);
@@ -228,14 +236,14 @@ class StagedChangeCrashTest {
       lastResult = executeStatements(statements);
     }
 
-    /** The crash of a partition's leader would end the block's row locks, and so the block. */
-    private int electMetadataLeaderWithoutPartitions() {
+    private int electMetadataLeader(boolean leadsPartitions) {
       for (int attempt = 0; attempt < 10; attempt++) {
         int nodeIndex = cluster.listMetadataLeaders().getFirst();
-        if (!cluster
-            .connect(nodeIndex)
-            .query("SELECT leader_node_id FROM kindb.partitions")
-            .contains(List.of((long) cluster.getNodeId(nodeIndex)))) {
+        if (leadsPartitions
+            == cluster
+                .connect(nodeIndex)
+                .query("SELECT leader_node_id FROM kindb.partitions")
+                .contains(List.of((long) cluster.getNodeId(nodeIndex)))) {
           return nodeIndex;
         }
         cluster.stopNode(nodeIndex);
@@ -243,7 +251,8 @@ class StagedChangeCrashTest {
         cluster.waitUntilReady();
         simulation.runFor(6_000);
       }
-      throw new AssertionError("each of 10 metadata leaders also led a partition");
+      throw new AssertionError(
+          "none of 10 metadata leaders had leadsPartitions=" + leadsPartitions);
     }
 
     List<List<Object>> finishWithoutFault() {
@@ -260,6 +269,11 @@ class StagedChangeCrashTest {
     /** Returns whether the migration was applied. */
     boolean checkOutcome(List<List<Object>> migratedSchema) {
       SqlResult result = simulation.await(lastResult);
+      if (result.error() != null && !result.isOutcomeUnknown()) {
+        assertThat(result.getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+        // A failed block with a savepoint keeps its table locks until the client ends it.
+        migration.query("ROLLBACK");
+      }
       List<List<Object>> schema = awaitSchema();
       boolean applied =
           result.isOutcomeUnknown() ? schema.equals(migratedSchema) : result.error() == null;
