@@ -63,10 +63,16 @@ public final class ClusterRun {
   /** Null in a run with an upgrade, before which subtrees are removed without a timestamp. */
   private final @Nullable AppliedChangeChecker changeChecker;
 
-  /** A third of the seeds without an upgrade has one. */
+  /**
+   * Is present in a third of the seeds without an upgrade, and in all of {@link Scenario#BACKUP}
+   * and {@link Scenario#COMBINED}.
+   */
   private final @Nullable StreamChecker streamChecker;
 
-  /** Is present in half of the seeds. */
+  /**
+   * Is present in half of the seeds, and in all of {@link Scenario#BACKUP} and {@link
+   * Scenario#COMBINED}.
+   */
   private final @Nullable BackupRun backup;
 
   private boolean clientsStopped;
@@ -76,7 +82,7 @@ public final class ClusterRun {
     var sizes = new SplittableRandom(seed);
     int partitionCount = sizes.nextInt(4, 17);
     replicaCount =
-        scenario == Scenario.FAULTS && seed % 7 == 0 ? 5 : SimulatedCluster.REPLICA_COUNT;
+        scenario.runsAllWorkloads() && seed % 7 == 0 ? 5 : SimulatedCluster.REPLICA_COUNT;
     int clusterVersion =
         scenario == Scenario.FAULTS && seed % 4 == 0
             ? ClusterVersion.OLDEST
@@ -95,17 +101,19 @@ public final class ClusterRun {
         ClusterFeature.TIMESTAMPED_SUBTREE_REMOVAL.isActiveIn(clusterVersion)
             ? new AppliedChangeChecker(cluster)
             : null;
+    boolean hasAllConsumers = scenario == Scenario.COMBINED || scenario == Scenario.BACKUP;
     streamChecker =
-        changeChecker != null && scenario != Scenario.BACKUP && seed % 3 == 1
+        changeChecker != null && (hasAllConsumers || seed % 3 == 1)
             ? new StreamChecker(cluster)
             : null;
     simulation = cluster.getSimulation();
     backup =
-        changeChecker != null && (scenario == Scenario.BACKUP || seed % 2 == 1)
+        changeChecker != null && (hasAllConsumers || seed % 2 == 1)
             ? new BackupRun(cluster, changeChecker, statistics)
             : null;
     simulation.setPacingForced(sizes.nextInt(4) == 0);
-    fullDiskCapacityBytes = streamChecker != null && seed % 5 != 0 ? NEARLY_FULL_DISK_BYTES : 0;
+    fullDiskCapacityBytes =
+        streamChecker != null && (hasAllConsumers || seed % 5 != 0) ? NEARLY_FULL_DISK_BYTES : 0;
     faults = new FaultInjector(cluster, replicaCount, fullDiskCapacityBytes, statistics);
     workloads = WorkloadMix.drawWorkloads(scenario, cluster, faults, statistics);
     workloads.forEach(
@@ -206,11 +214,7 @@ public final class ClusterRun {
   }
 
   private void checkRecovery() {
-    waitUntil(
-        "every cascade completes",
-        () -> countBacklog(PartitionHost.Backlog::tombstoneCount) == 0,
-        CASCADE_DEADLINE_MILLIS);
-    waitUntilSettled();
+    waitUntilCascadesAndMovesEnd();
     if (backup != null) {
       backup.stop(/* hasSlot= */ streamChecker != null);
     }
@@ -218,12 +222,7 @@ public final class ClusterRun {
         "every lock and outcome is forgotten",
         () -> hasNoBacklog(cluster),
         CASCADE_DEADLINE_MILLIS);
-    SimulatedConnection connection =
-        cluster.connect(
-            IntStream.range(0, cluster.getNodeCount())
-                .filter(index -> cluster.isReady(index) && !faults.mayStop(index))
-                .min()
-                .orElseThrow());
+    SimulatedConnection connection = connectToStableNode();
     workloads.forEach(workload -> workload.checkFinalState(connection));
     waitUntil(
         "the audit compares every replica, and none is moving",
@@ -233,22 +232,45 @@ public final class ClusterRun {
       changeChecker.checkTables();
       statistics.addCount("change read from the log", changeChecker.countReadChanges());
       if (streamChecker != null) {
-        int transactionCount = streamChecker.checkTables(connection, changeChecker);
-        checkInvariant(
-            !streamChecker.hasLostSlot()
-                || (fullDiskCapacityBytes == 0 && statistics.getCount(RunStatistics.FULL_DISK) > 0),
-            "a slot was lost, although every disk has had space for its log");
-        statistics.addCount("transaction read from a slot", transactionCount);
-        statistics.addCount("delete that a slot has delayed", streamChecker.countDelayedDeletes());
-        statistics.addCount(
-            "delete that a slot has sent before a child's", streamChecker.countEarlyDeletes());
-        statistics.countEvent(
-            transactionCount > 0 ? "seeds rebuilt from a slot" : "seeds with a lost slot");
+        checkStream(streamChecker, connection, changeChecker);
       }
     }
     if (backup != null) {
       checkRestoredCluster(backup.restoreRandomCut());
     }
+  }
+
+  private void waitUntilCascadesAndMovesEnd() {
+    waitUntil(
+        "every cascade completes",
+        () -> countBacklog(PartitionHost.Backlog::tombstoneCount) == 0,
+        CASCADE_DEADLINE_MILLIS);
+    waitUntilSettled();
+  }
+
+  private SimulatedConnection connectToStableNode() {
+    return cluster.connect(
+        IntStream.range(0, cluster.getNodeCount())
+            .filter(index -> cluster.isReady(index) && !faults.mayStop(index))
+            .min()
+            .orElseThrow());
+  }
+
+  private void checkStream(
+      StreamChecker streamChecker,
+      SimulatedConnection connection,
+      AppliedChangeChecker changeChecker) {
+    int transactionCount = streamChecker.checkTables(connection, changeChecker);
+    checkInvariant(
+        !streamChecker.hasLostSlot()
+            || (fullDiskCapacityBytes == 0 && statistics.getCount(RunStatistics.FULL_DISK) > 0),
+        "a slot was lost, although every disk has had space for its log");
+    statistics.addCount("transaction read from a slot", transactionCount);
+    statistics.addCount("delete that a slot has delayed", streamChecker.countDelayedDeletes());
+    statistics.addCount(
+        "delete that a slot has sent before a child's", streamChecker.countEarlyDeletes());
+    statistics.countEvent(
+        transactionCount > 0 ? "seeds rebuilt from a slot" : "seeds with a lost slot");
   }
 
   /** The checker lacks a transaction's changes until it is resolved. */
@@ -263,6 +285,14 @@ public final class ClusterRun {
     for (int index = 0; index < RESTORE_COUNT; index++) {
       checkRestoredCluster(requireNonNull(backup).restoreRandomCut());
     }
+    waitUntilCascadesAndMovesEnd();
+    waitUntil(
+        "every transaction is resolved", () -> hasNoOpenWork(cluster), CASCADE_DEADLINE_MILLIS);
+    SimulatedConnection connection = connectToStableNode();
+    // The checker reads any replica, so each must have applied its whole log.
+    waitUntil(
+        "the audit compares every replica", () -> runAudit(connection), CASCADE_DEADLINE_MILLIS);
+    checkStream(requireNonNull(streamChecker), connection, requireNonNull(changeChecker));
   }
 
   /** It must finish the transactions, cascades and schema change of its cut. */

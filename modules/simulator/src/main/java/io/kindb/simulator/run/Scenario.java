@@ -4,11 +4,20 @@ package io.kindb.simulator.run;
 public enum Scenario {
   /** Every workload, under every kind of fault. */
   FAULTS,
+  /**
+   * {@link #FAULTS} with a backup, its restore and two slots in every seed. It has no upgrade, and
+   * no disk without free bytes, which would invalidate the slots.
+   */
+  COMBINED,
   /** Only contended rows and schema changes, on a healthy cluster. A race costs far less CPU. */
   RACES,
   /**
-   * A short run of a few workloads, under every kind of fault and a backup. It checks only
-   * restores.
+   * A short run of a few workloads, under every kind of fault, with a backup and two slots. It
+   * checks only restores and streams.
    */
-  BACKUP
+  BACKUP;
+
+  boolean runsAllWorkloads() {
+    return this == FAULTS || this == COMBINED;
+  }
 }

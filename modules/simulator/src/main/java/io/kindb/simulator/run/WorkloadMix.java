@@ -27,7 +27,7 @@ final class WorkloadMix {
             case 1 -> new MigrationWorkload(cluster, choices, statistics);
             default -> new TransferWorkload(choices.random(), statistics);
           });
-    } else if (scenario == Scenario.FAULTS) {
+    } else if (scenario.runsAllWorkloads()) {
       workloads.add(new TransferWorkload(choices.random(), statistics));
       workloads.add(new CounterWorkload(cluster, faults, statistics));
       if (choices.drawChance(70)) {

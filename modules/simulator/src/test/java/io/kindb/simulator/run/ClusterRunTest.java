@@ -42,6 +42,13 @@ class ClusterRunTest {
   }
 
   @Test
+  void restoresABackupAndRebuildsFromASlotInOneSeed() {
+    RunStatistics statistics = ClusterRun.runSeed(2, Scenario.COMBINED).statistics();
+    assertThat(statistics.getCount("seeds rebuilt from a slot")).isOne();
+    assertThat(statistics.getCount("backup: restore during the workload")).isOne();
+  }
+
+  @Test
   void replaysSeedExactly() {
     assertThat(ClusterRun.runSeed(100, Scenario.FAULTS).traceHash())
         .isEqualTo(ClusterRun.runSeed(100, Scenario.FAULTS).traceHash());
