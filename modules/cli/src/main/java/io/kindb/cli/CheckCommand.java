@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "check",
     description =
-        "Audit a cluster for orphans, missing index entries and diverged replicas."
+        "Audit all databases of a cluster for orphans, missing index entries and diverged replicas."
             + " Exit with 0 only if every replica was compared and there are none.")
 final class CheckCommand extends SqlClientCommand {
   @Override

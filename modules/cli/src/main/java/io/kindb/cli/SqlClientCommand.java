@@ -44,7 +44,7 @@ abstract class SqlClientCommand extends HostCommand {
   @Option(
       names = "--database",
       paramLabel = "NAME",
-      description = "The database. Default: ${DEFAULT-VALUE}.")
+      description = "The database to connect to. Default: ${DEFAULT-VALUE}.")
   String databaseName = DatabaseEntry.DEFAULT.name();
 
   final Connection openConnection() throws SQLException {

@@ -21,7 +21,8 @@ record EntryConfirmer(PartitionAccess access, TableSchema table) {
   /**
    * The entries, sorted by what was found at their rows.
    *
-   * @param rows the row of each entry that is valid, with only its indexed and primary key columns
+   * @param rows the row of each entry that is valid. The first is complete, for error messages; the
+   *     others have only their indexed and key columns
    * @param staleEntryKeys the other entries
    * @param anyTombstone whether the row of some stale entry has a tombstone
    */
@@ -42,6 +43,7 @@ record EntryConfirmer(PartitionAccess access, TableSchema table) {
                       byte[] entryKey = batch.get(index);
                       anyTombstone[0] |= stored.tombstone();
                       findValidRow(entryKey, stored.value())
+                          .map(row -> rows.isEmpty() ? row : retainKeyColumns(entryKey, row))
                           .ifPresentOrElse(rows::add, () -> staleEntryKeys.add(entryKey));
                     }))
         .map(_ -> new Confirmation(rows, staleEntryKeys, anyTombstone[0]));
@@ -56,12 +58,12 @@ record EntryConfirmer(PartitionAccess access, TableSchema table) {
     IndexSchema index = table.getIndex(Keys.getRelationId(entryKey));
     return Optional.ofNullable(storedValue)
         .map(value -> table.getRowCodec().decodeRow(getRowKey(entryKey), value))
-        .filter(row -> index.confirmEntry(entryKey, row))
-        .map(row -> retainKeyColumns(index, row));
+        .filter(row -> index.confirmEntry(entryKey, row));
   }
 
   /** The other columns may be megabytes, and a page of rows is held together. */
-  private Row retainKeyColumns(IndexSchema index, Row row) {
+  private Row retainKeyColumns(byte[] entryKey, Row row) {
+    IndexSchema index = table.getIndex(Keys.getRelationId(entryKey));
     @Nullable Object[] values = new Object[row.values().length];
     index.getIndex().columnIds().forEach(id -> values[id] = row.values()[id]);
     table.getTable().primaryKeyColumnIds().forEach(id -> values[id] = row.values()[id]);

@@ -53,10 +53,13 @@ class SchemaChangeTest {
   void failedValidationNamesARowAndLeavesNoTrace() {
     cluster.await(node.insertRow("t", -1L, -7L, 5L));
     cluster.await(node.insertRow("t", -2L, 1L, null));
-    assertRolledBack(
-        editor -> editor.addForeignKey("k", "t.a", "p.id", CASCADE),
-        SqlState.FOREIGN_KEY_VIOLATION,
-        "Key (a)=(-7) is not present in table \"p\".");
+    SqlException orphanError =
+        assertRolledBack(
+            editor -> editor.addForeignKey("k", "t.a", "p.id", CASCADE),
+            SqlState.FOREIGN_KEY_VIOLATION,
+            "Key (a)=(-7) is not present in table \"p\".");
+    assertThat(orphanError.getFields())
+        .containsEntry(SqlException.Field.HINT, "Failing row contains (-1, -7, 5).");
     assertRolledBack(
         editor -> editor.addIndex("t", "u", Index.Kind.UNIQUE, "b"),
         SqlState.UNIQUE_VIOLATION,
@@ -270,7 +273,7 @@ class SchemaChangeTest {
     return cluster.await(node.control.getInspector(node.gateway.loop()).listSchemaChanges());
   }
 
-  private void assertRolledBack(
+  private SqlException assertRolledBack(
       UnaryOperator<CatalogEditor> edit, SqlState expectedState, String expectedDetail) {
     Catalog before = cluster.getSchema().getCatalog();
     SqlException error = cluster.awaitError(node.changeSchema(edit));
@@ -281,5 +284,6 @@ class SchemaChangeTest {
     assertThat(after.foreignKeys()).isEqualTo(before.foreignKeys());
     assertThat(IntStream.range(before.nextId(), after.nextId()))
         .allMatch(id -> cluster.listStoredKeys(id).isEmpty());
+    return error;
   }
 }

@@ -49,7 +49,6 @@ final class TypeChangeCommand {
     }
     ColumnType newType = ColumnTypes.resolveType(draft, action.type());
     Domain newDomain = UserTypes.findDomain(draft::getCatalog, action.type());
-    ViewCommands.checkColumnUnused(draft, draft.getTable(tableId), column);
     if (column.identity() != Column.Identity.NONE) {
       ColumnTypes.checkIdentityType(newType, newDomain);
       new SequenceCommands(draft).changeSequenceType(column.sequenceId(), newType.dataType());
@@ -100,6 +99,8 @@ final class TypeChangeCommand {
       String defaultText = convertDefault(column, newType);
       draft.editColumn(tableId, column.id(), builder -> builder.defaultExpression = defaultText);
     }
+    // PostgreSQL reports a missing cast before a dependent view.
+    ViewCommands.checkColumnUnused(draft, draft.getTable(tableId), column);
   }
 
   private void addImplicitCasts(CheckConstraint check) {
