@@ -50,6 +50,9 @@ final class ReplayedDatabase {
 
   private record ReferenceId(int foreignKeyId, long uid) {}
 
+  /** A rewrite's copy of a row has the same {@code uid}, and may lag behind the row. */
+  private record RowId(int tableId, long uid) {}
+
   /** A reference before a commit. {@code parent} is null if it was dangling. */
   private record EarlierReference(ReplayedRow child, @Nullable ReplayedRow parent) {}
 
@@ -93,7 +96,7 @@ final class ReplayedDatabase {
     private final List<ReplayedEdge> edges;
     private final Map<ReferenceId, EarlierReference> earlierReferences = new HashMap<>();
     private final Set<Long> removedUids = new HashSet<>();
-    private final Map<Long, ReplayedRow> writtenRowsByUid = new HashMap<>();
+    private final Map<RowId, ReplayedRow> writtenRowsById = new HashMap<>();
 
     Application(Commit commit) {
       this.commit = commit;
@@ -105,7 +108,7 @@ final class ReplayedDatabase {
     void applyCommit() {
       edges.forEach(this::recordReferences);
       commit.writes().forEach(this::applyWrite);
-      removedUids.removeAll(writtenRowsByUid.keySet());
+      writtenRowsById.keySet().forEach(id -> removedUids.remove(id.uid()));
       // An online rewrite also removes the copy of a row that only has a new primary key.
       if (commit.workClass() != WorkClass.BACKFILL) {
         removedUids.forEach(uid -> recordRemoval(uid, false));
@@ -175,7 +178,7 @@ final class ReplayedDatabase {
       PendingDeleteRow pendingDelete = rows.findPendingDeleteRow(row.getUid());
       if (pendingDelete == null) {
         rows.putRow(row);
-        writtenRowsByUid.put(row.getUid(), row);
+        writtenRowsById.put(new RowId(table.getId(), row.getUid()), row);
         return;
       }
       checkInvariant(
@@ -280,7 +283,7 @@ final class ReplayedDatabase {
 
     /** No statement has written {@code child}, so it must follow its parent to a new key. */
     private void checkUpdateAction(ReplayedEdge edge, ReplayedRow oldParent, ReplayedRow child) {
-      ReplayedRow parent = writtenRowsByUid.get(oldParent.getUid());
+      ReplayedRow parent = writtenRowsById.get(new RowId(edge.getParentTableId(), oldParent.getUid()));
       if (parent == null
           || edge.foreignKey().onUpdate() != ReferentialAction.CASCADE
           || edge.behavior() == DeleteBehavior.GUARD
