@@ -31,10 +31,7 @@ record SchemaParser(CatalogSnapshot catalog) {
         Stream.concat(
                 catalog.constraints().stream()
                     .filter(constraint -> constraint.sql().matches("CHECK.*|UNIQUE.*DEFERRABLE.*"))
-                    .map(
-                        check ->
-                            "ALTER TABLE %s ADD CONSTRAINT %s %s"
-                                .formatted(check.table(), check.name(), check.sql())),
+                    .map(SchemaParser::formatAddition),
                 catalog.triggers().stream()
                     .map(trigger -> trigger.sql().replace(" ON public.", " ON ")))
             .toList(),
@@ -42,6 +39,13 @@ record SchemaParser(CatalogSnapshot catalog) {
             .filter(index -> !isUniqueKey(index) && !isDeferrable(index))
             .map(index -> index.sql().replace(" ON public.", " ON "))
             .toList());
+  }
+
+  /** A UNIQUE constraint gets a new name, since the table's unnamed keys may have taken its own. */
+  private static String formatAddition(CatalogSnapshot.Definition constraint) {
+    String nameClause =
+        constraint.sql().startsWith("CHECK") ? "CONSTRAINT " + constraint.name() + " " : "";
+    return "ALTER TABLE %s ADD %s%s".formatted(constraint.table(), nameClause, constraint.sql());
   }
 
   private TableSpec parseTable(String table) {

@@ -283,7 +283,8 @@ final class ReplayedDatabase {
 
     /** No statement has written {@code child}, so it must follow its parent to a new key. */
     private void checkUpdateAction(ReplayedEdge edge, ReplayedRow oldParent, ReplayedRow child) {
-      ReplayedRow parent = writtenRowsById.get(new RowId(edge.getParentTableId(), oldParent.getUid()));
+      ReplayedRow parent =
+          writtenRowsById.get(new RowId(edge.getParentTableId(), oldParent.getUid()));
       if (parent == null
           || edge.foreignKey().onUpdate() != ReferentialAction.CASCADE
           || edge.behavior() == DeleteBehavior.GUARD

@@ -188,6 +188,10 @@ final class ConstraintCommands {
           "index \"%s\" is already associated with a constraint, or belongs to another table"
               .formatted(name));
     }
+    if (index.hasNullsNotDistinct()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "NULLS NOT DISTINCT is not supported in a constraint");
+    }
     if (index.kind() != Index.Kind.UNIQUE || !index.isPlain()) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
