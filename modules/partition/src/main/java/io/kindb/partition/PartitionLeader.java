@@ -309,7 +309,11 @@ final class PartitionLeader {
       case PartitionRequest.ComputeChecksum(long checksumId) ->
           leadership.replicateEffect(
               new Effect.ComputeChecksum(
-                  checksumId, leadership.context.runtime().getClusterVersion().getActive()));
+                  checksumId,
+                  leadership.context.runtime().getClusterVersion().getActive(),
+                  leadership.hasFeature(ClusterFeature.CHECKSUM_PROPOSAL_IDS)
+                      ? leadership.nextTimestamp()
+                      : 0));
       case PartitionRequest.Unpin _, PartitionRequest.GetChecksum _ ->
           throw new AssertionError("request=%s needs no leader".formatted(request));
     };

@@ -118,7 +118,7 @@ final class PartitionReplica implements StateMachine {
   Promise<PartitionResponse> getChecksum(long checksumId) {
     applyDeferredCommands();
     return checksum != null && checksum.id() == checksumId
-        ? checksum.value().map(PartitionResponse.Checksum::new)
+        ? checksum.response()
         : Promise.of(new PartitionResponse.SnapshotUnavailable());
   }
 
@@ -170,11 +170,13 @@ final class PartitionReplica implements StateMachine {
     handover = findUsableHandover(effect);
     handoverAgeTicks = 0;
     // While the log is replayed after a restart, storage may be ahead of the entry.
-    if (effect instanceof Effect.ComputeChecksum(long checksumId, int formatVersion)
+    if (effect
+            instanceof Effect.ComputeChecksum(long checksumId, int formatVersion, long proposalId)
         && formatVersion >= ClusterVersion.OLDEST
         && checksumId > host.getStartTimestamp()) {
       checksum =
-          ReplicaChecksum.start(checksumId, replica, state.serializeForChecksum(formatVersion));
+          ReplicaChecksum.start(
+              checksumId, proposalId, replica, state.serializeForChecksum(formatVersion));
     }
   }
 

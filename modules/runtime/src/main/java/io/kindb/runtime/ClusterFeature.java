@@ -12,6 +12,9 @@ public enum ClusterFeature {
   /** A group stores its entries with timestamps while a backup or another reader holds its log. */
   CHANGE_LOG(5),
 
+  /** A checksum names its log entry, since a repeated request has several. */
+  CHECKSUM_PROPOSAL_IDS(5),
+
   /** A node announces that it closes an idle connection, which is then no failure. */
   CONNECTION_RETIREMENT(5),
 

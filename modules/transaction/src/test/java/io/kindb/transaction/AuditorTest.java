@@ -16,6 +16,8 @@ import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.ClusterVersion;
+import io.kindb.runtime.Promise;
 import io.kindb.transaction.audit.AuditReport;
 import io.kindb.transaction.audit.AuditWorker;
 import io.kindb.transaction.audit.Auditor;
@@ -141,6 +143,40 @@ class AuditorTest {
         .extracting(Finding::kind)
         .containsExactly(Finding.Kind.REPLICA_DIVERGENCE);
     assertThat(report.uncheckedReplicaCount()).isEqualTo(TestCluster.PARTITION_COUNT);
+  }
+
+  @Test
+  void repeatedChecksumRequestIsNoDivergence() {
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster
+          .getNode(nodeId)
+          .getProcess()
+          .getClusterVersion()
+          .observeVersion(ClusterVersion.LATEST, "the test");
+    }
+    int[] requestCount = {0};
+    client.gate.holdEnvelopes(
+        envelope ->
+            envelope.partitionId() == 1
+                && envelope.request() instanceof PartitionRequest.GetChecksum
+                && ++requestCount[0] == 3);
+    Promise<AuditReport> report = client.startAudit();
+    cluster.simulation.runUntil(client.gate::hasHeldRequests);
+    cluster.simulation.runFor(500);
+
+    TestClient writer = cluster.addClient();
+    for (int id = 2; id < 40; id++) {
+      writer.execute(insertRow("workspaces", id, 100 + id));
+    }
+    PartitionRequest.Envelope original =
+        client.gate.findRequest(PartitionRequest.ComputeChecksum.class);
+    assertThat(original.partitionId()).isEqualTo(1);
+    cluster.simulation.await(writer.gateway.router().send(1, original.request()));
+    cluster.simulation.runFor(500);
+    client.gate.releaseRequests();
+
+    assertThat(cluster.simulation.await(report).findings()).isEmpty();
+    assertThat(report.getValue().uncheckedReplicaCount()).isZero();
   }
 
   private void plantRow(String tableName, boolean withEntries, Integer... values) {

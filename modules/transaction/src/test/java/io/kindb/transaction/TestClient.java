@@ -129,6 +129,10 @@ final class TestClient {
   }
 
   AuditReport audit() {
-    return simulation.await(new Auditor(gateway, EVALUATOR).audit(cancellation));
+    return simulation.await(startAudit());
+  }
+
+  Promise<AuditReport> startAudit() {
+    return new Auditor(gateway, EVALUATOR).audit(cancellation);
   }
 }

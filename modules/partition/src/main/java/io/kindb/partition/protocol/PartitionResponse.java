@@ -276,8 +276,9 @@ public sealed interface PartitionResponse {
       @Since(5) List<TransactionId> cascadeIds)
       implements PartitionResponse {}
 
+  /** Only the checksums of one {@code proposalId} describe the same log index. */
   @Tag(19)
-  record Checksum(long value) implements ChecksumResponse {}
+  record Checksum(long value, @Since(5) long proposalId) implements ChecksumResponse {}
 
   /** The {@code count} values that follow {@code previous}. */
   @Tag(40)

@@ -91,8 +91,10 @@ public sealed interface Effect {
   record ForgetOutcomes(long watermark, int examinedCount, int[] retainedIndexes)
       implements Effect {}
 
+  /** {@code proposalId} distinguishes the entries of a repeated request, or is 0. */
   @Tag(9)
-  record ComputeChecksum(long checksumId, @Since(2) int formatVersion) implements Effect {}
+  record ComputeChecksum(long checksumId, @Since(2) int formatVersion, @Since(5) long proposalId)
+      implements Effect {}
 
   /**
    * Passes the row locks of a leader that transfers leadership to the next one, which clears them

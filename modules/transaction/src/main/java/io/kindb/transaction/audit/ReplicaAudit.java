@@ -2,7 +2,7 @@ package io.kindb.transaction.audit;
 
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.Checksum;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
@@ -59,7 +59,7 @@ final class ReplicaAudit {
     long checksumId = gateway.clock().nextTimestamp();
     List<Integer> nodeIds =
         Arrays.stream(gateway.cluster().getReplicaNodeIds(partitionId)).boxed().toList();
-    var checksumsByNodeId = new TreeMap<Integer, String>();
+    var answersByNodeId = new TreeMap<Integer, Checksum>();
     return gateway
         .router()
         .sendOrRefuse(partitionId, new PartitionRequest.ComputeChecksum(checksumId))
@@ -67,9 +67,10 @@ final class ReplicaAudit {
             _ ->
                 Parallel.forEach(
                     nodeIds,
-                    nodeId -> fetchChecksum(partitionId, nodeId, checksumId, checksumsByNodeId)))
+                    nodeId -> fetchChecksum(partitionId, nodeId, checksumId, answersByNodeId)))
         .then(
             _ -> {
+              Map<Integer, String> checksumsByNodeId = selectComparable(answersByNodeId);
               List<Integer> missingNodeIds =
                   nodeIds.stream().filter(id -> !checksumsByNodeId.containsKey(id)).toList();
               if (checksumsByNodeId.values().stream().distinct().count() > 1) {
@@ -86,8 +87,22 @@ final class ReplicaAudit {
             });
   }
 
+  /** A repeated request has several log entries. A replica at an earlier one counts as behind. */
+  private static Map<Integer, String> selectComparable(Map<Integer, Checksum> answersByNodeId) {
+    long lastProposalId =
+        answersByNodeId.values().stream().mapToLong(Checksum::proposalId).max().orElse(0);
+    var checksumsByNodeId = new TreeMap<Integer, String>();
+    answersByNodeId.forEach(
+        (nodeId, answer) -> {
+          if (answer.proposalId() == lastProposalId) {
+            checksumsByNodeId.put(nodeId, Long.toHexString(answer.value()));
+          }
+        });
+    return checksumsByNodeId;
+  }
+
   private Promise<Unit> fetchChecksum(
-      int partitionId, int nodeId, long checksumId, Map<Integer, String> checksumsByNodeId) {
+      int partitionId, int nodeId, long checksumId, Map<Integer, Checksum> answersByNodeId) {
     if (unreachableNodeIds.contains(nodeId)) {
       return Promise.done();
     }
@@ -101,8 +116,8 @@ final class ReplicaAudit {
                     .sendToNode(nodeId, partitionId, request, CHECKSUM_TIMEOUT_MILLIS)
                     .then(
                         response -> {
-                          if (response instanceof PartitionResponse.Checksum(long value)) {
-                            checksumsByNodeId.put(nodeId, Long.toHexString(value));
+                          if (response instanceof Checksum checksum) {
+                            answersByNodeId.put(nodeId, checksum);
                             return Promise.of(false);
                           }
                           return loop.sleep(POLL_INTERVAL_MILLIS)
