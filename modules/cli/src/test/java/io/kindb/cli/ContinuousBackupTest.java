@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kindb.testing.TestPorts;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -140,6 +142,24 @@ class ContinuousBackupTest {
     }
   }
 
+  @Test
+  void nodeStopsCleanlyWhileTheDestinationHangs() throws Exception {
+    try (var silentServer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String endpoint = "http://127.0.0.1:" + silentServer.getLocalPort();
+      runWithS3(endpoint, listStartArguments("source", source, 1, "--partitions", 4));
+      Process command =
+          startWithS3(
+              endpoint, "backup", "start", "--host", source.getAddress(0), "--to", "s3://backups");
+      try (var _ = silentServer.accept()) {
+        source.stop();
+        assertThat(Files.readAllLines(directory.resolve("source/node0.log")).getLast())
+            .endsWith("stopped");
+      } finally {
+        command.destroyForcibly().waitFor();
+      }
+    }
+  }
+
   private void loadRows() throws SQLException {
     source.execute(SCHEMA);
     source.execute("INSERT INTO projects DEFAULT VALUES");
@@ -221,8 +241,14 @@ class ContinuousBackupTest {
     }
   }
 
-  /** Runs a command in a JVM of its own, whose nodes inherit its environment. */
   private static void runWithS3(String endpoint, Object... arguments) throws Exception {
+    Process process = startWithS3(endpoint, arguments);
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  /** Starts a command in a JVM of its own, whose nodes inherit its environment. */
+  private static Process startWithS3(String endpoint, Object... arguments) throws IOException {
     var command =
         new ArrayList<>(
             List.of(
@@ -232,9 +258,7 @@ class ContinuousBackupTest {
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
     Stream.of(arguments).map(String::valueOf).forEach(command::add);
-    Process process = createProcess(endpoint, command).start();
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(process.waitFor()).as(output).isZero();
+    return createProcess(endpoint, command).start();
   }
 
   /** Every setting is explicit, so that no client looks one up on another host. */

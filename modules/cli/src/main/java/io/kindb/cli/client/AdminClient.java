@@ -90,6 +90,10 @@ public final class AdminClient implements AutoCloseable {
       if (retryIfUnreachable) {
         return null;
       }
+      if (exception instanceof HandlerException) {
+        throw new CommandException(
+            "the node at %s has failed, see its log: %s", address, exception.getMessage());
+      }
       throw new CommandException(
           "cannot reach a node at %s: check that it runs, that its peer port %d is open and that the cluster secret matches",
           address, address.getPeerPort());

@@ -1,5 +1,6 @@
 package io.kindb.server.process;
 
+import io.kindb.backup.store.AbortableStores;
 import io.kindb.backup.store.ObjectStores;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -54,6 +55,7 @@ final class Server implements AutoCloseable {
   private final NettyRuntime runtime;
   private final Node node;
   private final HeapMonitor heapMonitor;
+  private final AbortableStores backupStores = new AbortableStores(new ObjectStores());
   private final ConnectionLimits connectionLimits = ConnectionLimits.readProcessLimits();
   private final CompletableFuture<Node.Exit> exit = new CompletableFuture<>();
   private final CompletableFuture<Unit> drainRequest = new CompletableFuture<>();
@@ -104,7 +106,7 @@ final class Server implements AutoCloseable {
                   ReplicationOptions.DEFAULT.withWalLimits(
                       budget.getCheckpointWalBytes(), budget.getRetainedWalBytes()),
                   CascadeThresholds.DEFAULT,
-                  new ObjectStores()));
+                  backupStores));
     } catch (RuntimeException exception) {
       runtime.close();
       storage.close();
@@ -214,6 +216,7 @@ final class Server implements AutoCloseable {
     if (sqlServer != null) {
       sqlServer.close();
     }
+    backupStores.close();
     runtime.close();
     node.close();
     storage.close();
