@@ -21,3 +21,15 @@ A delete is acknowledged up to 200 ms before its tombstones are removed. `pg_cur
 A PostgreSQL 15 subscriber enforced all foreign keys as NO ACTION, with its internal triggers set to `ENABLE ALWAYS`. It followed the scattered mix through a kill of its node, added, rewritten and dropped columns, a join,
 a delete of 500,000 rows with a second kill, and that delete's undo. Its only error was the lost connection, and all tables were equal after the delete and after the undo.
 Four nodes, the subscriber, the generator and a simulator shared two CPUs, so the run gives no usable timing: the delete took 76 s, the slot lagged by 60 s, and the mix was served at a quarter of its rate.
+
+## Updates of UNIQUE keys
+
+| Case | At first | Now |
+|---|---|---|
+| `rank = rank + 1`, where each row takes its neighbor's value | A delete and an insert for all but one row. A consumer that removes a file at each delete event would have lost those files | Updates, in the order of their dependencies. Only the rows of a cycle are split |
+| An exchange under a `DEFERRABLE` constraint | Split | Updates, as PostgreSQL sends them. Its subscriber does not check such a constraint |
+| `ON UPDATE CASCADE` of a referenced UNIQUE key | The cycle had the order of the partitions, so a child could precede its parent, which no immediate check accepts | The parent first. The consumer's own action then moves the children |
+
+I tried the stated exception on a PostgreSQL 15 subscriber with enabled foreign-key triggers. A delete and then the key's update worked, also with 52,000 descendants: the stream had the whole cascade in that transaction.
+Only the update under a deferred key, and then the delete, stopped it, and it continued once its triggers had their default state. A default subscriber follows both, which `ReplicationTest` checks.
+It stays an exception. Delaying the UPDATE would have to delay every later write of that row and every reference to its new key.

@@ -5,6 +5,7 @@ import static io.kindb.cli.TestQueries.assertEqualTables;
 import static io.kindb.cli.TestQueries.assertSqlState;
 import static io.kindb.cli.TestQueries.execute;
 import static io.kindb.cli.TestQueries.queryLines;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,7 +14,9 @@ import io.debezium.engine.DebeziumEngine;
 import io.debezium.engine.format.Json;
 import io.kindb.testing.PostgresServer;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -57,6 +60,8 @@ class ReplicationTest {
       INSERT INTO events VALUES ('a'), ('a'), ('b')""";
   private static final List<String> TABLES =
       List.of("workspaces", "users", "tasks", "notes", "events");
+  private static final List<String> BOARD_TABLES =
+      List.of("teams", "members", "cards", "files", "history");
 
   @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
   @TempDir static Path directory;
@@ -131,7 +136,7 @@ class ReplicationTest {
             "TRUNCATE notes")) {
       execute(kindb, sql);
     }
-    assertSubscriberIsEqual();
+    assertSubscriberIsEqual(TABLES);
     execute(kindb, "INSERT INTO notes VALUES (2, 1)");
     execute(
         kindb,
@@ -143,7 +148,7 @@ class ReplicationTest {
         kindb, "DELETE FROM notes; ALTER TABLE notes ALTER id TYPE int USING id + 0", "0A000");
     cluster.runClusterCommand("start-node", "--node", 1);
 
-    assertSubscriberIsEqual();
+    assertSubscriberIsEqual(TABLES);
     execute(postgres, "DROP SUBSCRIPTION " + name);
     assertThat(
             queryLines(
@@ -158,23 +163,74 @@ class ReplicationTest {
     execute(
         postgres,
         "ALTER TABLE workspaces ALTER slug SET NOT NULL, REPLICA IDENTITY USING INDEX workspaces_slug_key");
-    for (String arguments :
-        List.of(
-            "start --from postgresql://kindb@%s/%s".formatted(POSTGRES.getHost(), name),
-            "finish --reverse-slot " + name)) {
-      TestCluster.Result result =
-          TestCluster.runCommand(
-              (Object[])
-                  "import %s --host %s --database %s"
-                      .formatted(arguments, cluster.getAddress(0), name)
-                      .split(" "));
-      assertThat(result.exitStatus()).as(result.output()).isZero();
-    }
+    startImport();
+    runImport("finish --reverse-slot " + name);
     execute(kindb, "DELETE FROM workspaces WHERE id = 2; INSERT INTO tasks VALUES (0, 1, 1)");
 
     subscribe(name, "create_slot = false, copy_data = false");
 
-    assertSubscriberIsEqual();
+    assertSubscriberIsEqual(TABLES);
+    execute(postgres, "DROP SUBSCRIPTION " + name);
+  }
+
+  @Test
+  void importAndTheWayBackCarryTriggersDomainsGeneratedColumnsRewritesAndUndo() throws Exception {
+    execute(postgres, readScript("schema"));
+    startImport();
+    List<String> changes = readScript("changes").lines().toList();
+    for (String sql : changes) {
+      execute(postgres, sql.replace("$1", "1"));
+    }
+    runImport("verify");
+    runImport("finish --reverse-slot " + name);
+    subscribe(name, "create_slot = false, copy_data = false");
+
+    for (String sql : changes) {
+      execute(kindb, sql.replace("$1", "2"));
+      assertSubscriberIsEqual(BOARD_TABLES);
+    }
+    execute(
+        kindb,
+        "SELECT kindb.undo_delete(delete_id, true) FROM kindb.deletes WHERE table_name = 'teams'");
+    assertThat(queryLines(kindb, "SELECT 1 FROM cards WHERE team_id = 2")).isNotEmpty();
+    assertSubscriberIsEqual(BOARD_TABLES);
+    for (Connection connection : List.of(postgres, kindb)) {
+      execute(
+          connection,
+          "ALTER TABLE cards ADD is_large boolean GENERATED ALWAYS AS (points > 5) STORED");
+      execute(connection, "ALTER TABLE files ALTER size TYPE numeric(12, 1)");
+      execute(connection, "ALTER DOMAIN color ADD CHECK (length(VALUE) = 7)");
+    }
+    for (String sql : changes) {
+      execute(kindb, sql.replace("$1", "3"));
+    }
+
+    assertSubscriberIsEqual(BOARD_TABLES);
+    execute(postgres, "DROP SUBSCRIPTION " + name);
+  }
+
+  @Test
+  void subscriberThatEnforcesForeignKeysFollowsUpdatesOfAReferencedKey() throws Exception {
+    for (Connection connection : List.of(postgres, kindb)) {
+      execute(connection, readScript("schema"));
+    }
+    execute(kindb, "CREATE PUBLICATION everything FOR ALL TABLES");
+    for (String sql :
+        queryLines(
+            postgres,
+            "SELECT format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', tgrelid::regclass, tgname) FROM pg_trigger WHERE tgconstrrelid <> 0")) {
+      execute(postgres, sql);
+    }
+    subscribe("everything", "copy_data = false");
+
+    execute(kindb, "UPDATE members SET login = login || '!'");
+    execute(
+        kindb, "UPDATE members SET login = 'first' WHERE id = 1; DELETE FROM teams WHERE id = 2");
+    execute(kindb, "DELETE FROM teams WHERE id = 1; UPDATE members SET code = 0 WHERE id = 7");
+
+    assertSubscriberIsEqual(List.of("teams", "members", "files"));
+    assertThat(queryLines(postgres, "SELECT id, login FROM cards"))
+        .isEqualTo(queryLines(kindb, "SELECT id, login FROM cards"));
     execute(postgres, "DROP SUBSCRIPTION " + name);
   }
 
@@ -265,6 +321,28 @@ class ReplicationTest {
         .containsExactly(name + "\tt");
   }
 
+  private static String readScript(String suffix) throws IOException {
+    try (InputStream input =
+        requireNonNull(
+            ReplicationTest.class.getResourceAsStream("/replication/board-" + suffix + ".sql"))) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
+  private void startImport() {
+    runImport("start --from postgresql://kindb@%s/%s".formatted(POSTGRES.getHost(), name));
+  }
+
+  private void runImport(String arguments) {
+    TestCluster.Result result =
+        TestCluster.runCommand(
+            (Object[])
+                "import %s --host %s --database %s"
+                    .formatted(arguments, cluster.getAddress(0), name)
+                    .split(" "));
+    assertThat(result.exitStatus()).as(result.output()).isZero();
+  }
+
   private AutoCloseable startDebezium(Queue<String> events) throws IOException {
     var properties = new Properties();
     properties.load(
@@ -335,7 +413,7 @@ class ReplicationTest {
                 options));
   }
 
-  private void assertSubscriberIsEqual() throws Exception {
+  private void assertSubscriberIsEqual(List<String> tableNames) throws Exception {
     String lsn = queryLines(kindb, "SELECT pg_current_wal_lsn()").getFirst();
     waitUntil(
         () ->
@@ -344,7 +422,7 @@ class ReplicationTest {
                     "SELECT 1 FROM pg_replication_slots WHERE slot_name = '%s' AND confirmed_flush_lsn >= '%s'"
                         .formatted(name, lsn))
                 .isEmpty());
-    assertEqualTables(postgres, kindb, TABLES);
+    assertEqualTables(postgres, kindb, tableNames);
   }
 
   private Connection connect(Object address, String parameters) throws SQLException {

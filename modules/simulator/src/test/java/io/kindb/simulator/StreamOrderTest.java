@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.control.stream.SlotReader;
 import io.kindb.partition.protocol.PartitionRequest;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -140,6 +141,45 @@ class StreamOrderTest extends SlotTestBase {
             "UPDATE comments 3",
             "DELETE tasks 2",
             "DELETE projects 1");
+  }
+
+  @Test
+  void onlyUpdatesThatExchangeImmediateUniqueValuesAreSplit() {
+    connection.query(
+        "CREATE TABLE cards (id int PRIMARY KEY, slot int UNIQUE, rank int UNIQUE DEFERRABLE)");
+    connection.query("INSERT INTO cards SELECT i, i, i FROM generate_series(1, 4) i");
+    connection.query("UPDATE cards SET rank = 5 - rank");
+    connection.query(
+        "BEGIN; UPDATE cards SET slot = -slot; UPDATE cards SET slot = 1 - slot; COMMIT");
+    connection.query(
+        "BEGIN; UPDATE cards SET slot = -slot WHERE id < 3; UPDATE cards SET slot = 5 + slot WHERE id < 3; COMMIT");
+
+    List<List<String>> transactions = readTransactions(1, openSlot(1));
+
+    assertThat(transactions.get(1)).hasSize(4).allMatch(line -> line.startsWith("UPDATE"));
+    assertThat(transactions.get(2))
+        .containsExactly("UPDATE cards 4", "UPDATE cards 3", "UPDATE cards 2", "UPDATE cards 1");
+    assertThat(transactions.get(3))
+        .extracting(line -> line.split(" ", 2)[0])
+        .containsExactly("DELETE", "DELETE", "INSERT", "INSERT");
+  }
+
+  @Test
+  void updateOfAReferencedKeyPrecedesThoseOfItsAction() {
+    connection.query(
+        "CREATE TABLE invitations (id int PRIMARY KEY, email text REFERENCES users (email) ON UPDATE CASCADE)");
+    connection.query("INSERT INTO invitations SELECT i, 'a' FROM generate_series(1, 40) i");
+    connection.query("INSERT INTO users VALUES (2, 'b'), (3, 'c')");
+    connection.query("UPDATE invitations SET email = chr(97 + id % 3)");
+    connection.query("UPDATE users SET email = email || 'x'");
+
+    List<String> changes = readTransactions(1, openSlot(1)).getLast();
+
+    assertThat(changes).hasSize(43);
+    for (int id = 1; id <= 40; id++) {
+      assertThat(changes)
+          .containsSubsequence("UPDATE users " + (1 + id % 3), "UPDATE invitations " + id);
+    }
   }
 
   private void deleteWithStalledCascade(String delete) {

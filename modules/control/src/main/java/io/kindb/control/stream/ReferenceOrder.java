@@ -9,18 +9,21 @@ import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Sorts the changes of one transaction for a consumer that checks foreign keys row by row: a key is
- * taken before it is referenced, and given up after its references and before it is taken again.
- * Changes that form a cycle keep their order, in which the unique keys are valid.
+ * taken before it is referenced, and given up after its references and before it is taken again. In
+ * a cycle, the unique keys stay valid and a key is still taken before it is referenced, so a
+ * consumer's own ON UPDATE action can move the references.
  */
 final class ReferenceOrder {
   private record KeyChanges(
@@ -43,13 +46,36 @@ final class ReferenceOrder {
         .map(
             _ -> {
               var sorted = new ArrayList<Change>(changes.size());
-              int[][] dependencies =
-                  order.keyChanges.stream().map(order::listDependencies).toArray(int[][]::new);
-              for (int[] component : StrongComponents.sortComponents(dependencies)) {
-                Arrays.stream(component).sorted().forEach(index -> sorted.add(changes.get(index)));
-              }
+              order.sortIndexes().forEach(index -> sorted.add(changes.get(index)));
               return sorted;
             });
+  }
+
+  private IntStream sortIndexes() {
+    List<int[]> components = findComponents(/* awaitsFormerChildren= */ true);
+    if (components.size() == keyChanges.size()) {
+      return components.stream().flatMapToInt(Arrays::stream);
+    }
+    int[] ranks = new int[keyChanges.size()];
+    int rank = 0;
+    for (int[] component : findComponents(/* awaitsFormerChildren= */ false)) {
+      Arrays.sort(component);
+      for (int index : component) {
+        ranks[index] = rank++;
+      }
+    }
+    components.forEach(
+        component ->
+            IntArrays.quickSort(
+                component, (first, second) -> Integer.compare(ranks[first], ranks[second])));
+    return components.stream().flatMapToInt(Arrays::stream);
+  }
+
+  private List<int[]> findComponents(boolean awaitsFormerChildren) {
+    return StrongComponents.sortComponents(
+        keyChanges.stream()
+            .map(keys -> listDependencies(keys, awaitsFormerChildren))
+            .toArray(int[][]::new));
   }
 
   private static boolean hasParentAndChild(List<Change> changes) {
@@ -85,17 +111,19 @@ final class ReferenceOrder {
             key -> formerChildrenByKey.computeIfAbsent(key, _ -> new IntArrayList(2)).add(index));
   }
 
-  private int[] listDependencies(KeyChanges keys) {
+  private int[] listDependencies(KeyChanges keys, boolean awaitsFormerChildren) {
     var indexes = new IntArrayList(2);
     Stream.concat(
             keys.takenKeys.stream().map(releasersByKey::get),
             keys.addedReferences.stream().map(takersByKey::get))
         .filter(Objects::nonNull)
         .forEach(index -> indexes.add((int) index));
-    keys.releasedKeys.stream()
-        .map(formerChildrenByKey::get)
-        .filter(Objects::nonNull)
-        .forEach(indexes::addAll);
+    if (awaitsFormerChildren) {
+      keys.releasedKeys.stream()
+          .map(formerChildrenByKey::get)
+          .filter(Objects::nonNull)
+          .forEach(indexes::addAll);
+    }
     return indexes.toIntArray();
   }
 }

@@ -18,11 +18,20 @@ final class RowKeys {
 
   /** Returns the primary key and the UNIQUE keys. */
   static List<byte[]> listOwnKeys(TableSchema table, Row row) {
+    return listKeys(table, row, /* includesDeferrable= */ true);
+  }
+
+  /** Returns those of {@link #listOwnKeys} that a consumer checks at each row. */
+  static List<byte[]> listImmediateKeys(TableSchema table, Row row) {
+    return listKeys(table, row, /* includesDeferrable= */ false);
+  }
+
+  private static List<byte[]> listKeys(TableSchema table, Row row, boolean includesDeferrable) {
     var keys = new ArrayList<byte[]>(2);
     keys.add(row.key());
     for (IndexSchema index : table.getIndexes()) {
       byte[] key = findUniqueKey(index, row);
-      if (key != null) {
+      if (key != null && (includesDeferrable || !index.getIndex().isDeferrable())) {
         keys.add(key);
       }
     }
