@@ -241,7 +241,7 @@ class UndoTest extends TwoClientTestBase {
     client.query(
         """
         CREATE TABLE links (id int PRIMARY KEY, next int NOT NULL REFERENCES links ON DELETE CASCADE);
-        INSERT INTO links SELECT n, CASE n WHEN 1500 THEN 900 ELSE n + 1 END FROM generate_series(1, 1500) n;
+        INSERT INTO links SELECT n, CASE n WHEN 5000 THEN 2800 ELSE n + 1 END FROM generate_series(1, 5000) n;
         ALTER TABLE projects ADD lead_id int REFERENCES tasks;
         UPDATE projects SET lead_id = 3 WHERE id = 1""");
     List<String> tables = List.of("links", "projects", "tasks");

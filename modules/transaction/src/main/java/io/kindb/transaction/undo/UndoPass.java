@@ -4,23 +4,27 @@ import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.Gateway;
-import io.kindb.partition.protocol.DeletePage;
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryReservation;
-import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SortedSet;
 
-/** Reads the rows of one level of tables, or else the references, and undoes them in batches. */
+/**
+ * Reads the rows of one level of tables, or else the references, and undoes them one batch at a
+ * time. See journal/design/undo-pacing.md.
+ */
 final class UndoPass {
-  private static final int CONCURRENT_BATCH_COUNT = 4;
-  private static final int MIN_BATCH_COUNT = 512;
+  /** A batch costs two log entries in each of its partitions, however few rows they have. */
+  private static final int MIN_BATCH_COUNT = 2_048;
+
   private static final int MIN_BATCH_BYTES = 256 << 10;
+
+  /** Bounds the added time of an undo whose batches are slow. */
+  private static final long MAX_PAUSE_MILLIS = 50;
 
   /** Changes that are committed together, in units that cannot be divided. */
   private static final class Batch {
@@ -40,17 +44,10 @@ final class UndoPass {
   }
 
   private final Gateway gateway;
-  private final DeleteSource source;
+  private final PageReader reader;
   private final BatchRunner runner;
   private final MemoryReservation memory;
-  private final SortedSet<Integer> tableIds;
   private final DeferredRows deferredRows;
-  private final ArrayDeque<Integer> partitionIds = new ArrayDeque<>();
-  private final ArrayDeque<DeletePage> pages = new ArrayDeque<>();
-  private int pagePartitionId;
-  private long afterPageId;
-  private Promise<Batch> lastBatch = Promise.of(new Batch());
-  private boolean hasFailed;
 
   /** {@code tableIds} is empty for the references. */
   UndoPass(
@@ -60,28 +57,14 @@ final class UndoPass {
       MemoryReservation memory,
       SortedSet<Integer> tableIds) {
     this.gateway = gateway;
-    this.source = source;
     this.runner = runner;
     this.memory = memory;
-    this.tableIds = tableIds;
+    reader = new PageReader(source, tableIds);
     deferredRows = new DeferredRows(gateway.getLatestSchema(), tableIds);
-    source
-        .getSummaries()
-        .forEach(
-            (partitionId, summary) -> {
-              if (tableIds.isEmpty()
-                  ? summary.referenceCount() > 0
-                  : !Collections.disjoint(tableIds, summary.tableIds())) {
-                partitionIds.add(partitionId);
-              }
-            });
   }
 
-  /** Concurrent batches share no page, and so no row of {@link UndoProgress}. */
   Promise<Unit> undoChanges() {
-    return Parallel.forEach(
-            Collections.nCopies(CONCURRENT_BATCH_COUNT, Unit.VALUE),
-            _ -> Promise.repeatWhile(this::undoNextBatch))
+    return Promise.repeatWhile(() -> readBatch().then(this::undoBatch))
         .then(
             _ ->
                 deferredRows.getHeapBytes() == 0
@@ -92,19 +75,25 @@ final class UndoPass {
                         .then(this::undoInOrder));
   }
 
-  private Promise<Boolean> undoNextBatch() {
-    lastBatch = lastBatch.then(_ -> readBatch());
-    return lastBatch
+  /**
+   * Yields false for an empty batch. While this loop has clients, a pause of half its duration
+   * follows a full batch.
+   */
+  private Promise<Boolean> undoBatch(Batch batch) {
+    if (batch.units.isEmpty()) {
+      return Promise.of(false);
+    }
+    EventLoop loop = gateway.loop();
+    long startMillis = loop.getMonotonicMillis();
+    return runner
+        .undoUnits(batch.units)
         .then(
-            batch ->
-                batch.units.isEmpty() || hasFailed
-                    ? Promise.of(false)
-                    : runner.undoUnits(batch.units).map(_ -> true))
-        .recover(
-            failure -> {
-              hasFailed = true;
-              return Promise.failed(failure);
-            });
+            _ ->
+                batch.isFull() && loop.getScheduler().getLongReads().isContended()
+                    ? loop.sleep(
+                        Math.min((loop.getMonotonicMillis() - startMillis) / 2, MAX_PAUSE_MILLIS))
+                    : Promise.done())
+        .map(_ -> true);
   }
 
   private Promise<Unit> undoInOrder(List<List<UndoItem>> units) {
@@ -115,7 +104,7 @@ final class UndoPass {
           while (remainingUnits.hasNext() && !batch.isFull()) {
             batch.addUnit(remainingUnits.next());
           }
-          return runner.undoUnits(batch.units).map(_ -> remainingUnits.hasNext());
+          return undoBatch(batch);
         });
   }
 
@@ -123,48 +112,19 @@ final class UndoPass {
     var batch = new Batch();
     return Promise.repeatWhile(
             () -> {
-              while (!pages.isEmpty() && !batch.isFull()) {
-                addPage(pages.remove(), batch);
+              while (reader.hasBufferedPage() && !batch.isFull()) {
+                for (UndoItem item : reader.removePage()) {
+                  if (!deferredRows.tryAddItem(item)) {
+                    batch.addUnit(List.of(item));
+                  }
+                }
               }
               reserveMemory();
-              return batch.isFull() || partitionIds.isEmpty() ? Promise.of(false) : readPages();
+              return batch.isFull() || !reader.hasUnreadPages()
+                  ? Promise.of(false)
+                  : reader.readRound().map(_ -> true);
             })
         .map(_ -> batch);
-  }
-
-  private Promise<Boolean> readPages() {
-    pagePartitionId = partitionIds.getFirst();
-    return source
-        .readPages(pagePartitionId, afterPageId, tableIds)
-        .map(
-            response -> {
-              if (response.isExpired()) {
-                throw new SqlException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "the retention of the delete has ended during its undo")
-                    .withField(SqlException.Field.HINT, "If a backup covers it, repeat the undo.");
-              }
-              pages.addAll(response.pages());
-              afterPageId = response.hasMore() ? pages.getLast().pageId() : 0;
-              if (!response.hasMore()) {
-                partitionIds.remove();
-              }
-              return true;
-            });
-  }
-
-  private void addPage(DeletePage page, Batch batch) {
-    var address = new UndoItem.PageAddress(pagePartitionId, page.pageId());
-    for (int index = 0; index < page.getChangeCount(); index++) {
-      var item = new UndoItem(address, index, page.getChange(index));
-      boolean isSelected =
-          item.change() instanceof DeletePage.DeletedRow row
-              ? tableIds.contains(row.tableId())
-              : tableIds.isEmpty();
-      if (isSelected && !deferredRows.tryAddItem(item)) {
-        batch.addUnit(List.of(item));
-      }
-    }
   }
 
   /** The batches need the rest of the class's share. */
