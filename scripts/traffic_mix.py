@@ -38,6 +38,11 @@ class TrafficMix:
         self.phase_names.append(name)
         print(file=self.process.stdin, flush=True)
 
+    def stop_traffic(self) -> None:
+        """Ends the last phase, without waiting for the report."""
+        self.process.stdin.close()
+        self.process.stdin = None
+
     def __exit__(self, error_type, error, traceback):
         if error_type:
             self.process.kill()
