@@ -84,11 +84,8 @@ public final class StreamChecker {
     secondConsumer.disconnect();
   }
 
-  /**
-   * Must follow the last write. Returns the number of transactions that were checked, or 0 if a
-   * full disk has invalidated the slot.
-   */
-  public int checkTables(SimulatedConnection connection, AppliedChangeChecker replicas) {
+  /** Reads both slots to their end. Must follow the last write. */
+  public void readRemainingChanges(SimulatedConnection connection) {
     firstConsumer.connect();
     secondConsumer.connect();
     long endLsn =
@@ -101,6 +98,13 @@ public final class StreamChecker {
         .runUntil(
             () -> firstConsumer.hasReached(endLsn) && secondConsumer.hasReached(endLsn),
             CATCH_UP_TIMEOUT_MILLIS);
+  }
+
+  /**
+   * Returns the number of transactions that were checked, or 0 if a full disk has invalidated the
+   * slot.
+   */
+  public int checkTables(AppliedChangeChecker replicas) {
     if (firstConsumer.isLost()) {
       return 0;
     }

@@ -224,10 +224,7 @@ public final class ClusterRun {
         CASCADE_DEADLINE_MILLIS);
     SimulatedConnection connection = connectToStableNode();
     workloads.forEach(workload -> workload.checkFinalState(connection));
-    waitUntil(
-        "the audit compares every replica, and none is moving",
-        () -> runAudit(connection) && !hasPendingMoves(cluster),
-        CASCADE_DEADLINE_MILLIS);
+    waitUntilReplicasAreComparable(connection);
     if (changeChecker != null) {
       changeChecker.checkTables();
       statistics.addCount("change read from the log", changeChecker.countReadChanges());
@@ -248,6 +245,14 @@ public final class ClusterRun {
     waitUntilSettled();
   }
 
+  /** The checkers read any replica, so each must have applied its whole log. */
+  private void waitUntilReplicasAreComparable(SimulatedConnection connection) {
+    waitUntil(
+        "the audit compares every replica, and none is moving",
+        () -> runAudit(connection) && !hasPendingMoves(cluster),
+        CASCADE_DEADLINE_MILLIS);
+  }
+
   private SimulatedConnection connectToStableNode() {
     return cluster.connect(
         IntStream.range(0, cluster.getNodeCount())
@@ -260,7 +265,9 @@ public final class ClusterRun {
       StreamChecker streamChecker,
       SimulatedConnection connection,
       AppliedChangeChecker changeChecker) {
-    int transactionCount = streamChecker.checkTables(connection, changeChecker);
+    streamChecker.readRemainingChanges(connection);
+    waitUntilReplicasAreComparable(connection);
+    int transactionCount = streamChecker.checkTables(changeChecker);
     checkInvariant(
         !streamChecker.hasLostSlot()
             || (fullDiskCapacityBytes == 0 && statistics.getCount(RunStatistics.FULL_DISK) > 0),
@@ -288,11 +295,8 @@ public final class ClusterRun {
     waitUntilCascadesAndMovesEnd();
     waitUntil(
         "every transaction is resolved", () -> hasNoOpenWork(cluster), CASCADE_DEADLINE_MILLIS);
-    SimulatedConnection connection = connectToStableNode();
-    // The checker reads any replica, so each must have applied its whole log.
-    waitUntil(
-        "the audit compares every replica", () -> runAudit(connection), CASCADE_DEADLINE_MILLIS);
-    checkStream(requireNonNull(streamChecker), connection, requireNonNull(changeChecker));
+    checkStream(
+        requireNonNull(streamChecker), connectToStableNode(), requireNonNull(changeChecker));
   }
 
   /** It must finish the transactions, cascades and schema change of its cut. */
