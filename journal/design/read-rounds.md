@@ -67,3 +67,21 @@ On 24 real machines, two lists a second still took 1 to 5 s. A quarter of those 
 
 The slowest list of the kept design took 2 s. The barriers also slow that parent's writes: their p50 is 20, 150 and 200 ms. A list makes three attempts of about five rounds, each as slow as the slowest of 20 nodes, and
 half of those rounds read a second page, because deleted children leave stale entries. A larger first page after a restart is the next thing to try.
+
+## One slow round is no fault
+
+On 48 machines, 155 logged lists took 1 to 3 s in ten minutes. A round to 20 partitions takes over 150 ms whenever one of their nodes pauses, and the list then slept for up to a period of 1 to 4 s.
+It now repeats the round first, as a global barrier does. `BusyParentListTest` pauses a node for 180 ms: a list took 1,811 ms before, and takes under 540.
+
+`BusyParentBenchmark` with `-Dretransmissions=0.0003`. Each cell has the p99 of the lists in ms, for two periods of 8 s.
+
+| Variant | 10 children, 20 writes/s | 50 writes/s | 30 children, 20 writes/s | 50 writes/s |
+|---|---|---|---|---|
+| Before | 937; 1,263 | 2,176; 2,570 | 949; 868 | 2,324; 1,810 |
+| **A second round** | 737; 611 | 1,328; 1,355 | 949; 868 | 1,437; 1,358 |
+| Not kept: also a threshold of 500 ms | 641; 808 | 1,358; 1,437 | 949; 868 | 1,283; 1,394 |
+| Not kept: that, and a doubled page after the barrier | 641; 808 | 1,536; 1,473 | 949; 868 | 1,341; 1,259 |
+| Not kept: that threshold, and a barrier after the first restart | 624; 535 | 1,249; 1,627 | | |
+
+The larger page, which I had called the next thing to try, gains nothing. A trace at 50 writes/s shows four equal parts of about 120 ms: two failed attempts, the barrier, and the last attempt.
+Each is slow because the lists' barriers overlap without a gap, so every write of the parent stays prepared for about 100 ms, and the reads of its row wait for it. Lists of one parent that share a barrier would end that. They are not built.

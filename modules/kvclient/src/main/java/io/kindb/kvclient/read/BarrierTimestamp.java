@@ -57,6 +57,12 @@ public final class BarrierTimestamp {
   /** The result of a round in which a partition reports an expired barrier. */
   private static final long EXPIRED = Long.MAX_VALUE;
 
+  private record PartialRound(List<Integer> slowIds, List<Integer> fastIds, long durationMillis) {
+    boolean isSlow() {
+      return !slowIds.isEmpty();
+    }
+  }
+
   private final Gateway gateway;
   private final ReadSender sender;
   private final boolean recordsTombstones;
@@ -89,12 +95,27 @@ public final class BarrierTimestamp {
     return chooseWithPartialBarrier(partitionIds, entries, 0);
   }
 
-  /** A round without a barrier finds the slow partitions, and fails if one is unavailable. */
   private Promise<Long> chooseWithPartialBarrier(
       List<Integer> partitionIds, BarrierEntries entries, int attemptIndex) {
     if (attemptIndex == MAX_ATTEMPT_COUNT) {
       return Promise.failed(new RetryException(RetryException.Reason.READ_RESTART));
     }
+    // One slow round may only have met a pause or a retransmission, so a second one follows.
+    return measurePartialRound(partitionIds)
+        .then(round -> round.isSlow() ? measurePartialRound(partitionIds) : Promise.of(round))
+        .then(
+            round ->
+                (round.isSlow() ? awaitBarrierPeriod(round.durationMillis) : Promise.done())
+                    .then(_ -> runPartialBarrier(round, entries, attemptIndex)))
+        .then(
+            timestamp ->
+                timestamp == EXPIRED
+                    ? chooseWithPartialBarrier(partitionIds, entries, attemptIndex + 1)
+                    : Promise.of(timestamp));
+  }
+
+  /** A round without a barrier finds the slow partitions, and fails if one is unavailable. */
+  private Promise<PartialRound> measurePartialRound(List<Integer> partitionIds) {
     long startMillis = gateway.loop().getMonotonicMillis();
     var slowIds = new ArrayList<Integer>();
     var fastIds = new ArrayList<Integer>();
@@ -111,39 +132,21 @@ public final class BarrierTimestamp {
                               .add(id);
                           return elapsedMillis;
                         }))
-        .map(Collections::max)
-        .then(
-            roundMillis ->
-                (roundMillis > MAX_FAST_PARTIAL_ROUND_MILLIS
-                        ? awaitBarrierPeriod(roundMillis)
-                        : Promise.done())
-                    .then(
-                        _ ->
-                            runPartialBarrier(
-                                slowIds, fastIds, entries, attemptIndex, roundMillis)))
-        .then(
-            timestamp ->
-                timestamp == EXPIRED
-                    ? chooseWithPartialBarrier(partitionIds, entries, attemptIndex + 1)
-                    : Promise.of(timestamp));
+        .map(durationsMillis -> new PartialRound(slowIds, fastIds, Collections.max(durationsMillis)));
   }
 
-  /** Opens the barrier at {@code slowIds} first, so no commit of {@code fastIds} waits for them. */
+  /** Opens the barrier at the slow partitions first, so no commit of the others waits for them. */
   private Promise<Long> runPartialBarrier(
-      List<Integer> slowIds,
-      List<Integer> fastIds,
-      BarrierEntries entries,
-      int attemptIndex,
-      long roundMillis) {
+      PartialRound round, BarrierEntries entries, int attemptIndex) {
     TransactionId id = gateway.committer().createTransactionId();
     var open =
         new ReadTime.OpenBarrier(
-            id, computeTimeoutMillis(attemptIndex, roundMillis), recordsTombstones);
-    var partitionIds = new LinkedHashSet<>(fastIds);
-    partitionIds.addAll(slowIds);
+            id, computeTimeoutMillis(attemptIndex, round.durationMillis), recordsTombstones);
+    var partitionIds = new LinkedHashSet<>(round.fastIds);
+    partitionIds.addAll(round.slowIds);
     entries.clear();
-    return openBarrier(slowIds, entries, open, 0)
-        .then(clock -> openBarrier(fastIds, entries, open, clock))
+    return openBarrier(round.slowIds, entries, open, 0)
+        .then(clock -> openBarrier(round.fastIds, entries, open, clock))
         .then(
             clock -> {
               var addedIds = new ArrayList<>(entries.getRowPartitionIds());

@@ -9,10 +9,11 @@ import java.util.random.RandomGenerator;
 
 /**
  * Prints the simulated latency of lists and writes of one parent's children, on 24 nodes of which a
- * quarter have slow links. The arguments are rates of both, per second.
+ * quarter have slow links. The arguments are rates of both, per second. The property {@code retransmissions} is the share of frames that take 200 ms longer, and {@code children} is the initial number of children.
  */
 final class BusyParentBenchmark {
   private static final int NODE_COUNT = 24;
+  private static final int CHILD_COUNT = Integer.getInteger("children", 30);
   private static final int DURATION_MILLIS = 8_000;
   private static final String LIST =
       "SELECT * FROM comments WHERE task_id = 1 ORDER BY id DESC LIMIT 20";
@@ -39,13 +40,17 @@ final class BusyParentBenchmark {
         CREATE TABLE comments (id int PRIMARY KEY, task_id int REFERENCES tasks, edit_count int)
         """);
     connection.query("INSERT INTO tasks VALUES (1)");
-    for (; nextId < 30; nextId++) {
+    for (; nextId < CHILD_COUNT; nextId++) {
       connection.query("INSERT INTO comments VALUES (%d, 1, 0)".formatted(nextId));
       liveIds.add(nextId);
     }
     MixLatencyBenchmark.configureNetwork(simulation.getNetwork(), "tunnelled");
     for (int index = 0; index < NODE_COUNT; index += 4) {
       simulation.getNetwork().setJitterMicros(cluster.getMachine(index), 5_000);
+    }
+    double probability = Double.parseDouble(System.getProperty("retransmissions", "0"));
+    for (int index = 0; index < NODE_COUNT; index++) {
+      simulation.getNetwork().setRetransmissionProbability(cluster.getMachine(index), probability);
     }
     simulation.runFor(40_000);
   }
@@ -70,7 +75,7 @@ final class BusyParentBenchmark {
 
   /** Inserts, updates and deletes are equally likely. */
   private void sendWrite(List<Long> latenciesMillis) {
-    int kind = liveIds.size() < 25 ? 0 : random.nextInt(3);
+    int kind = liveIds.size() < CHILD_COUNT * 5 / 6 ? 0 : random.nextInt(3);
     int index = random.nextInt(liveIds.size());
     int id =
         kind == 0 ? nextId++ : kind == 1 ? liveIds.get(index) : liveIds.remove(/* index */ index);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.MergedScan;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.ReadTime;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.NetworkConditions;
@@ -11,6 +13,7 @@ import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,6 +22,7 @@ class BusyParentListTest {
   private static final int NODE_COUNT = Integer.getInteger("kindb.nodeCount", 9);
   private static final int PARTITION_COUNT = Integer.getInteger("kindb.partitionCount", 512);
   private static final int LIST_COUNT = 30;
+  private static final long PAUSE_MILLIS = 180;
 
   private final SimulatedCluster cluster =
       SimulatedCluster.startWithOneLoop(1, NODE_COUNT, PARTITION_COUNT);
@@ -27,28 +31,14 @@ class BusyParentListTest {
   private int nextCommentId = 100;
   private int writeCount;
   private int globalRequestCount;
+  private boolean isPauseRequested;
 
   @ParameterizedTest
   @CsvSource({"2, 1", "2, 4", "2, 32", "20, 4"})
   void listNeedsABoundedNumberOfAttempts(int roundTripMillis, int writerCount) {
-    reader.query(
-        """
-        CREATE TABLE tasks (id int PRIMARY KEY);
-        CREATE TABLE comments (id int PRIMARY KEY, task_id int REFERENCES tasks, edit_count int)
-        """);
-    reader.query("INSERT INTO tasks VALUES (1)");
-    reader.query("INSERT INTO comments SELECT generate_series(1, 99), 1, 0");
-    simulation.runFor(20_000);
-    simulation
-        .getNetwork()
-        .setConditions(
-            new NetworkConditions(300L * roundTripMillis, 700L * roundTripMillis, 0, 0, 0, 0));
+    startWriters(roundTripMillis, writerCount);
     simulation.addCallObserver(
         (_, _, request, _) -> globalRequestCount += request instanceof MergedScan ? 1 : 0);
-    for (int index = 0; index < writerCount; index++) {
-      writeComments(cluster.connect(index % NODE_COUNT));
-    }
-    simulation.runFor(50L * roundTripMillis);
 
     var latenciesMillis = new ArrayList<Long>();
     long maxRestartCount = 0;
@@ -57,9 +47,7 @@ class BusyParentListTest {
     for (int count = 0; count < LIST_COUNT; count++) {
       long startMillis = simulation.getNowMillis();
       long earlierRestartCount = countRestarts();
-      List<?> rows =
-          reader.query("SELECT * FROM comments WHERE task_id = 1 ORDER BY id DESC LIMIT 20");
-      assertThat(rows).hasSize(20);
+      listComments();
       latenciesMillis.add(simulation.getNowMillis() - startMillis);
       maxRestartCount = Math.max(maxRestartCount, countRestarts() - earlierRestartCount);
     }
@@ -74,6 +62,60 @@ class BusyParentListTest {
         maxRestartCount);
     assertThat(maxRestartCount).isLessThanOrEqualTo(3);
     assertThat(globalRequestCount).isZero();
+  }
+
+  @Test
+  void shortPauseBeforeTheBarrierDelaysAListByLittleMore() {
+    startWriters(2, 4);
+    simulation.addCallObserver(
+        (server, _, request, _) -> {
+          if (isPauseRequested && server.getIndex() != 0 && isRoundBeforeBarrier(request)) {
+            isPauseRequested = false;
+            server.pause();
+            simulation.schedule(PAUSE_MILLIS, server::resume);
+          }
+        });
+
+    for (int count = 0; count < 10; count++) {
+      isPauseRequested = true;
+      while (isPauseRequested) {
+        long startMillis = simulation.getNowMillis();
+        listComments();
+        assertThat(simulation.getNowMillis() - startMillis).isLessThan(3 * PAUSE_MILLIS);
+      }
+    }
+  }
+
+  private static boolean isRoundBeforeBarrier(Object request) {
+    return request instanceof PartitionRequest.Envelope envelope
+        && envelope.request() instanceof PartitionRequest.GetRows read
+        && read.keys().isEmpty()
+        && read.time().equals(ReadTime.LATEST);
+  }
+
+  private void startWriters(int roundTripMillis, int writerCount) {
+    reader.query(
+        """
+        CREATE TABLE tasks (id int PRIMARY KEY);
+        CREATE TABLE comments (id int PRIMARY KEY, task_id int REFERENCES tasks, edit_count int)
+        """);
+    reader.query("INSERT INTO tasks VALUES (1)");
+    reader.query("INSERT INTO comments SELECT generate_series(1, 99), 1, 0");
+    simulation.runFor(20_000);
+    simulation
+        .getNetwork()
+        .setConditions(
+            new NetworkConditions(300L * roundTripMillis, 700L * roundTripMillis, 0, 0, 0, 0));
+    for (int index = 0; index < writerCount; index++) {
+      writeComments(cluster.connect(index % NODE_COUNT));
+    }
+    simulation.runFor(50L * roundTripMillis);
+  }
+
+  private void listComments() {
+    List<?> rows =
+        reader.query("SELECT * FROM comments WHERE task_id = 1 ORDER BY id DESC LIMIT 20");
+    assertThat(rows).hasSize(20);
   }
 
   private long countRestarts() {
