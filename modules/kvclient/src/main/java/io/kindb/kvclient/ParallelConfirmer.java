@@ -50,7 +50,8 @@ final class ParallelConfirmer {
     for (int nodeId : nodeIds) {
       if (nodeIds.length == REPLICA_COUNT
           && nodeId != leaderNodeId
-          && !avoidedNodeIds.contains(nodeId)) {
+          && !avoidedNodeIds.contains(nodeId)
+          && !runtime.getNetwork().isNodeAvoided(nodeId)) {
         var follower = new ReadBatch.QueriedFollower(nodeId, runtime.getClock().nextTimestamp());
         Promise<Long> term =
             loop.getMessenger()

@@ -35,6 +35,9 @@ public record HealthView(
   private static final int SLOW_LOOP_PEER_RATIO = 4;
   private static final long SLOW_LINK_DELAY_MICROS = 5_000;
   private static final int SLOW_LINK_PEER_RATIO = 3;
+  private static final long BUSY_READ_DELAY_MICROS = 25_000;
+  private static final long SLOW_READ_DELAY_MICROS = 100_000;
+  private static final int SLOW_READ_PEER_RATIO = 4;
 
   /** Exceeds the differences between the zones of one region. */
   private static final int DISTANCE_MARGIN_MILLIS = 5;
@@ -76,11 +79,35 @@ public record HealthView(
     return nodeIdsByRank.isEmpty() ? List.of() : nodeIdsByRank.lastEntry().getValue();
   }
 
+  /**
+   * Returns the voters that read much sooner than this node, and would not pass the group back. So
+   * this node is ranked as they see it, without the links that have just failed.
+   */
+  public List<Integer> listFasterReaders(Configuration configuration, Predicate<Integer> isLinkUp) {
+    NodeHealth reported =
+        local.withLinkedNodeIds(local.linkedNodeIds().stream().filter(isLinkUp).toList());
+    LeaderRank localRank =
+        LeaderRank.computeRank(
+            localNodeId,
+            configuration,
+            nodeId -> nodeId == localNodeId ? reported : getHealth(nodeId));
+    return configuration.voters().stream()
+        .filter(reported.linkedNodeIds()::contains)
+        .filter(nodeId -> computeRank(nodeId, configuration).compareTo(localRank) >= 0)
+        .filter(
+            nodeId ->
+                local.readDelayMicros()
+                    >= SLOW_READ_PEER_RATIO * getHealth(nodeId).readDelayMicros())
+        .toList();
+  }
+
   /** Returns whether this node may ask for further leaderships now. */
   public boolean canServeMore() {
     return local.phase() == NodePhase.RUNNING
         && !isLoopBusy(local.loopDelayMicros())
-        && !areLinksBusy();
+        && !areLinksBusy()
+        && !local.hasSlowReads()
+        && !areReadsBusy();
   }
 
   /** Returns whether {@code delayMicros} shows that this node cannot serve more work now. */
@@ -101,6 +128,16 @@ public record HealthView(
   /** Returns whether the link delay shows that others would serve this node's work much faster. */
   public boolean areLinksOverloaded() {
     return isLinkDelayAbove(SLOW_LINK_DELAY_MICROS, SLOW_LINK_PEER_RATIO);
+  }
+
+  /** Returns whether the read delay shows that this node cannot serve more work now. */
+  public boolean areReadsBusy() {
+    return isReadDelayAbove(BUSY_READ_DELAY_MICROS, BUSY_PEER_RATIO);
+  }
+
+  /** Returns whether the read delay shows that this node cannot serve the work that it has. */
+  public boolean areReadsOverloaded() {
+    return isReadDelayAbove(SLOW_READ_DELAY_MICROS, SLOW_READ_PEER_RATIO);
   }
 
   /**
@@ -124,6 +161,9 @@ public record HealthView(
     }
     if (local.hasSlowDisk()) {
       problems.add("slow disk");
+    }
+    if (local.hasSlowReads()) {
+      problems.add("slow reads");
     }
     if (local.hasSlowLinks()) {
       problems.add("slow or lossy links");
@@ -151,6 +191,12 @@ public record HealthView(
     long delayMicros = local.linkDelayMicros();
     return delayMicros >= minDelayMicros
         && areMostPeersHealthy(peer -> delayMicros >= peerRatio * peer.linkDelayMicros());
+  }
+
+  private boolean isReadDelayAbove(long minDelayMicros, int peerRatio) {
+    long delayMicros = local.readDelayMicros();
+    return delayMicros >= minDelayMicros
+        && areMostPeersHealthy(peer -> delayMicros >= peerRatio * peer.readDelayMicros());
   }
 
   private boolean areMostPeersHealthy(Predicate<NodeHealth> furtherCondition) {

@@ -17,6 +17,8 @@ import java.util.SortedMap;
  * @param roundTripMillisByNodeId the last known round trip to each peer, without queueing
  * @param linkDelayMicros the queueing delay of its median frame, or 0 if it has few peers
  * @param hasHighLatency whether that delay has lately been much longer than those of most peers
+ * @param readDelayMicros the time for which reads wait for the disk on its slowest loop
+ * @param hasSlowReads whether that delay has lately been much longer than those of most peers
  */
 public record NodeHealth(
     boolean hasSlowDisk,
@@ -28,7 +30,9 @@ public record NodeHealth(
     @Since(5) long loopDelayMicros,
     @Since(5) SortedMap<Integer, Integer> roundTripMillisByNodeId,
     @Since(5) long linkDelayMicros,
-    @Since(5) boolean hasHighLatency) {
+    @Since(5) boolean hasHighLatency,
+    @Since(5) long readDelayMicros,
+    @Since(5) boolean hasSlowReads) {
   public static final NodeHealth INITIAL = new NodeHealth(false, false, List.of());
 
   private NodeHealth(boolean hasSlowDisk, boolean hasSlowLinks, List<Integer> linkedNodeIds) {
@@ -42,10 +46,12 @@ public record NodeHealth(
         0,
         Collections.emptySortedMap(),
         0,
+        false,
+        0,
         false);
   }
 
-  public NodeHealth withSlowness(boolean isLoopSlow, boolean isLatencyHigh) {
+  public NodeHealth withSlowness(boolean isLoopSlow, boolean isLatencyHigh, boolean areReadsSlow) {
     return new NodeHealth(
         hasSlowDisk,
         hasSlowLinks,
@@ -56,7 +62,9 @@ public record NodeHealth(
         loopDelayMicros,
         roundTripMillisByNodeId,
         linkDelayMicros,
-        isLatencyHigh);
+        isLatencyHigh,
+        readDelayMicros,
+        areReadsSlow);
   }
 
   public NodeHealth withLinkedNodeIds(List<Integer> nodeIds) {
@@ -70,7 +78,9 @@ public record NodeHealth(
         loopDelayMicros,
         roundTripMillisByNodeId,
         linkDelayMicros,
-        hasHighLatency);
+        hasHighLatency,
+        readDelayMicros,
+        hasSlowReads);
   }
 
   /**
@@ -80,7 +90,7 @@ public record NodeHealth(
     return new NodeHealth(hasSlowDisk, isDegraded(), linkedNodeIds);
   }
 
-  /** Returns whether the node should pass its leaderships to others. */
+  /** Returns whether the node should pass all its leaderships to others. */
   public boolean isDegraded() {
     return hasSlowDisk
         || hasSlowLinks

@@ -36,7 +36,10 @@ public interface StorageSession extends StorageReader, StorageWriter {
    */
   void cacheGroup(int groupId);
 
-  /** Drops the group from the memory tier after a while, unless it is cached again by then. */
+  /**
+   * Drops the group from the memory tier after a while, unless it is cached again by then. The
+   * evaluations that wait to read it from the disk are repeated at once.
+   */
   void releaseGroup(int groupId);
 
   ReadStatistics getStatistics();

@@ -132,7 +132,9 @@ public final class BarrierTimestamp {
                               .add(id);
                           return elapsedMillis;
                         }))
-        .map(durationsMillis -> new PartialRound(slowIds, fastIds, Collections.max(durationsMillis)));
+        .map(
+            durationsMillis ->
+                new PartialRound(slowIds, fastIds, Collections.max(durationsMillis)));
   }
 
   /** Opens the barrier at the slow partitions first, so no commit of the others waits for them. */

@@ -21,6 +21,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.storage.StorageSession;
+import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -258,6 +259,17 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
       event.accept(raft);
       processChanges();
     }
+  }
+
+  /** Starts a transfer of the leadership, if this replica has it and one of the nodes is able. */
+  void transferToAny(List<Integer> nodeIds) {
+    updateRaft(
+        group -> {
+          Leader leader = group.getLeader();
+          if (leader != null) {
+            leader.transferLeadershipToAny(nodeIds);
+          }
+        });
   }
 
   void flush() {

@@ -7,7 +7,6 @@ import io.kindb.replication.RecoveryStatus;
 import io.kindb.replication.ReplicaHost;
 import io.kindb.replication.ReplicaProblems;
 import io.kindb.replication.peer.PeerMonitor;
-import io.kindb.replication.raft.Leader;
 import io.kindb.replication.raft.MembershipTarget;
 import io.kindb.replication.raft.RaftGroup;
 import io.kindb.replication.raft.StoreTrust;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class LoopHost implements ReplicaHost {
   private static final long HEALTH_CHECK_INTERVAL_MILLIS = 500;
 
-  /** A busy loop may be about to count as slow, and must then pass on its leaderships at once. */
+  /** A busy node repeats its transfers, or takes the next step, this often. */
   private static final long BUSY_HEALTH_CHECK_INTERVAL_MILLIS = 200;
 
   private static final long HANDOVER_POLL_MILLIS = 10;
@@ -45,11 +44,14 @@ public final class LoopHost implements ReplicaHost {
   private final SlotTable slots;
   private final LoopServices services;
   private final EventLoop loop;
+  private final LeadershipShedder shedder;
 
   public LoopHost(NodeServices node, EventLoop loop, PeerMonitor monitor) {
     this.loop = loop;
     slots = new SlotTable(node, loop, monitor);
     services = slots.services;
+    shedder = new LeadershipShedder(slots);
+    services.links.setDegradationListener(shedder::transferToBetterLeaders);
   }
 
   /** Starts the replicas that belong to this loop. Blocks while they replay their logs. */
@@ -116,7 +118,7 @@ public final class LoopHost implements ReplicaHost {
   public void transferLeadership(int groupId, int targetNodeId) {
     GroupReplica replica = findReplica(groupId);
     if (replica != null) {
-      loop.execute(() -> transferToAny(replica, List.of(targetNodeId)));
+      loop.execute(() -> replica.transferToAny(List.of(targetNodeId)));
     }
   }
 
@@ -216,7 +218,6 @@ public final class LoopHost implements ReplicaHost {
    */
   private void checkHealth() {
     HealthView health = getHealthView();
-    boolean mayHaveBetterLeaders = health.mayHaveBetterLeaders();
     boolean hasLaggingReplica = slots.listSlots().stream().anyMatch(GroupSlot::isInstallingVoter);
     boolean hasDivergedReplica = false;
     for (GroupReplica replica : slots.listReplicas()) {
@@ -225,14 +226,12 @@ public final class LoopHost implements ReplicaHost {
       } else {
         hasLaggingReplica |= replica.checkLag();
       }
-      if (mayHaveBetterLeaders && replica.getRaft().getLeader() != null) {
-        transferToAny(
-            replica, health.listBetterLeaders(replica.getLog().getCommittedConfiguration()));
-      }
     }
     services.links.setReplicaProblems(new ReplicaProblems(hasLaggingReplica, hasDivergedReplica));
+    shedder.transferToBetterLeaders();
+    shedder.reduceReadLoad();
     loop.schedule(
-        health.isLoopBusy(health.local().loopDelayMicros())
+        health.isLoopBusy(health.local().loopDelayMicros()) || health.areReadsBusy()
             ? BUSY_HEALTH_CHECK_INTERVAL_MILLIS
             : HEALTH_CHECK_INTERVAL_MILLIS,
         this::checkHealth);
@@ -245,23 +244,13 @@ public final class LoopHost implements ReplicaHost {
       List<Integer> voters = replica.getLog().getLatestConfiguration().voters();
       if (replica.getRaft().getLeader() != null && voters.stream().anyMatch(services.links::isUp)) {
         isLeading = true;
-        transferToAny(
-            replica, getHealthView().listBestSuccessors(replica.getLog().getLatestConfiguration()));
+        replica.transferToAny(
+            getHealthView().listBestSuccessors(replica.getLog().getLatestConfiguration()));
         // Has no effect if that transfer has started.
-        transferToAny(replica, voters);
+        replica.transferToAny(voters);
       }
     }
     return isLeading;
-  }
-
-  private static void transferToAny(GroupReplica replica, List<Integer> nodeIds) {
-    replica.updateRaft(
-        raft -> {
-          Leader leader = raft.getLeader();
-          if (leader != null) {
-            leader.transferLeadershipToAny(nodeIds);
-          }
-        });
   }
 
   private Promise<Unit> pollWhile(long intervalMillis, BooleanSupplier step) {

@@ -69,7 +69,7 @@ public final class ReplicationNode implements AutoCloseable {
             this::invalidate);
     identity = store.identity();
     diskMonitor = new DiskMonitor(services);
-    monitor = new PeerMonitor(runtime, options, store, this::invalidate);
+    monitor = new PeerMonitor(runtime, options, store, storage, this::invalidate);
     hosts =
         runtime.getEventLoops().stream()
             .map(loop -> new LoopHost(services, loop, monitor))

@@ -37,6 +37,7 @@ final class HealthMonitor {
   private final long intervalMillis;
   private final SlownessDetector slowLoopDetector = new SlownessDetector();
   private final SlownessDetector highLatencyDetector = new SlownessDetector();
+  private final SlownessDetector slowReadsDetector = new SlownessDetector();
   private final Map<Integer, ReplicaProblems> replicaProblemsByLoopIndex =
       new ConcurrentSkipListMap<>();
   private volatile NodePhase phase = NodePhase.RUNNING;
@@ -136,7 +137,9 @@ final class HealthMonitor {
             arePeersComparable
                 ? runtime.getEventLoop(0).getMessenger().getLinkDelayNanos() / 1_000
                 : 0,
-            /* hasHighLatency= */ false);
+            /* hasHighLatency= */ false,
+            arePeersComparable ? loopDelay.readMicros() : 0,
+            /* hasSlowReads= */ false);
     List<Integer> missingNodeIds = listMissingNodeIds(peers);
     NodeHealth local =
         detectSlowness(
@@ -163,7 +166,12 @@ final class HealthMonitor {
         nowMillis,
         isWarm && !loopDelay.isFullyBusy() && measured.areLinksOverloaded(),
         !loopDelay.isFullyBusy() && measured.areLinksBusy());
-    return measured.local().withSlowness(slowLoopDetector.isSlow(), highLatencyDetector.isSlow());
+    slowReadsDetector.updateState(
+        nowMillis, measured.areReadsOverloaded(), measured.areReadsBusy());
+    return measured
+        .local()
+        .withSlowness(
+            slowLoopDetector.isSlow(), highLatencyDetector.isSlow(), slowReadsDetector.isSlow());
   }
 
   private SortedMap<Integer, Integer> measureRoundTrips(SortedMap<Integer, PeerState> peers) {

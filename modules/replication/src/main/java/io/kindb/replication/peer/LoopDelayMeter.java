@@ -11,7 +11,7 @@ final class LoopDelayMeter {
   private static final int SAMPLE_COUNT = 14;
 
   /** Limits the effect of a single pause or long task. */
-  private static final long MAX_SAMPLE_NANOS = 40_000_000;
+  private static final long MAX_SAMPLE_NANOS = 50_000_000;
 
   /** A loop that runs for at least this fraction of the time is delayed by its own work. */
   private static final double MIN_SATURATED_CPU_SHARE = 1.0 / 3;
@@ -32,7 +32,7 @@ final class LoopDelayMeter {
     return meanDelay;
   }
 
-  void recordDelay(long delayNanos, long nowNanos, long cpuTimeNanos) {
+  void recordDelay(long delayNanos, long nowNanos, long cpuTimeNanos, long readDelayNanos) {
     double cpuShare =
         (double) (cpuTimeNanos - previousCpuTimeNanos) / Math.max(1, nowNanos - previousTimeNanos);
     boolean isSaturated = cpuShare >= MIN_SATURATED_CPU_SHARE;
@@ -46,7 +46,8 @@ final class LoopDelayMeter {
         new LoopDelay(
             computeMeanMicros(samplesNanos),
             computeMeanMicros(starvedSamplesNanos),
-            meanCpuShare >= MIN_FULL_CPU_SHARE);
+            meanCpuShare >= MIN_FULL_CPU_SHARE,
+            TimeUnit.NANOSECONDS.toMicros(readDelayNanos));
   }
 
   private static long computeMeanMicros(long[] valuesNanos) {

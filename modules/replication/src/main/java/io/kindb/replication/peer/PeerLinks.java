@@ -39,6 +39,7 @@ public final class PeerLinks {
   private final EventLoop loop;
   private final PeerMonitor monitor;
   private final Listener listener;
+  private Runnable degradationListener = () -> {};
   private final BulkTransfer bulkTransfer;
   private final Int2ObjectOpenHashMap<PeerLink> liveLinks = new Int2ObjectOpenHashMap<>();
   private final IntOpenHashSet failedNodeIds = new IntOpenHashSet();
@@ -81,6 +82,11 @@ public final class PeerLinks {
   /** Sets this loop's part of {@link HealthView#replicaProblems}. */
   public void setReplicaProblems(ReplicaProblems problems) {
     monitor.setReplicaProblems(loop.getIndex(), problems);
+  }
+
+  /** {@code newListener} is called on this loop whenever the node has become degraded. */
+  public void setDegradationListener(Runnable newListener) {
+    degradationListener = newListener;
   }
 
   public boolean isUp(int nodeId) {
@@ -184,6 +190,11 @@ public final class PeerLinks {
             listener.handlePeerUp(nodeId);
           }
         });
+  }
+
+  /** Thread-safe. */
+  void postDegradation() {
+    loop.execute(() -> degradationListener.run());
   }
 
   /** Forgets a peer that is no longer monitored. Thread-safe. */

@@ -13,6 +13,7 @@ import io.kindb.replication.wal.WriteAheadLog;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
+import io.kindb.storage.Storage;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,13 +62,14 @@ public final class PeerMonitor {
       NodeRuntime runtime,
       ReplicationOptions options,
       RecoveredStore store,
+      Storage storage,
       Consumer<InvalidStoreException> invalidStoreListener) {
     loop = runtime.getEventLoop(0);
     network = runtime.getNetwork();
     loopCount = runtime.getEventLoops().size();
     intervalMillis = options.heartbeatIntervalMillis();
     timeoutTicks = (int) Math.ceilDiv(options.failureTimeoutMillis(), intervalMillis);
-    watchdog = new LoopWatchdog(runtime.getEventLoops(), 2 * timeoutTicks);
+    watchdog = new LoopWatchdog(runtime.getEventLoops(), storage, 2 * timeoutTicks);
     wal = store.wal();
     healthMonitor = new HealthMonitor(runtime, wal, intervalMillis);
     identity = store.identity();
@@ -180,11 +182,15 @@ public final class PeerMonitor {
     }
     long timerDelayNanos = loop.getMonotonicNanos() - nextTickNanos;
     checkLoops(timerDelayNanos);
+    boolean wasDegraded = getHealthView().local().isDegraded();
     healthMonitor.countTick(
         ++tickCount,
         TimeUnit.NANOSECONDS.toMillis(timerDelayNanos),
         watchdog.getLoopDelay(),
         peers);
+    if (!wasDegraded && getHealthView().local().isDegraded()) {
+      loopLinks.forEach(PeerLinks::postDegradation);
+    }
     publishPeerPreferences();
     for (int nodeId : List.copyOf(peers.keySet())) {
       tickPeer(nodeId, requireNonNull(peers.get(nodeId)));

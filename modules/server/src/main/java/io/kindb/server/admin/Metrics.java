@@ -183,6 +183,10 @@ final class Metrics {
         "kindb_storage_loads",
         "Tasks that have read RocksDB's files on a worker thread.",
         sumValues(sessions, ReadStatistics::loadCount));
+    addGauge(
+        "kindb_read_delay_seconds",
+        "Wait of a new read from the disk for a worker, on the slowest event loop.",
+        (double) sessions.stream().mapToLong(ReadStatistics::readDelayNanos).max().orElse(0) / 1e9);
   }
 
   private void addResourceMetrics(NodeStatus.Resources resources) {

@@ -29,6 +29,9 @@ final class SimulatedLoop extends AbstractEventLoop {
   private boolean iterationPending;
   private boolean stalled;
 
+  /** Whether the caller is blocking work, whose clock its reads from the disk advance. */
+  private boolean isOnWorker;
+
   SimulatedLoop(
       Simulation simulation, SimulatedProcess process, int index, RandomGenerator random) {
     super(index, random, process);
@@ -59,8 +62,17 @@ final class SimulatedLoop extends AbstractEventLoop {
     var result = new Promise<T>();
     process.executeBlocking(
         () -> {
+          long previousReadsEndNanos = process.getNode().getDiskReadsEndNanos();
+          isOnWorker = true;
           Promise<T> outcome = Promise.start(() -> Promise.of(work.get()));
-          deliverInput(() -> outcome.forwardTo(result));
+          isOnWorker = false;
+          Runnable completion = () -> deliverInput(() -> outcome.forwardTo(result));
+          long readsEndNanos = process.getNode().getDiskReadsEndNanos();
+          if (readsEndNanos == previousReadsEndNanos) {
+            completion.run();
+          } else {
+            simulation.scheduleAt(readsEndNanos, completion);
+          }
         });
     return result;
   }
@@ -77,7 +89,8 @@ final class SimulatedLoop extends AbstractEventLoop {
 
   @Override
   public long getMonotonicNanos() {
-    return Math.max(simulation.getNowNanos(), chargedUntilNanos);
+    long nowNanos = Math.max(simulation.getNowNanos(), chargedUntilNanos);
+    return isOnWorker ? Math.max(nowNanos, process.getNode().getDiskReadsEndNanos()) : nowNanos;
   }
 
   @Override

@@ -54,6 +54,8 @@ public final class SimulatedNode {
   private long clockOffsetMicros;
   private long maxBlockingLatencyMicros = 1_000;
   private int storageMissPercent;
+  private long diskReadCostMicros;
+  private long diskReadsEndNanos;
   private long maxCpuWaitMicros;
   private long iterationCostMicros;
   private @Nullable SimulatedProcess process;
@@ -100,7 +102,8 @@ public final class SimulatedNode {
             this,
             loopCount,
             disk,
-            new SimulatedStorage(storageContent, sessionTierBytes, () -> storageMissPercent),
+            new SimulatedStorage(
+                storageContent, sessionTierBytes, () -> storageMissPercent, this::chargeDiskRead),
             random.split());
     return process;
   }
@@ -199,6 +202,11 @@ public final class SimulatedNode {
     storageMissPercent = percent;
   }
 
+  /** Makes each load take {@code costMicros} of one resource, such as a disk or a spare CPU. */
+  public void setDiskReadCostMicros(long costMicros) {
+    diskReadCostMicros = costMicros;
+  }
+
   /** Sets the number of event loops of the next process. */
   public void setLoopCount(int newLoopCount) {
     loopCount = newLoopCount;
@@ -251,6 +259,18 @@ public final class SimulatedNode {
 
   long drawBlockingLatencyNanos() {
     return 1_000 * random.nextLong(1, maxBlockingLatencyMicros + 2);
+  }
+
+  /** Returns the time at which all loads so far have ended. */
+  long getDiskReadsEndNanos() {
+    return diskReadsEndNanos;
+  }
+
+  private void chargeDiskRead() {
+    if (diskReadCostMicros > 0) {
+      diskReadsEndNanos =
+          Math.max(diskReadsEndNanos, simulation.getNowNanos()) + 1_000 * diskReadCostMicros;
+    }
   }
 
   private void stopProcess(boolean notifyPeers) {

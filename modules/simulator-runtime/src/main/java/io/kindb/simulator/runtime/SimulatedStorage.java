@@ -46,11 +46,17 @@ public final class SimulatedStorage implements Storage {
   private final Map<Integer, StorageSession> tieredSessionsByLoopIndex = new HashMap<>();
   private final long sessionTierBytes;
   private final IntSupplier missPercent;
+  private final Runnable loadListener;
   private ImmutableTree content;
   private ImmutableTree durableContent;
   private long writeCount;
 
-  SimulatedStorage(ImmutableTree content, long sessionTierBytes, IntSupplier missPercent) {
+  SimulatedStorage(
+      ImmutableTree content,
+      long sessionTierBytes,
+      IntSupplier missPercent,
+      Runnable loadListener) {
+    this.loadListener = loadListener;
     this.sessionTierBytes = sessionTierBytes;
     this.missPercent = missPercent;
     this.content = content;
@@ -155,7 +161,20 @@ public final class SimulatedStorage implements Storage {
     /** The loader sees no later write, which is the worst case. */
     @Override
     public StorageReader getLoader() {
-      return content;
+      ImmutableTree loadedContent = content;
+      return new StorageReader() {
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+          loadListener.run();
+          return loadedContent.get(key);
+        }
+
+        @Override
+        public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
+          loadListener.run();
+          loadedContent.scan(startKey, endKey, descending, visitor);
+        }
+      };
     }
 
     @Override

@@ -9,7 +9,9 @@ import java.util.random.RandomGenerator;
 
 /**
  * Prints the simulated latency of lists and writes of one parent's children, on 24 nodes of which a
- * quarter have slow links. The arguments are rates of both, per second. The property {@code retransmissions} is the share of frames that take 200 ms longer, and {@code children} is the initial number of children.
+ * quarter have slow links. The arguments are rates of both, per second. The property {@code
+ * retransmissions} is the share of frames that take 200 ms longer, and {@code children} is the
+ * initial number of children.
  */
 final class BusyParentBenchmark {
   private static final int NODE_COUNT = 24;

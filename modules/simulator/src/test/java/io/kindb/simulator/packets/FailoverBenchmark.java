@@ -10,7 +10,9 @@ import java.util.stream.IntStream;
  * Prints each second of the mix on 48 simulated nodes, while the first nodes of one zone fail and
  * return. The clients use the other two zones. The arguments are the network of {@link
  * MixLatencyBenchmark}, the requests per millisecond, {@code kill} or {@code pause}, the number of
- * nodes that fail, and the REPEATABLE READ reports per second.
+ * nodes that fail, and the REPEATABLE READ reports per second. The property {@code readCostMicros}
+ * limits the rate of each node's reads from the disk; one survivor's reads cost {@code coldFactor}
+ * times that.
  */
 final class FailoverBenchmark {
   private static final int NODE_COUNT = 48;
@@ -34,6 +36,13 @@ final class FailoverBenchmark {
     this.requestsPerMilli = requestsPerMilli;
     MixLatencyBenchmark.configureNetwork(simulation.getNetwork(), networkName);
     simulation.runFor(20_000);
+    long readCostMicros = Long.getLong("readCostMicros", 0);
+    for (int index = 0; index < NODE_COUNT && readCostMicros > 0; index++) {
+      cluster.getMachine(index).setStorageMissPercent(100);
+      cluster
+          .getMachine(index)
+          .setDiskReadCostMicros(readCostMicros * (index == 1 ? Long.getLong("coldFactor", 1) : 1));
+    }
   }
 
   static void main(String[] arguments) {
@@ -51,12 +60,12 @@ final class FailoverBenchmark {
       case "pause" -> victimIndexes.forEach(index -> cluster.getMachine(index).pause());
       default -> throw new IllegalArgumentException("unknown fault=" + arguments[2]);
     }
-    benchmark.runPhase(arguments[2], 5);
+    benchmark.runPhase(arguments[2], Integer.getInteger("faultSeconds", 5));
     for (int index : victimIndexes) {
       cluster.startNode(index);
       cluster.getMachine(index).resume();
     }
-    benchmark.runPhase("return", 14);
+    benchmark.runPhase("return", Integer.getInteger("returnSeconds", 14));
   }
 
   private void startReport() {

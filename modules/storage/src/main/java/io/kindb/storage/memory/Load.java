@@ -29,6 +29,8 @@ abstract sealed class Load {
     this.hash = hash;
   }
 
+  abstract int getGroupId();
+
   /** Makes the session's earlier writes visible to {@link #readResult}. */
   abstract void submitWrites(DiskSession store);
 
@@ -44,6 +46,11 @@ abstract sealed class Load {
     OfKey(long hash, byte[] key) {
       super(hash);
       this.key = key;
+    }
+
+    @Override
+    int getGroupId() {
+      return Storage.getGroupId(key);
     }
 
     @Override
@@ -92,6 +99,11 @@ abstract sealed class Load {
       this.endKey = endKey;
       this.descending = descending;
       remainingCount = maxPairCount;
+    }
+
+    @Override
+    int getGroupId() {
+      return Storage.getGroupId(startKey);
     }
 
     @Override

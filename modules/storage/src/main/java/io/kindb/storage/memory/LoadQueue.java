@@ -51,6 +51,9 @@ final class LoadQueue {
   private long loadCount;
   private long meanLoadNanos = TARGET_BATCH_NANOS / MAX_BATCH_SIZE;
 
+  /** As {@code meanLoadNanos}, including the waits for a worker, for a CPU and for the loop. */
+  private long meanElapsedNanos;
+
   LoadQueue(EventLoop loop, DiskSession store, WriteStamps writes, int maxRunningCount) {
     this.loop = loop;
     this.store = store;
@@ -62,7 +65,12 @@ final class LoadQueue {
     return loadCount;
   }
 
-  /** Completes when all {@code loads} have their results. */
+  /** Returns the time for which a new request would wait for the start of its first load. */
+  long estimateDelayNanos() {
+    return waitingRequests.size() * meanElapsedNanos / maxRunningCount;
+  }
+
+  /** Completes when all {@code loads} have their results, or were cancelled and removed. */
   Promise<Unit> runLoads(List<Load> loads) {
     checkInvariant(!loads.isEmpty(), "an evaluation on loopIndex=%d had no miss", loop.getIndex());
     var request = new Request(loads);
@@ -78,6 +86,26 @@ final class LoadQueue {
     return request.done;
   }
 
+  /**
+   * Removes the waiting loads from each request that has none of another group. Its evaluation is
+   * then repeated, and finds that the leadership has ended, or misses again.
+   */
+  void cancelLoads(int groupId) {
+    waitingRequests.removeIf(request -> tryCancelRequest(request, groupId));
+  }
+
+  private boolean tryCancelRequest(Request request, int groupId) {
+    List<Load> waitingLoads = request.loads.subList(request.startedCount, request.loads.size());
+    if (waitingLoads.stream().anyMatch(load -> load.getGroupId() != groupId)) {
+      return false;
+    }
+    waitingLoads.clear();
+    if (request.finishedCount == request.loads.size()) {
+      loop.execute(() -> request.done.complete(Unit.VALUE));
+    }
+    return true;
+  }
+
   private void startBatches() {
     int batchSize = Math.clamp(TARGET_BATCH_NANOS / Math.max(1, meanLoadNanos), 1, MAX_BATCH_SIZE);
     while (runningCount < maxRunningCount && !waitingRequests.isEmpty()) {
@@ -87,8 +115,9 @@ final class LoadQueue {
       }
       runningCount++;
       StorageReader loader = store.getLoader();
+      long startNanos = loop.getMonotonicNanos();
       loop.executeBlocking(() -> readBatch(batch, loader))
-          .onValue(durationNanos -> finishBatch(batch, durationNanos));
+          .onValue(durationNanos -> finishBatch(batch, startNanos, durationNanos));
     }
   }
 
@@ -111,7 +140,9 @@ final class LoadQueue {
     return loop.getMonotonicNanos() - startNanos;
   }
 
-  private void finishBatch(List<StartedLoad> batch, long durationNanos) {
+  private void finishBatch(List<StartedLoad> batch, long startNanos, long durationNanos) {
+    long elapsedNanos = loop.getMonotonicNanos() - startNanos;
+    meanElapsedNanos += (elapsedNanos / batch.size() - meanElapsedNanos) / AVERAGED_BATCH_COUNT;
     meanLoadNanos += (durationNanos / batch.size() - meanLoadNanos) / AVERAGED_BATCH_COUNT;
     runningCount--;
     startBatches();

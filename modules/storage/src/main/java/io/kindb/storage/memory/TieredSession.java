@@ -93,6 +93,7 @@ public final class TieredSession implements StorageSession {
 
   @Override
   public void releaseGroup(int groupId) {
+    loadQueue.cancelLoads(groupId);
     cancelEviction(groupId);
     evictionsByGroupId.put(groupId, loop.schedule(RETENTION_MILLIS, () -> evictGroup(groupId)));
   }
@@ -104,7 +105,8 @@ public final class TieredSession implements StorageSession {
         pool.getCapacityBytes(),
         readCount - missCount,
         missCount,
-        loadQueue.getLoadCount());
+        loadQueue.getLoadCount(),
+        loadQueue.estimateDelayNanos());
   }
 
   @Override

@@ -1,0 +1,59 @@
+# Why a zone's loss stalled 48 machines
+
+## The problem
+
+Killing 16 of 48 nodes under 50,000 requests/s gave a p99 of 1 to 11 s for 26 s. Nine local nodes needed 0.5 s, and 48 simulated ones 1 s.
+The suspects were relays through dead nodes, the pacer, elections, stale routes and barriers. **All of them were wrong.** The two small models had their data in memory.
+
+## What the logs show
+
+The nodes had logged their slow statements, and a probe the CPU time and the run-queue wait of their threads.
+
+| Seconds after the kill | Reads by key above 1 s | Median of all reads by key, ms |
+|---|---|--:|
+| 0 to 4 | Scattered | 400 to 800 |
+| 5 to 12 | About 100 a second. Their quartiles differ by 0.1 to 0.2 s, and rise steadily from 1.1 to 3.3 s | 35 to 70 |
+| 13 to 15 | Almost none: the calls time out at 3 s, and queue again | 50 to 240 |
+| 16 to 20 | 7.5 s, rising to 9.3 s. The waiting statements use up the generators' connections | 800 to 2,700 |
+| 20.2 | One node reports high latency and gives up its leaderships. About 2,000 slow statements end in the next second | |
+
+Durations that close together are one first-in, first-out queue whose arrivals exceed its service. The node that ended the stall had restarted 50 s before the kill, so its block cache was cold.
+Its workers waited for a CPU for 18 s in each second, against 0.8 to 8 on the other survivors and 0.3 to 2 before the fault. They were confined to the one spare CPU, which they shared with the tunnel, and got 0.64 of it.
+So the queue was that of its reads from the disk. That is inferred: the queue's length was not logged. No health sign covered it, since the loops, the syncs and the links were all as fast as elsewhere.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Merge a repeated read with its waiting load | Not built. It saves the jump from 3 to 7.5 s, but the queue still grows |
+| Count the node as degraded, which moves all its leaderships | Not built. That ended the real stall, but the six peers that are left then get a sixth more work each, all of it cold, when they are near their own limit |
+| **Move a share of the leaderships while the backlog grows** | Chosen |
+| **Cancel the waiting loads of a leadership that has ended** | Chosen. Otherwise the backlog of the moved groups still has to be read |
+
+Three wrong steps, on six simulated nodes of which one gets 1.6 to 2 times the reads that it can serve:
+
+1. I measured the age of the oldest waiting read. It keeps growing for a whole queue time after the arrivals have fallen, so the node gave up all 84 leaderships. The signal is now the wait that a new read would have.
+2. For 1.5 s after a peer's death a node still lists its link, so it outranked every live peer and had no target. It then gave up seven eighths at once. It now ranks itself as its peers do, and a step is at most a quarter.
+3. Without the cancellation and with that late start, the backlog took 5 s to drain, and the slowest request 6 s.
+
+## Result
+
+The simulator now has a capacity for each node's reads. `FailoverBenchmark` with `-DreadCostMicros=250 -DcoldFactor=3` and `tunnelled 25 kill 16 0`, one seed. The cold node is slightly overloaded even before the kill.
+
+| Build | p99 in seconds 1 to 8, ms | Slowest, s |
+|---|---|--:|
+| Before | 461, 1,049, 1,609, 2,117, 2,579, 2,929, 1,556, 1,591 | 6.7, and rising |
+| Moving a share | 443, 536, 143, 49, 37, 35, 37, 49 | 2.6 |
+| And cancelling loads | 410, 431, 69, 48, 37, 34, 37, 42 | 1.7 |
+
+It cannot help if most nodes are short of reads. The real survivors were 75 to 90% busy, so the first four seconds of that run were a shortage of capacity.
+
+## A starved node
+
+Its slowest requests, 2.6 and 5.7 s, had two causes. Three local nodes with one CPU and 455 leaderships each were traced.
+
+- **Lists slept.** A list that restarts twice measures a round before its barrier. That round had waited for the starved node, so the list then slept until the next multiple of 4,096 ms. Three of them ended in the same millisecond, after 4.1 to 4.3 s. A slow round is now repeated first.
+- **The handover began after 1.0 to 2.1 s.** Each step waited for a timer of a loop that runs late. A probe now counts up to 50 ms instead of 40, so three suffice. Loop 0's probe counts in its own tick instead of the next,
+  and the transfers start in that tick instead of at the next check. Ranking the voters of 455 groups took 10 to 19 ms of CPU time, so up to 0.2 s on that node; groups with the same members now share the result.
+
+In `StarvedNodeTest` the second change shortens the time until the other clients' p99 is normal from 1.6 to 1.4 s for a node, and from 1.4 to 1.2 s for a zone.

@@ -1,0 +1,93 @@
+package io.kindb.simulator.packets;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.control.AdminRequest;
+import io.kindb.control.AdminResponse;
+import io.kindb.control.NodeStatus;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A node whose reads from the disk queue up keeps only the leaderships that it can serve. */
+class SlowReadsTest {
+  private static final int NODE_COUNT = 6;
+  private static final int ZONE_COUNT = 3;
+  private static final int LEADERS_PER_NODE = 60;
+  private static final int COLD_NODE_INDEX = 1;
+
+  /** The node's reads take about 70% of its capacity while all zones are up. */
+  private static final long READ_COST_MICROS = 2_000;
+
+  /** Its reads take 160% of its capacity, once it also leads partitions of the lost zone. */
+  private static final long COLD_READ_COST_MICROS = 3_200;
+
+  private static final long MAX_ZONE_LOSS_MILLIS = 3_000;
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startInZones(1, NODE_COUNT, NODE_COUNT * LEADERS_PER_NODE, ZONE_COUNT);
+  private final MixTraffic traffic =
+      new MixTraffic(
+          cluster,
+          new TrackerTables(cluster.connect(0), new SplittableRandom(1)),
+          List.of(1, 2, 4, 5));
+
+  @BeforeEach
+  void awaitBalance() {
+    cluster.getSimulation().runFor(20_000);
+    for (int index = 0; index < NODE_COUNT; index++) {
+      cluster.getMachine(index).setStorageMissPercent(100);
+    }
+  }
+
+  @Test
+  void coldSurvivorOfAZoneLossPassesOnOnlyItsExcess() {
+    cluster.getMachine(COLD_NODE_INDEX).setDiskReadCostMicros(READ_COST_MICROS);
+    traffic.run(1, 1_500);
+    assertThat(fetchColdNodeStatus().problems()).isEmpty();
+
+    cluster.killNode(0);
+    cluster.killNode(3);
+    cluster.getMachine(COLD_NODE_INDEX).setDiskReadCostMicros(COLD_READ_COST_MICROS);
+    assertThat(traffic.run(1, 4_000).latenciesMillis().values().stream().flatMap(List::stream))
+        .filteredOn(millis -> millis > MAX_ZONE_LOSS_MILLIS)
+        .isEmpty();
+    assertThat(traffic.run(1, 2_000).computeMixPercentile(99)).isLessThan(150);
+
+    NodeStatus status = fetchColdNodeStatus();
+    assertThat(status.problems()).containsExactly("slow reads");
+    assertThat(status.leaderCount()).isBetween(LEADERS_PER_NODE / 3, LEADERS_PER_NODE);
+
+    cluster.startNode(0);
+    cluster.startNode(3);
+    cluster.getSimulation().runFor(30_000);
+    assertThat(fetchNodeStatuses())
+        .allMatch(node -> node.leaderCount() == LEADERS_PER_NODE && node.problems().isEmpty());
+  }
+
+  @Test
+  void slowReadsOnAllNodesMoveNoLeadership() {
+    IntStream.range(0, NODE_COUNT)
+        .forEach(index -> cluster.getMachine(index).setDiskReadCostMicros(2 * READ_COST_MICROS));
+
+    assertThat(traffic.run(1, 3_000).computeMixPercentile(50)).isGreaterThan(200);
+    assertThat(fetchNodeStatuses())
+        .allMatch(node -> node.leaderCount() == LEADERS_PER_NODE && node.problems().isEmpty());
+  }
+
+  private NodeStatus fetchColdNodeStatus() {
+    return fetchNodeStatuses().stream()
+        .filter(node -> node.nodeId() == cluster.getNodeId(COLD_NODE_INDEX))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<NodeStatus> fetchNodeStatuses() {
+    return ((AdminResponse.Status)
+            cluster.getSimulation().await(cluster.callAdmin(new AdminRequest.GetStatus())))
+        .nodes();
+  }
+}
