@@ -48,6 +48,18 @@ The simulator now has a capacity for each node's reads. `FailoverBenchmark` with
 
 It cannot help if most nodes are short of reads. The real survivors were 75 to 90% busy, so the first four seconds of that run were a shortage of capacity.
 
+## Workers on all CPUs
+
+That node's workers were at their limit while 0.4 cores of the machine were idle. [Confining them](thread-placement.md) protects the loops' tail, which is worth nothing once requests wait longer for a worker.
+So they now use all CPUs while the read delay has been 10 ms in two samples, and for 10 s afterwards, as the compiler does with a backlog.
+
+One node with three loops on four CPUs, `--memory 512M` and 2.8 million rows, in two alternating runs. Other processes took about half of those CPUs, which favors the variant that can choose among them, so the factor is an upper bound.
+
+| Workers | Saturated, requests/s | p99 of the slowest type at 4,000 requests/s, ms |
+|---|---|---|
+| On the spare CPU | 5,089; 6,291 | 3,441; 1,393 |
+| On all CPUs while reads wait | 10,512; 10,636 | 1,032; 87 |
+
 ## A starved node
 
 Its slowest requests, 2.6 and 5.7 s, had two causes. Three local nodes with one CPU and 455 leaderships each were traced.

@@ -82,7 +82,7 @@ public final class Node implements AutoCloseable {
   private final List<PartitionHost> partitionHosts = new ArrayList<>();
   private final List<SqlLayer.LoopEngine> engines = new ArrayList<>();
   private final Promise<Exit> exit = new Promise<>();
-  private @Nullable ReplicationNode replication;
+  private volatile @Nullable ReplicationNode replication;
 
   /** Blocks on the disk. Throws {@link InvalidStoreException} if the node's identity is corrupt. */
   public Node(NodeRuntime runtime, Storage storage, NodeOptions options) {
@@ -226,6 +226,14 @@ public final class Node implements AutoCloseable {
         .collector()
         .collectSampleHistory()
         .map(history -> history.computeRecentRate(runtime.getWallClockMicros()));
+  }
+
+  /** Returns how long a read now waits for a worker that reads from the disk. Thread-safe. */
+  public long getReadDelayMicros() {
+    ReplicationNode started = replication;
+    return started == null
+        ? 0
+        : started.getHost(controlLoop).getHealthView().local().readDelayMicros();
   }
 
   /** Tells the peers whether this node wants work. It has no effect before the start. On loop 0. */

@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ public final class NodeProcess {
   private final QueuedOutputStream log = new QueuedOutputStream(System.err);
   private final CompletableFuture<Unit> shutdownRequest = new CompletableFuture<>();
   private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
+  private volatile LongSupplier readDelayMicros = () -> 0;
 
   private NodeProcess(
       ServerOptions options,
@@ -117,9 +119,9 @@ public final class NodeProcess {
     }
   }
 
-  private static void placeThreads(ThreadPlacer placer) {
+  private void placeThreads(ThreadPlacer placer) {
     try {
-      placer.updatePlacement();
+      placer.updatePlacement(readDelayMicros.getAsLong());
     } catch (RuntimeException exception) {
       LOGGER.error("threads are no longer placed on CPUs", exception);
       throw exception;
@@ -137,7 +139,9 @@ public final class NodeProcess {
       server.runWarmUp(end::isDone);
       if (!end.isDone()) {
         server.acceptSessions();
-        NodeService service = serviceStarter.apply(server.createServiceContext());
+        NodeService.Context context = server.createServiceContext();
+        readDelayMicros = context.node()::getReadDelayMicros;
+        NodeService service = serviceStarter.apply(context);
         end.join();
         service.stop();
       }

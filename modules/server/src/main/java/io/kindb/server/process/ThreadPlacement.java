@@ -10,6 +10,10 @@ import java.util.stream.Stream;
  * the spare CPUs. See journal/design/thread-placement.md.
  */
 public record ThreadPlacement(List<Integer> loopCpus, List<Integer> spareCpus) {
+  record Backlogs(boolean isCompilerBusy, boolean areWorkersBusy) {
+    static final Backlogs NONE = new Backlogs(false, false);
+  }
+
   /** Leaves all threads to the operating system. */
   public static final ThreadPlacement NONE = new ThreadPlacement(List.of(), List.of());
 
@@ -51,15 +55,18 @@ public record ThreadPlacement(List<Integer> loopCpus, List<Integer> spareCpus) {
 
   /**
    * The collector may use every CPU, since the loops wait for its pauses. So may a compiler that
-   * has a backlog, since the loops run slow code until it ends.
+   * has a backlog, since the loops run slow code until it ends, and workers that have one, since
+   * the loops' requests wait for them.
    */
-  List<Integer> selectCpus(String threadName, boolean isCompilerBusy) {
+  List<Integer> selectCpus(String threadName, Backlogs backlogs) {
     Matcher loop = LOOP_THREAD_NAME.matcher(threadName);
     if (loop.matches()) {
       return List.of(loopCpus.get(Integer.parseInt(loop.group(1)) - 1));
     }
     boolean isCollector = threadName.startsWith("GC Thread") || threadName.equals("VM Thread");
-    return isCollector || (isCompilerBusy && threadName.contains("CompilerThre"))
+    return isCollector
+            || (backlogs.isCompilerBusy && threadName.contains("CompilerThre"))
+            || (backlogs.areWorkersBusy && threadName.startsWith("ForkJoinPool-"))
         ? listCpus()
         : spareCpus;
   }

@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Applies a {@link ThreadPlacement} to this process. It has to be repeated, because a new thread
- * inherits the CPUs of the one that creates it, and because the compiler's CPUs follow its load.
+ * inherits the CPUs of the one that creates it, and because the CPUs of the compiler and the
+ * workers follow their load.
  */
 final class ThreadPlacer {
   /** The interval between the calls of {@link #updatePlacement}. */
@@ -23,25 +24,46 @@ final class ThreadPlacer {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPlacer.class);
   private static final int INTERVALS_PER_REPETITION = 8;
 
+  /** Reads that wait this long in two intervals in a row show a backlog of the workers. */
+  private static final long BUSY_READ_DELAY_MICROS = 10_000;
+
+  /** The backlog vanishes on more CPUs while its cause remains, so they stay for this long. */
+  private static final int WORKER_BUSY_INTERVAL_COUNT = 40;
+
   private final ThreadPlacement placement;
 
   /** Null if the JVM only interprets. */
   private final @Nullable CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
 
   private long compilationMillis;
-  private boolean isCompilerBusy;
+  private long previousReadDelayMicros;
+  private long workerBusyEndInterval;
+  private ThreadPlacement.Backlogs backlogs = ThreadPlacement.Backlogs.NONE;
   private long intervalCount;
 
   ThreadPlacer(ThreadPlacement placement) {
     this.placement = placement;
   }
 
-  void updatePlacement() {
+  void updatePlacement(long readDelayMicros) {
     long totalMillis = compiler == null ? 0 : compiler.getTotalCompilationTime();
-    boolean wasCompilerBusy = isCompilerBusy;
-    isCompilerBusy = totalMillis - compilationMillis >= INTERVAL_MILLIS * 2 / 3;
+    if (Math.min(readDelayMicros, previousReadDelayMicros) >= BUSY_READ_DELAY_MICROS) {
+      workerBusyEndInterval = intervalCount + WORKER_BUSY_INTERVAL_COUNT;
+    }
+    ThreadPlacement.Backlogs previousBacklogs = backlogs;
+    backlogs =
+        new ThreadPlacement.Backlogs(
+            totalMillis - compilationMillis >= INTERVAL_MILLIS * 2 / 3,
+            intervalCount < workerBusyEndInterval);
+    if (backlogs.areWorkersBusy() != previousBacklogs.areWorkersBusy()) {
+      LOGGER.info(
+          "workers run on {} CPUs: readDelayMicros={}",
+          backlogs.areWorkersBusy() ? "all" : "the spare",
+          readDelayMicros);
+    }
     compilationMillis = totalMillis;
-    if (intervalCount++ % INTERVALS_PER_REPETITION == 0 || isCompilerBusy != wasCompilerBusy) {
+    previousReadDelayMicros = readDelayMicros;
+    if (intervalCount++ % INTERVALS_PER_REPETITION == 0 || !backlogs.equals(previousBacklogs)) {
       placeThreads();
     }
   }
@@ -57,7 +79,7 @@ final class ThreadPlacer {
   private void placeThread(Path thread) {
     try {
       String threadName = Files.readString(thread.resolve("comm")).strip();
-      List<Integer> cpus = placement.selectCpus(threadName, isCompilerBusy);
+      List<Integer> cpus = placement.selectCpus(threadName, backlogs);
       if (!CpuAffinity.restrictThread(Integer.parseInt(thread.getFileName().toString()), cpus)) {
         LOGGER.debug("cannot restrict {} to CPUs {}", thread, cpus);
       }
