@@ -65,7 +65,7 @@ One node with three loops on four CPUs, `--memory 512M` and 2.8 million rows, in
 Its slowest requests, 2.6 and 5.7 s, had two causes. Three local nodes with one CPU and 455 leaderships each were traced.
 
 - **Lists slept.** A list that restarts twice measures a round before its barrier. That round had waited for the starved node, so the list then slept until the next multiple of 4,096 ms. Three of them ended in the same millisecond, after 4.1 to 4.3 s. A slow round is now repeated first.
-- **The handover began after 1.0 to 2.1 s.** Each step waited for a timer of a loop that runs late. A probe now counts up to 50 ms instead of 40, so three suffice. Loop 0's probe counts in its own tick instead of the next,
+- **The handover began after 1.0 to 2.1 s.** Each step waited for a timer of a loop that runs late. A probe now counts up to 50 ms instead of 40, and up to 100 ms after another late one, so two can suffice. Loop 0's probe counts in its own tick instead of the next,
   and the transfers start in that tick instead of at the next check. Ranking the voters of 455 groups took 10 to 19 ms of CPU time, so up to 0.2 s on that node; groups with the same members now share the result.
 
 In `StarvedNodeTest` the second change shortens the time until the other clients' p99 is normal from 1.6 to 1.4 s for a node, and from 1.4 to 1.2 s for a zone.

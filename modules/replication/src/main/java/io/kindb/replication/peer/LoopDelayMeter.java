@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 final class LoopDelayMeter {
   private static final int SAMPLE_COUNT = 14;
 
-  /** Limits the effect of a single pause or long task. */
+  /** Limits the effect of a single pause or long task. A sample may add the previous one to it. */
   private static final long MAX_SAMPLE_NANOS = 50_000_000;
 
   /** A loop that runs for at least this fraction of the time is delayed by its own work. */
@@ -23,6 +23,7 @@ final class LoopDelayMeter {
   private final long[] starvedSamplesNanos = new long[SAMPLE_COUNT];
   private int nextIndex;
   private double meanCpuShare;
+  private long previousSampleNanos;
   private long previousTimeNanos;
   private long previousCpuTimeNanos;
   private volatile LoopDelay meanDelay = LoopDelay.NONE;
@@ -39,7 +40,8 @@ final class LoopDelayMeter {
     meanCpuShare += CPU_SHARE_GAIN * (Math.min(cpuShare, 1) - meanCpuShare);
     previousTimeNanos = nowNanos;
     previousCpuTimeNanos = cpuTimeNanos;
-    samplesNanos[nextIndex] = Math.clamp(delayNanos, 0, MAX_SAMPLE_NANOS);
+    samplesNanos[nextIndex] = Math.clamp(delayNanos, 0, MAX_SAMPLE_NANOS + previousSampleNanos);
+    previousSampleNanos = Math.min(samplesNanos[nextIndex], MAX_SAMPLE_NANOS);
     starvedSamplesNanos[nextIndex] = isSaturated ? 0 : samplesNanos[nextIndex];
     nextIndex = (nextIndex + 1) % SAMPLE_COUNT;
     meanDelay =
