@@ -123,12 +123,14 @@ record FeatureGenerator(
   }
 
   private List<TestStatement> generateUniqueIndex(TableSpec table) {
-    String name = drawName("index");
+    boolean isAdopted = choices.drawPercent(30);
+    // An existing index of that name could have NULLS NOT DISTINCT, which no constraint can adopt.
+    String name = drawName(isAdopted ? "adopted" : "index");
     String create =
         "CREATE UNIQUE INDEX %s ON %s (%s)"
             .formatted(
                 name, table.name(), choices.drawText("label", "amount, label", "id, amount"));
-    return choices.drawPercent(30)
+    return isAdopted
         ? createChanges(
             create,
             formatAlter(
