@@ -1,12 +1,14 @@
 package io.kindb.transaction.constraint;
 
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,11 +21,13 @@ import java.util.Set;
  * has left to a tombstone. If so, the cascades are expanded first.
  */
 public final class PendingCascades {
+  private final Schema schema;
   private final WriteBuffer buffer;
   private final Set<Integer> affectedTableIds = new HashSet<>();
   private final Map<Integer, Boolean> overlapsByTableId = new HashMap<>();
 
   public PendingCascades(Schema schema, WriteBuffer buffer) {
+    this.schema = schema;
     this.buffer = buffer;
     for (int tableId : buffer.getTombstoneTableIds()) {
       affectedTableIds.addAll(Edges.findAffectedTableIds(schema.getTable(tableId)));
@@ -38,6 +42,30 @@ public final class PendingCascades {
   public boolean reachesAny(Set<Integer> tableIds) {
     return !Collections.disjoint(tableIds, affectedTableIds)
         || !Collections.disjoint(tableIds, buffer.getTombstoneTableIds());
+  }
+
+  /** Returns whether a cascade could end a duplicate of a deferrable UNIQUE key in the buffer. */
+  public boolean affectsDeferrableKeys() {
+    return affectedTableIds.stream()
+        .filter(buffer::mayHaveChanges)
+        .map(schema::getTable)
+        .anyMatch(
+            table ->
+                table.getIndexes().stream()
+                    .anyMatch(index -> index.getIndex().isDeferrable() && takesKey(table, index)));
+  }
+
+  private boolean takesKey(TableSchema table, IndexSchema index) {
+    for (RowChange change : buffer.listChanges()) {
+      Row row = change.tableId() == table.getId() ? change.row() : null;
+      byte[] key = row == null ? null : RowConditions.computeUniqueKey(index, row);
+      Row base = change.base();
+      if (key != null
+          && (base == null || !Arrays.equals(key, RowConditions.computeUniqueKey(index, base)))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean affectsWrites(List<RowWrite> writes, ConstraintTiming timing) {

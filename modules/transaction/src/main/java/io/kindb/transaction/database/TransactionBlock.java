@@ -103,7 +103,9 @@ final class TransactionBlock implements Transaction, NestingBlock {
                   .getTiming()
                   .withDeferred(
                       rows.getSchema().getCatalog(databaseId), constraintNames, deferred));
-          return migration.checkEarlierReferences(kind, settings.cancellation());
+          return deferred
+              ? migration.checkEarlierReferences(kind, settings.cancellation())
+              : prepareChecks(rows.getSchema(), kind, settings);
         };
     return migration
         .expandDeletes(settings.cancellation())
@@ -169,14 +171,20 @@ final class TransactionBlock implements Transaction, NestingBlock {
                     state,
                     CompletionMode.COMMIT,
                     settings,
-                    _ ->
-                        migration.checkEarlierReferences(
-                            CompletionMode.COMMIT, settings.cancellation()))
+                    rows -> prepareChecks(rows.getSchema(), CompletionMode.COMMIT, settings))
                 .execute()
             : verifyLocks(settings);
     return committed.handle(
         _ -> close().then(_ -> awaitLockReleases()),
         failure -> close().then(_ -> Promise.failed(failure)));
+  }
+
+  /** Runs what must precede the deferred checks, which follow the statement's body. */
+  private Promise<Unit> prepareChecks(
+      Schema schema, CompletionMode mode, StatementSettings settings) {
+    return state
+        .prepareDeferredChecks(schema, settings.cancellation())
+        .then(_ -> migration.checkEarlierReferences(mode, settings.cancellation()));
   }
 
   @Override

@@ -447,6 +447,11 @@ public final class TransactionState {
     return expander.expandIf(schema, cancellation, cascades -> cascades.reachesAny(tableIds));
   }
 
+  /** Expands the buffered deletes if the check of a deferrable UNIQUE key could observe them. */
+  public Promise<Unit> prepareDeferredChecks(Schema schema, Cancellation cancellation) {
+    return expander.expandIf(schema, cancellation, PendingCascades::affectsDeferrableKeys);
+  }
+
   /** Records the committed transaction, whose commit has released its locks. */
   void recordCommit(Schema schema, List<RowDelta> deltas) {
     resources.chains().recordCommit(schema, deltas);
