@@ -2,7 +2,7 @@
 
 **Problem.** A round of a scan asked for up to 65,536 rows, and a read by key waited behind the rounds of all scanning clients.
 
-**Decision.** While a gateway's loop serves short statements, its long reads take turns, with rounds of 32 KiB and index pages of 512 entries. That bounds the work ahead of a request on the leaders and on the gateway.
+**Decision.** While a gateway's loop serves short statements, its long reads take turns, with rounds of 32 KiB and index pages of 512 entries, for each millisecond of [the median statement](../bugs/long-reads-starved-on-a-real-network.md). That bounds the work ahead of a request on the leaders and on the gateway.
 A lower priority at the leaders was not built, because the gateway's own decoding would remain. A loop that has only long reads does not yield.
 
 Three one-loop nodes shared six busy CPUs, with 300,000 rows and twelve scanning clients. Each row is one run. Cells give p50 and p99 of reads by key in ms, and scans a second.

@@ -11,3 +11,5 @@ One machine cannot answer that. SIGKILL keeps the page cache, so a missing or mi
 Since the last such run, on 0.2.0, the restart rule, the log's layout and the change log have changed what is synced and when.
 
 The smallest cluster that answers it has five servers and a client: four that hold replicas at all times, so that a node can lack a partition, and one that joins and leaves.
+
+The first run did not pass, because [long reads starved](../bugs/long-reads-starved-on-a-real-network.md). **Second question:** does the same schedule pass with that fix?

@@ -25,7 +25,6 @@ public final class LongReadQueue {
   private int shortStatementCount;
   private long periodEndMillis = Long.MIN_VALUE;
   private boolean wasContended;
-  private long minDurationMicros = Long.MAX_VALUE;
   private int roundScale = 1;
 
   LongReadQueue(EventLoop loop) {
@@ -34,7 +33,10 @@ public final class LongReadQueue {
 
   /** It reads no clock, since nearly every statement calls it. */
   public void recordShortStatement(long durationMicros) {
-    minDurationMicros = Math.min(minDurationMicros, durationMicros);
+    // One step towards each sample converges to the median.
+    roundScale =
+        Math.clamp(
+            roundScale + Long.signum(durationMicros / 1_000 - roundScale), 1, MAX_ROUND_SCALE);
     shortStatementCount = Math.min(shortStatementCount + 1, MIN_SHORT_STATEMENT_COUNT);
   }
 
@@ -43,8 +45,6 @@ public final class LongReadQueue {
     long nowMillis = loop.getMonotonicMillis();
     if (nowMillis >= periodEndMillis) {
       wasContended = shortStatementCount == MIN_SHORT_STATEMENT_COUNT;
-      roundScale = wasContended ? Math.clamp(minDurationMicros / 1_000, 1, MAX_ROUND_SCALE) : 1;
-      minDurationMicros = Long.MAX_VALUE;
       shortStatementCount = 0;
       periodEndMillis = nowMillis + IDLE_MILLIS;
     }
@@ -52,8 +52,8 @@ public final class LongReadQueue {
   }
 
   /**
-   * Returns the factor for the size of a round: the milliseconds of the fastest recent statement.
-   * So a slow network does not lower the rate of long reads.
+   * Returns the factor for the size of a round: the median milliseconds of the recent short
+   * statements. So a slow network or a busy cluster does not lower the rate of long reads.
    */
   public int getRoundScale() {
     return roundScale;

@@ -1,5 +1,6 @@
 package io.kindb.simulator.sql;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.Promise;
@@ -7,11 +8,15 @@ import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.TwoClientTestBase;
+import io.kindb.simulator.runtime.NetworkConditions;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A scan asks for less at a time while its node serves short statements. */
 class LongReadTest extends TwoClientTestBase {
+  private static final int ROUND_TRIP_MILLIS = 20;
+
   LongReadTest() {
     super(SimulatedCluster.startWithOneLoop(1, 3, 8));
   }
@@ -34,6 +39,38 @@ class LongReadTest extends TwoClientTestBase {
     simulation.await(reads);
 
     assertThat(yieldingMillis).isBetween(2 * aloneMillis, 20 * aloneMillis);
+  }
+
+  @Test
+  void longKeyListNeedsFewRoundTripsAlsoBesideLocalStatements() {
+    client.query("CREATE TABLE tasks (id int PRIMARY KEY)");
+    client.query("INSERT INTO tasks SELECT generate_series(1, 12000)");
+    long delayMicros = ROUND_TRIP_MILLIS * 500L;
+    simulation
+        .getNetwork()
+        .setConditions(new NetworkConditions(delayMicros, delayMicros, 0, 0, 0, 0));
+    long aloneMillis = measureLookupMillis();
+
+    SimulatedConnection reader = cluster.connect(0);
+    Promise.repeatWhile(
+        () ->
+            reader
+                .execute("SELECT * FROM tasks WHERE id = 1")
+                .then(_ -> reader.execute("SELECT * FROM tasks WHERE id = 2"))
+                .then(_ -> reader.execute("SELECT 1"))
+                .map(_ -> true));
+    simulation.runFor(2_000);
+
+    assertThat(aloneMillis / ROUND_TRIP_MILLIS).isLessThan(25);
+    assertThat(measureLookupMillis()).isLessThan(2 * aloneMillis);
+  }
+
+  private long measureLookupMillis() {
+    String ids = IntStream.rangeClosed(1, 12_000).mapToObj(Integer::toString).collect(joining(","));
+    long startMillis = simulation.getNowMillis();
+    assertThat(client.query("SELECT id FROM tasks WHERE id = ANY ('{%s}')".formatted(ids)))
+        .hasSize(12_000);
+    return simulation.getNowMillis() - startMillis;
   }
 
   /** Simulated work takes no time, so the duration counts the rounds. */

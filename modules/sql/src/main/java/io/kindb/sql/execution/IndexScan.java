@@ -205,7 +205,7 @@ public record IndexScan(
       return frame.holdUntilEnd(rows, this, frame.getOperandBytes());
     }
     if (index == null && source.table().getPrimaryKeyCodec().getColumnCount() == 1) {
-      return KeyLookup.openKeys(frame, this, source, firstValues);
+      return KeyLookup.openKeys(frame, this, source, firstValues, rowCount);
     }
     return openPrefixes(
         cursorCount,

@@ -12,15 +12,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads rows by their whole primary key, many keys in one request. */
 public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath {
+  /** Each chunk of a key list costs a round trip. */
+  private static final int MAX_CHUNK_SIZE = 8 * RowSource.BATCH_SIZE;
+
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    return RowSource.defer(frame.evaluateOnce(row -> openForRow(frame, row)));
+    return RowSource.defer(frame.evaluateOnce(row -> openForRow(frame, row, rowLimit)));
   }
 
-  private RowSource openForRow(Frame frame, @Nullable Object[] row) {
+  private RowSource openForRow(Frame frame, @Nullable Object[] row, long expectedRowCount) {
     List<@Nullable Object[]> keys = key.evaluateKeys(frame, row);
     if (keys.size() != 1 || key.hasMultipleValues()) {
-      return frame.holdUntilEnd(openKeys(frame, this, source, keys), this, frame.getOperandBytes());
+      return frame.holdUntilEnd(
+          openKeys(frame, this, source, keys, expectedRowCount), this, frame.getOperandBytes());
     }
     return RowSource.ofBatch(
         frame
@@ -34,21 +38,29 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
                 }));
   }
 
-  /** Returns the rows that have {@code keys}, in that order. */
+  /**
+   * Returns the rows that have {@code keys}, in that order. The consumer probably reads {@code
+   * expectedRowCount} of them.
+   */
   static RowSource openKeys(
-      Frame frame, AccessPath path, TableSource source, List<@Nullable Object[]> keys) {
+      Frame frame,
+      AccessPath path,
+      TableSource source,
+      List<@Nullable Object[]> keys,
+      long expectedRowCount) {
     if (keys.isEmpty()) {
       return RowSource.EMPTY;
     }
-    if (keys.size() > RowSource.BATCH_SIZE) {
+    int chunkSize = Math.clamp(expectedRowCount, RowSource.BATCH_SIZE, MAX_CHUNK_SIZE);
+    if (keys.size() > chunkSize) {
       return ConcatenatedSource.of(
-          Batches.splitIntoChunks(keys, RowSource.BATCH_SIZE),
+          Batches.splitIntoChunks(keys, chunkSize),
           chunk ->
               RowSource.defer(
                   frame
                       .getExecution()
                       .recordProgress(chunk.size())
-                      .map(_ -> openKeys(frame, path, source, chunk))));
+                      .map(_ -> openKeys(frame, path, source, chunk, chunkSize))));
     }
     var holder = new Object();
     return RowSource.defer(
@@ -73,7 +85,9 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
     }
     List<@Nullable Object[]> remainingKeys = keys.subList(firstRows.size(), keys.size());
     return ConcatenatedSource.<Supplier<RowSource>>of(
-        List.of(() -> firstPart, () -> openKeys(frame, path, source, remainingKeys)),
+        List.of(
+            () -> firstPart,
+            () -> openKeys(frame, path, source, remainingKeys, RowSource.BATCH_SIZE)),
         Supplier::get);
   }
 
@@ -133,7 +147,7 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
         .openSources(
             outerRows,
             row -> {
-              RowSource rows = openForRow(frame, row);
+              RowSource rows = openForRow(frame, row, RowSource.BATCH_SIZE);
               Promise<List<@Nullable Object[]>> firstBatch = rows.readBatch();
               refusals.add(
                   firstBatch.handle(
@@ -157,7 +171,9 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
   private List<RowSource> reopenOnDemand(Frame frame, List<@Nullable Object[]> outerRows) {
     frame.releaseBatches(this);
     return outerRows.stream()
-        .map(outerRow -> frame.openOnDemand(outerRow, row -> openForRow(frame, row)))
+        .map(
+            outerRow ->
+                frame.openOnDemand(outerRow, row -> openForRow(frame, row, RowSource.BATCH_SIZE)))
         .toList();
   }
 
