@@ -37,6 +37,8 @@ public final class RetryException extends RuntimeException implements Operationa
     DEADLOCK(Integer.MAX_VALUE, "deadlock detected"),
     /** The row at the key has a tombstone. */
     CASCADE_RUNNING(70_000, "timed out waiting for a cascading delete to finish"),
+    /** The commit would store a dangling reference, and leave its row to its own cascade. */
+    EXPANSION_REQUIRED(30_000, "the transaction's cascading deletes must run before its commit"),
     /** The delete would start a large cascade, and others must finish first (I11). */
     CASCADE_BACKLOG(70_000, "timed out waiting for other cascading deletes to finish"),
     STALE_CATALOG(5_000, "this node's catalog is older than the statement requires"),

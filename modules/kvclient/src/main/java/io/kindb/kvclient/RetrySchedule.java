@@ -51,7 +51,7 @@ public final class RetrySchedule {
     }
     gateway.retryCounts().merge(retry.getReason(), 1L, Long::sum);
     return switch (retry.getReason()) {
-      case READ_RESTART, ROW_LOCKED -> Promise.done();
+      case READ_RESTART, ROW_LOCKED, EXPANSION_REQUIRED -> Promise.done();
       case WRITE_CONFLICT,
           KEY_CONFLICT,
           CHECK_CONFLICT,

@@ -89,6 +89,33 @@ class StreamOrderTest extends SlotTestBase {
   }
 
   @Test
+  void danglingDeferredReferenceOfACascadedRowIsNeverSent() {
+    connection.query(
+        """
+        CREATE TABLE links (id int PRIMARY KEY, task_id int REFERENCES tasks ON DELETE CASCADE,
+          user_id int REFERENCES users DEFERRABLE INITIALLY DEFERRED)""");
+    connection.query("BEGIN; INSERT INTO links VALUES (5, 2, 99); DELETE FROM projects; COMMIT");
+
+    assertThat(readChanges(1, openSlot(1)))
+        .containsExactly("DELETE comments 3", "DELETE tasks 2", "DELETE projects 1");
+  }
+
+  @Test
+  void updatedKeyIsSentWithTheCascadeThatRemovesItsReferences() {
+    connection.query(
+        """
+        CREATE TABLE labels (id int PRIMARY KEY, name text UNIQUE);
+        CREATE TABLE links (id int PRIMARY KEY, task_id int REFERENCES tasks ON DELETE CASCADE,
+          label text REFERENCES labels (name) DEFERRABLE INITIALLY DEFERRED)""");
+    connection.query(
+        "INSERT INTO labels VALUES (4, 'old'); INSERT INTO links VALUES (5, 2, 'old')");
+    connection.query("BEGIN; UPDATE labels SET name = 'new'; DELETE FROM projects; COMMIT");
+
+    assertThat(readTransactions(1, openSlot(1)).getLast())
+        .contains("UPDATE labels 4", "DELETE links 5");
+  }
+
+  @Test
   void reusedKeyEndsTheDelayOfItsRow() {
     deleteWithStalledCascade("DELETE FROM projects");
     connection.query("DELETE FROM users");

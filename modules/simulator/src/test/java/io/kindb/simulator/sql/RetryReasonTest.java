@@ -48,17 +48,17 @@ class RetryReasonTest extends TwoSessionTestBase {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "EXPANSION_REQUIRED")
   void upsertHasTheEffectsOfOneExecution(Reason reason) {
     runWithRetry(UPSERT, reason);
     checkEffects();
   }
 
-  /** The excluded reasons need a statement that inserts a key. */
+  /** The excluded reasons need a statement that inserts a key, or a COMMIT. */
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"KEY_CONFLICT", "CASCADE_RUNNING"})
+      names = {"KEY_CONFLICT", "CASCADE_RUNNING", "EXPANSION_REQUIRED"})
   void updateHasTheEffectsOfOneExecution(Reason reason) {
     runWithRetry(UPDATE, reason);
     checkEffects();
@@ -80,7 +80,14 @@ class RetryReasonTest extends TwoSessionTestBase {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"READ_RESTART", "ROW_LOCKED", "KEY_CONFLICT", "DEADLOCK", "SCHEMA_CHANGING"})
+      names = {
+        "READ_RESTART",
+        "ROW_LOCKED",
+        "KEY_CONFLICT",
+        "DEADLOCK",
+        "SCHEMA_CHANGING",
+        "EXPANSION_REQUIRED"
+      })
   void setvalTakesEffectOnce(Reason reason) {
     runWithRetry(SETVAL_UPSERT, reason);
 
@@ -150,6 +157,7 @@ class RetryReasonTest extends TwoSessionTestBase {
       case CASCADE_BACKLOG -> startRefusedStatement(sql, AbortReason.CASCADE_BACKLOG);
       case PARTITION_BEHIND -> startRefusedStatement(sql, AbortReason.PARTITION_BEHIND);
       case OVERLOADED -> startRefusedStatement(sql, AbortReason.OVERLOADED);
+      case EXPANSION_REQUIRED -> throw new AssertionError("only a COMMIT has reason=" + reason);
     };
   }
 

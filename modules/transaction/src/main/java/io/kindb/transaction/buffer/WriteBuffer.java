@@ -74,6 +74,7 @@ public final class WriteBuffer {
   private final LongSupplier wallClockMicros;
   private int statementNumber;
   private long modificationCount;
+  private boolean isExpansionRequired;
 
   public WriteBuffer(Gateway gateway) {
     wallClockMicros = gateway.wallClockMicros();
@@ -301,6 +302,15 @@ public final class WriteBuffer {
   /** Returns the row that the primary-key update of {@code removal} wrote at the new key. */
   public Row getMovedRow(RowChange removal) {
     return requireNonNull(log.get(movePositionsByRemovalPosition.get(removal.position())).row());
+  }
+
+  /** Makes the next attempt at the commit expand all cascades. */
+  public void requireExpansion() {
+    isExpansionRequired = true;
+  }
+
+  public boolean isExpansionRequired() {
+    return isExpansionRequired;
   }
 
   /** Returns the tables in which the commit would create tombstones. */

@@ -5,6 +5,7 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.RetryException;
 import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.buffer.WriteBuffer;
@@ -34,6 +35,20 @@ public final class PendingCascades {
     }
   }
 
+  /**
+   * Repeats the commit of a block with its cascades expanded. It would otherwise store a dangling
+   * reference until a cascade removes that row, and no order of a change stream would keep the
+   * foreign key valid (L6).
+   */
+  static void requireExpansion(WriteBuffer buffer) {
+    if (!buffer.isExpansionRequired()
+        && !buffer.getTombstoneTableIds().isEmpty()
+        && buffer.hasSeveralStatements()) {
+      buffer.requireExpansion();
+      throw new RetryException(RetryException.Reason.EXPANSION_REQUIRED);
+    }
+  }
+
   public boolean affectsRead(TableSchema table) {
     return affectedTableIds.contains(table.getId());
   }
@@ -44,8 +59,12 @@ public final class PendingCascades {
         || !Collections.disjoint(tableIds, buffer.getTombstoneTableIds());
   }
 
+  public boolean affectsDeferredChecks() {
+    return (buffer.isExpansionRequired() && !affectedTableIds.isEmpty()) || affectsDeferrableKeys();
+  }
+
   /** Returns whether a cascade could end a duplicate of a deferrable UNIQUE key in the buffer. */
-  public boolean affectsDeferrableKeys() {
+  private boolean affectsDeferrableKeys() {
     return affectedTableIds.stream()
         .filter(buffer::mayHaveChanges)
         .map(schema::getTable)

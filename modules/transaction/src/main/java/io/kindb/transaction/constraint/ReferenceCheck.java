@@ -87,7 +87,14 @@ final class ReferenceCheck {
     }
     return new DeletedAncestorCheck(scope)
         .selectNotCascaded(
-            violations, Reference::child, reference -> reference.edge.allowsTransientViolations());
+            violations, Reference::child, reference -> reference.edge.allowsTransientViolations())
+        .map(
+            remaining -> {
+              if (remaining.isEmpty() && request.isCommit()) {
+                PendingCascades.requireExpansion(scope.buffer());
+              }
+              return remaining;
+            });
   }
 
   private void addDelta(RowDelta delta) {

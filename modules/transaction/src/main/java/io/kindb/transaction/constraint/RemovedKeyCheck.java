@@ -206,10 +206,17 @@ final class RemovedKeyCheck {
             blockers,
             Math.min(removal, key.delta.change().statementNumber()))
         .then(
-            unit ->
-                successor != null && request.isCommit()
-                    ? lockAncestors(key, successor, member)
-                    : Promise.of(unit));
+            unit -> {
+              // A stream can delay the delete of a referenced key, but not its update.
+              if (request.isCommit()
+                  && !blockers.isEmpty()
+                  && key.row.isSameRow(key.delta.getNewRow())) {
+                PendingCascades.requireExpansion(scope.buffer());
+              }
+              return successor != null && request.isCommit()
+                  ? lockAncestors(key, successor, member)
+                  : Promise.of(unit);
+            });
   }
 
   /**

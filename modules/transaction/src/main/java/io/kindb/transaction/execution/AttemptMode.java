@@ -182,6 +182,9 @@ record AttemptMode(Access access, Set<Flag> flags, int conflictCount, int supers
       case ROW_LOCKED -> isLocking() ? preferChecks(failure) : preferBody(failure);
       // The cascade or the schema change may need the body's locks.
       case CASCADE_RUNNING, SCHEMA_CHANGING -> preferBody(failure);
+      // The body of a COMMIT expands the cascades.
+      case EXPANSION_REQUIRED ->
+          failure.kind == CompletionMode.COMMIT ? Repetition.BODY : preferChecks(failure);
       case CHECK_CONFLICT,
           VOTE_OVERDUE,
           STALE_CATALOG,

@@ -447,9 +447,9 @@ public final class TransactionState {
     return expander.expandIf(schema, cancellation, cascades -> cascades.reachesAny(tableIds));
   }
 
-  /** Expands the buffered deletes if the check of a deferrable UNIQUE key could observe them. */
+  /** Expands the buffered deletes if a deferred check could observe them. */
   public Promise<Unit> prepareDeferredChecks(Schema schema, Cancellation cancellation) {
-    return expander.expandIf(schema, cancellation, PendingCascades::affectsDeferrableKeys);
+    return expander.expandIf(schema, cancellation, PendingCascades::affectsDeferredChecks);
   }
 
   /** Records the committed transaction, whose commit has released its locks. */
