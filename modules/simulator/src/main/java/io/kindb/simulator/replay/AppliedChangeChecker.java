@@ -255,8 +255,18 @@ public final class AppliedChangeChecker {
         .getSession(process.getEventLoop(partitionId % process.getEventLoops().size()));
   }
 
+  /** A node can learn late that its replica has moved away, so the majority's placement counts. */
   private boolean holdsReplica(int nodeIndex, int partitionId) {
-    return Arrays.stream(cluster.getNode(nodeIndex).getClusterView().getReplicaNodeIds(partitionId))
-        .anyMatch(nodeId -> nodeId == cluster.getNodeId(nodeIndex));
+    int[] readyIndexes =
+        IntStream.range(0, cluster.getNodeCount()).filter(cluster::isReady).toArray();
+    long agreeingCount =
+        Arrays.stream(readyIndexes)
+            .flatMap(
+                index ->
+                    Arrays.stream(
+                        cluster.getNode(index).getClusterView().getReplicaNodeIds(partitionId)))
+            .filter(nodeId -> nodeId == cluster.getNodeId(nodeIndex))
+            .count();
+    return 2 * agreeingCount > readyIndexes.length;
   }
 }
