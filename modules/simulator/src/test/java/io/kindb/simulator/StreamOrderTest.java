@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kindb.control.stream.ReplicationSlots;
 import io.kindb.control.stream.SlotReader;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.runtime.Promise;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,31 @@ class StreamOrderTest extends SlotTestBase {
 
     assertThat(readChanges(1, openSlot(1)))
         .containsExactly("DELETE comments 3", "DELETE tasks 2", "DELETE projects 1");
+  }
+
+  @Test
+  void currentLsnFollowsALargeCommitAfterABackwardClockJump() {
+    for (int nodeIndex = 0; nodeIndex < cluster.getNodeCount(); nodeIndex++) {
+      cluster.getMachine(nodeIndex).jumpClock(-300_000);
+    }
+    connection.query("INSERT INTO projects SELECT generate_series(10, 10009)");
+    connection.query("INSERT INTO users VALUES (5, 'b')");
+    long currentLsn = runOnNode(1, ReplicationSlots::readCurrentLsn);
+    SlotReader reader = openSlot(1);
+    var commitLsns = new ArrayList<Long>();
+    while (commitLsns.size() < 2) {
+      runOnNode(
+          1,
+          _ ->
+              reader.readTransactions(
+                  transaction -> {
+                    commitLsns.add(transaction.source().commitLsn());
+                    return Promise.done();
+                  }));
+    }
+
+    assertThat(commitLsns).allMatch(lsn -> lsn <= currentLsn);
+    assertThat(readChanges(1, reader)).isEmpty();
   }
 
   @Test

@@ -82,7 +82,8 @@ public final class ReplicationSlots {
    */
   public Promise<Long> readCurrentLsn() {
     return (hasPublication() ? EndedCascades.awaitRemoval(gateway) : Promise.done())
-        .then(_ -> readGlobalTimestamp());
+        .then(_ -> readGlobalTimestamp())
+        .then(timestamp -> CurrentLsn.computeFrom(gateway, timestamp));
   }
 
   private boolean hasPublication() {

@@ -98,6 +98,8 @@ public final class StreamChecker {
         .runUntil(
             () -> firstConsumer.hasReached(endLsn) && secondConsumer.hasReached(endLsn),
             CATCH_UP_TIMEOUT_MILLIS);
+    // No change may follow endLsn.
+    pause();
   }
 
   /**
