@@ -13,6 +13,11 @@ import picocli.CommandLine.Option;
 /** Runs a range of seeds on all cores, or replays one. */
 @Command(name = "simulate", description = "Runs seeded whole-cluster simulations.")
 public final class SimulatorCommand implements Callable<Integer> {
+  @Option(
+      names = "--added-nodes",
+      description = "Adds that many nodes and partitions to each seed's cluster. Default: 0.")
+  int addedNodeCount;
+
   @Option(names = "--seed", description = "The first seed. Default: ${DEFAULT-VALUE}.")
   private long firstSeed = 1;
 
@@ -69,7 +74,7 @@ public final class SimulatorCommand implements Callable<Integer> {
 
   private void runSeed(long seed) {
     try {
-      recordResult(seed, ClusterRun.runSeed(seed, scenario));
+      recordResult(seed, ClusterRun.runSeed(seed, scenario, addedNodeCount));
     } catch (RuntimeException | AssertionError | StackOverflowError failure) {
       recordFailure(seed, failure);
     }

@@ -77,10 +77,10 @@ public final class ClusterRun {
 
   private boolean clientsStopped;
 
-  private ClusterRun(long seed, Scenario scenario) {
+  private ClusterRun(long seed, Scenario scenario, int addedNodeCount) {
     this.scenario = scenario;
     var sizes = new SplittableRandom(seed);
-    int partitionCount = sizes.nextInt(4, 17);
+    int partitionCount = sizes.nextInt(4, 17) + addedNodeCount;
     replicaCount =
         scenario.runsAllWorkloads() && seed % 7 == 0 ? 5 : SimulatedCluster.REPLICA_COUNT;
     int clusterVersion =
@@ -91,7 +91,7 @@ public final class ClusterRun {
         SimulatedCluster.startWithReplicas(
             seed,
             // Only a cluster of six or more nodes forwards reads.
-            replicaCount + sizes.nextInt(2) + (seed % 8 == 0 ? 3 : 0),
+            replicaCount + sizes.nextInt(2) + (seed % 8 == 0 ? 3 : 0) + addedNodeCount,
             partitionCount,
             replicaCount,
             drawThresholds(new Choices(sizes)),
@@ -122,7 +122,12 @@ public final class ClusterRun {
 
   /** Throws if the run violates a promise or an internal invariant. */
   public static Result runSeed(long seed, Scenario scenario) {
-    var run = new ClusterRun(seed, scenario);
+    return runSeed(seed, scenario, /* addedNodeCount= */ 0);
+  }
+
+  /** Runs the seed with {@code addedNodeCount} more nodes and partitions than it draws. */
+  public static Result runSeed(long seed, Scenario scenario, int addedNodeCount) {
+    var run = new ClusterRun(seed, scenario, addedNodeCount);
     run.createTables();
     run.runClients();
     if (scenario == Scenario.BACKUP) {
