@@ -22,6 +22,17 @@ public final class StaleEntryCollector {
   private static final int MAX_URGENT_KEY_COUNT = 1_024;
   private static final int MAX_ROUND_BYTES = 3 << 19;
 
+  /**
+   * The backlog is part of each checkpoint, so a wide cascade adds no more than keeps rounds full.
+   */
+  private static final int MAX_WIDE_CASCADE_BACKLOG_BYTES = 3 * MAX_ROUND_BYTES;
+
+  /**
+   * A round that takes longer is waiting for an unavailable partition, which a cascade may not
+   * need.
+   */
+  private static final long STALLED_ROUND_MILLIS = 2_000;
+
   private final EventLoop loop;
   private final CascadeExecutor executor;
   private final Supplier<List<StaleEntryQueue>> queues;
@@ -29,6 +40,7 @@ public final class StaleEntryCollector {
   private boolean isRemovingUrgentKeys;
   private long backlogBytes;
   private long maxBacklogBytes;
+  private long lastProgressMillis;
 
   /** {@code queues} lists the partitions that the loop leads. */
   public StaleEntryCollector(
@@ -53,6 +65,13 @@ public final class StaleEntryCollector {
   /** Returns whether further deletes would exceed the memory for stale entries. */
   public boolean isFull() {
     return backlogBytes > maxBacklogBytes;
+  }
+
+  /** Returns whether the steps of a wide cascade level should wait for the running rounds. */
+  public boolean isBehind() {
+    return isFull()
+        || (backlogBytes > MAX_WIDE_CASCADE_BACKLOG_BYTES
+            && loop.getMonotonicMillis() - lastProgressMillis < STALLED_ROUND_MILLIS);
   }
 
   /**
@@ -95,6 +114,7 @@ public final class StaleEntryCollector {
             (_, failure) -> {
               boolean busy = false;
               if (failure == null) {
+                lastProgressMillis = loop.getMonotonicMillis();
                 batches.forEach(batch -> batch.queue.markRemoved(batch.elements));
                 busy = pendingQueues.stream().anyMatch(queue -> queue.exceedsBytes(batchBytes));
               }

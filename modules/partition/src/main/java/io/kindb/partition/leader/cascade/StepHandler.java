@@ -6,6 +6,7 @@ import io.kindb.partition.leader.Leadership;
 import io.kindb.partition.leader.ProposedRows;
 import io.kindb.partition.leader.lock.RowLockHandler;
 import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.protocol.CascadePriority;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -161,7 +162,10 @@ public final class StepHandler {
     leadership.submitTask(
         priority,
         () -> {
-          if (context.staleEntryCollector().isFull()) {
+          StaleEntryCollector collector = context.staleEntryCollector();
+          if (CascadePriority.isLarge(request.width())
+              ? collector.isBehind()
+              : collector.isFull()) {
             pausedSubmissions.add(() -> submitTask(request, task));
             return 0;
           }
