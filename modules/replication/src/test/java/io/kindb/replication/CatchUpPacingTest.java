@@ -24,13 +24,24 @@ final class CatchUpPacingTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0, 1000, 0, 500",
-    "1, 1000, 600, 1500",
-    "4, 1000, 650, 1500",
-    "1, 30000, 3000, 6000"
+    "0, 1, 1000, 0, 500",
+    "1, 1, 1000, 500, 1500",
+    "4, 1, 1000, 650, 1500",
+    "1, 1, 30000, 2000, 4000",
+    "1, 3, 1000, 160, 500"
   })
   void snapshotRateFallsWithTheLoadOfEitherNode(
-      int busyNodeId, long diskLatencyMicros, long minMillis, long maxMillis) {
+      int busyNodeId, int loopCount, long diskLatencyMicros, long minMillis, long maxMillis) {
+    var cluster = new TestCluster(1, 4, ReplicationOptions.DEFAULT);
+    for (int nodeId = 1; nodeId <= 4; nodeId++) {
+      TestNode node = cluster.getNode(nodeId);
+      node.machine.kill();
+      node.machine.setLoopCount(loopCount);
+      node.start();
+      cluster.simulation.runUntil(node::isActive);
+    }
+    TestCluster.createGroups(cluster, 1);
+    TestNode leader = cluster.getNode(1);
     SimulatedProcess process = leader.machine.getProcess();
     for (int count = 0; count < 16 * 16; count++) {
       byte[] value = cluster.createCommand(MIB / 16);

@@ -6,6 +6,7 @@ import io.kindb.control.image.Topology;
 import io.kindb.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,8 @@ final class MoveScheduler {
       Topology topology, List<List<Integer>> plan, IntPredicate isRetained) {
     var changes = new TreeMap<Integer, Assignment>();
     var incomingCounts = new HashMap<Integer, Integer>();
-    var candidates = new ArrayDeque<Integer>();
+    var outgoingCounts = new HashMap<Integer, Integer>();
+    var balancingMoves = new ArrayList<Integer>();
     var repairs = new ArrayList<Integer>();
     for (int groupId = 0; groupId < plan.size(); groupId++) {
       Assignment assignment = topology.assignments().get(groupId);
@@ -52,14 +54,16 @@ final class MoveScheduler {
       if (assignment.isMoving() && canProceed(assignment)) {
         listAddedNodeIds(assignment)
             .forEach(nodeId -> incomingCounts.merge(nodeId, 1, Integer::sum));
+        outgoingCounts.merge(assignment.previousVoters().getFirst(), 1, Integer::sum);
       }
       if (!assignment.hasVoters(voters)) {
-        (needsRepair(assignment, voters) ? repairs : candidates).add(groupId);
+        (needsRepair(assignment, voters) ? repairs : balancingMoves).add(groupId);
       } else if (assignment.getPreferredLeaderNodeId() != voters.getFirst()) {
         changes.put(groupId, assignment.withVoterOrder(voters));
       }
     }
-    repairs.reversed().forEach(candidates::addFirst);
+    var candidates = new ArrayDeque<>(interleaveSenders(topology, repairs, outgoingCounts));
+    candidates.addAll(interleaveSenders(topology, balancingMoves, outgoingCounts));
     while (tokenCount >= 1 && !candidates.isEmpty()) {
       int groupId = candidates.removeFirst();
       Assignment assignment = topology.assignments().get(groupId);
@@ -77,6 +81,22 @@ final class MoveScheduler {
       }
     }
     return changes;
+  }
+
+  /**
+   * Orders {@code groupIds} so that their leaders, which send the snapshots, have equally many
+   * moves. Consecutive groups have the same leader, whose throttle would limit all moves to a node.
+   *
+   * @param outgoingCounts the moves of each leader, to which those of {@code groupIds} are added
+   */
+  private static List<Integer> interleaveSenders(
+      Topology topology, List<Integer> groupIds, Map<Integer, Integer> outgoingCounts) {
+    var ranksByGroupId = new HashMap<Integer, Integer>();
+    for (int groupId : groupIds) {
+      int senderId = topology.assignments().get(groupId).getPreferredLeaderNodeId();
+      ranksByGroupId.put(groupId, outgoingCounts.merge(senderId, 1, Integer::sum));
+    }
+    return groupIds.stream().sorted(Comparator.comparing(ranksByGroupId::get)).toList();
   }
 
   /** A running move is redirected only if it has a silent target, and so might never finish. */

@@ -32,6 +32,22 @@ class MoveSchedulerTest {
   }
 
   @Test
+  void movesToOneNodeAreDividedAmongTheirSenders() {
+    var assignments = new ArrayList<Assignment>();
+    var plan = new ArrayList<List<Integer>>();
+    for (List<Integer> voters : List.of(List.of(1, 2, 3), List.of(2, 3, 1), List.of(3, 1, 2))) {
+      assignments.addAll(Collections.nCopies(12, Assignment.of(voters)));
+      plan.addAll(Collections.nCopies(12, List.of(voters.get(0), voters.get(1), 4)));
+    }
+    for (int groupId : List.of(1, 2, 3)) {
+      assignments.set(groupId, assignments.get(groupId).startMove(plan.get(groupId)));
+    }
+
+    assertThat(selectChanges(6_000, assignments, plan))
+        .containsOnlyKeys(0, 12, 13, 14, 15, 24, 25, 26, 27);
+  }
+
+  @Test
   void movesThatHaveLostTheirMajorityHoldNoSlot() {
     List<Integer> planned = List.of(1, 4, 5);
     var assignments =

@@ -81,7 +81,7 @@ final class EntrySender {
       return;
     }
     throttle
-        .executeBlocking(() -> readLoads(loads), Long::longValue)
+        .executeBlocking(loop, () -> readLoads(loads), Long::longValue)
         .then(_ -> sendLoads(destination, loads))
         .onComplete(
             (_, failure) -> {

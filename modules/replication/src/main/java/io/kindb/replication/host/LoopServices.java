@@ -41,10 +41,10 @@ final class LoopServices {
     session = node.storage().getSession(loop);
     walWriter = new WalWriter(node.wal(), node.storage(), loop);
     scheduler = new ReplicaScheduler(loop, node.options());
-    var throttle = new CatchUpThrottle(loop);
+    CatchUpThrottle throttle = node.catchUpThrottle();
     entrySender = new EntrySender(node, loop, links, throttle);
     snapshotSender = new SnapshotSender(node.runtime(), loop, session, throttle, node.options());
-    snapshotLoader = new SnapshotLoader(throttle, node.runtime().getDisk(), session);
+    snapshotLoader = new SnapshotLoader(loop, throttle, node.runtime().getDisk(), session);
   }
 
   /** Answers {@code request} for a group without a replica. */

@@ -3,6 +3,7 @@ package io.kindb.replication.host;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.StateMachine;
+import io.kindb.replication.snapshot.CatchUpThrottle;
 import io.kindb.replication.store.DivergenceMarkers;
 import io.kindb.replication.store.StoreIdentity;
 import io.kindb.replication.wal.WriteAheadLog;
@@ -18,6 +19,7 @@ public record NodeServices(
     WriteAheadLog wal,
     StoreIdentity identity,
     DivergenceMarkers divergenceMarkers,
+    CatchUpThrottle catchUpThrottle,
     StateMachine.Factory stateMachineFactory,
     Consumer<InvalidStoreException> invalidStoreListener) {
 

@@ -4,6 +4,7 @@ import io.kindb.replication.snapshot.CatchUpThrottle;
 import io.kindb.replication.snapshot.GroupRange;
 import io.kindb.replication.snapshot.SnapshotFile;
 import io.kindb.runtime.Disk;
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.GroupLoader;
@@ -12,12 +13,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replaces a group's keys with those of a staged snapshot. One event loop loads one snapshot at a
  * time, on worker threads.
  */
 final class SnapshotLoader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotLoader.class);
+
+  private final EventLoop loop;
   private final CatchUpThrottle throttle;
   private final Disk disk;
   private final StorageSession session;
@@ -26,7 +32,8 @@ final class SnapshotLoader {
   private Promise<Unit> lastLoad = Promise.done();
   private int pendingCount;
 
-  SnapshotLoader(CatchUpThrottle throttle, Disk disk, StorageSession session) {
+  SnapshotLoader(EventLoop loop, CatchUpThrottle throttle, Disk disk, StorageSession session) {
+    this.loop = loop;
     this.throttle = throttle;
     this.disk = disk;
     this.session = session;
@@ -34,15 +41,23 @@ final class SnapshotLoader {
 
   Promise<Unit> loadInBackground(int groupId, long fileId) {
     var file = new SnapshotFile(disk, fileId);
+    long startMillis = loop.getMonotonicMillis();
     pendingCount++;
     lastLoad =
         lastLoad
-            .then(_ -> GroupRange.of(groupId).preloadKeys(session))
-            .then(_ -> loadChunks(file, clearGroup(groupId)))
+            .then(_ -> GroupRange.of(groupId).deleteAllAfterReading(session))
+            .then(_ -> loadChunks(file, session.openGroupLoader(groupId)))
             .andFinally(
                 () -> {
                   pendingCount--;
                   recordLoaded(file);
+                  if (file.getOffset() >= SnapshotFile.MIN_LOGGED_BYTES) {
+                    LOGGER.info(
+                        "installed a snapshot of groupId={}: sizeBytes={}, durationMillis={}",
+                        groupId,
+                        file.getOffset(),
+                        loop.getMonotonicMillis() - startMillis);
+                  }
                 });
     return lastLoad;
   }
@@ -50,7 +65,8 @@ final class SnapshotLoader {
   /** Blocks the loop, which is acceptable during start-up only. */
   void loadNow(int groupId, long fileId) {
     var file = new SnapshotFile(disk, fileId);
-    try (GroupLoader loader = clearGroup(groupId)) {
+    GroupRange.of(groupId).deleteAll(session);
+    try (GroupLoader loader = session.openGroupLoader(groupId)) {
       while (file.loadNextChunks(loader) > 0) {}
     }
     recordLoaded(file);
@@ -73,11 +89,6 @@ final class SnapshotLoader {
     return files;
   }
 
-  private GroupLoader clearGroup(int groupId) {
-    GroupRange.of(groupId).deleteAll(session);
-    return session.openGroupLoader(groupId);
-  }
-
   private Promise<Unit> loadChunks(SnapshotFile file, GroupLoader loader) {
     return Promise.repeatWhile(
             () ->
@@ -91,8 +102,8 @@ final class SnapshotLoader {
   private Promise<Long> loadNextChunks(SnapshotFile file, GroupLoader loader) {
     Supplier<Long> step = () -> file.loadNextChunks(loader);
     return file.hasFileParts()
-        ? throttle.executeCopy(step, Long::longValue)
-        : throttle.executeBlocking(step, Long::longValue);
+        ? throttle.executeCopy(loop, step, Long::longValue)
+        : throttle.executeBlocking(loop, step, Long::longValue);
   }
 
   private void recordLoaded(SnapshotFile file) {

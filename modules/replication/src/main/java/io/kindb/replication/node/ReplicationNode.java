@@ -14,6 +14,7 @@ import io.kindb.replication.host.DiskMonitor;
 import io.kindb.replication.host.LoopHost;
 import io.kindb.replication.host.NodeServices;
 import io.kindb.replication.peer.PeerMonitor;
+import io.kindb.replication.snapshot.CatchUpThrottle;
 import io.kindb.replication.snapshot.SnapshotFile;
 import io.kindb.replication.store.CheckpointStore;
 import io.kindb.replication.store.DivergenceMarkers;
@@ -65,6 +66,7 @@ public final class ReplicationNode implements AutoCloseable {
             store.wal(),
             store.identity(),
             new DivergenceMarkers(runtime.getDisk()),
+            new CatchUpThrottle(runtime.getEventLoops().size()),
             factory,
             this::invalidate);
     identity = store.identity();

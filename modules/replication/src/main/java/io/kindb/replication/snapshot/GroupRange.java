@@ -17,19 +17,32 @@ public record GroupRange(byte[] startKey, byte[] endKey) {
         Storage.createGroupPrefix(groupId), Storage.createGroupPrefix(groupId + 1));
   }
 
-  /** Completes when {@link #deleteAll} can tell from memory whether the group has few keys. */
-  public Promise<Unit> preloadKeys(StorageSession session) {
-    return session.preloadReads(this::scanFirstKeys);
+  /**
+   * Reads from the disk whether the group has few keys. So an empty group gets no range deletion,
+   * which would keep its ingested files out of the last level. Nothing may write to it meanwhile.
+   */
+  public Promise<Unit> deleteAllAfterReading(StorageSession session) {
+    return session
+        .readWithoutBlocking(this::scanFirstKeys)
+        .map(
+            keys -> {
+              deleteKeys(session, keys, /* isComplete= */ keys.size() <= MAX_POINT_DELETIONS);
+              return Unit.VALUE;
+            });
   }
 
   /** Does not wait for the disk. */
   public void deleteAll(StorageSession session) {
     NonBlockingReader reader = session.openReader();
     List<byte[]> keys = scanFirstKeys(reader);
-    if (reader.hasMisses() || keys.size() > MAX_POINT_DELETIONS) {
-      session.deleteRange(startKey, endKey);
-    } else {
+    deleteKeys(session, keys, !reader.hasMisses() && keys.size() <= MAX_POINT_DELETIONS);
+  }
+
+  private void deleteKeys(StorageSession session, List<byte[]> keys, boolean isComplete) {
+    if (isComplete) {
       keys.forEach(session::delete);
+    } else {
+      session.deleteRange(startKey, endKey);
     }
   }
 

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * unless they return a promise.
  */
 public final class SnapshotFile {
+  /** The transfer and the installation of a snapshot of this size are logged. */
+  public static final long MIN_LOGGED_BYTES = 16 << 20;
+
   private static final String DIRECTORY = "snapshots";
   private static final byte[] END_MARKER = new byte[Integer.BYTES];
 

@@ -94,6 +94,15 @@ public final class SnapshotSender {
     } else if (failure != null) {
       throw failure;
     }
+    if (transfer.offset >= SnapshotFile.MIN_LOGGED_BYTES) {
+      LOGGER.info(
+          "sent a snapshot of groupId={} to nodeId={}: sizeBytes={}, durationMillis={}, isAccepted={}",
+          transfer.source.getGroupId(),
+          transfer.catchUp.getNodeId(),
+          transfer.offset,
+          loop.getMonotonicMillis() - transfer.requestMillis,
+          failure == null && transfer.isAccepted);
+    }
     runningCount--;
     transfer.source.finishSnapshot(transfer.catchUp);
     loop.execute(this::startTransfers);
@@ -104,6 +113,7 @@ public final class SnapshotSender {
     private final Source source;
     private final CatchUp catchUp;
     private final long transferId = loop.getRandom().nextLong();
+    private final long requestMillis = loop.getMonotonicMillis();
     private List<byte[]> unsentChunks = List.of();
     private long offset;
     private boolean isAccepted = true;
@@ -149,6 +159,7 @@ public final class SnapshotSender {
       Promise<Boolean> read =
           throttle
               .executeBlocking(
+                  loop,
                   reader::readChunks,
                   chunks -> chunks.stream().mapToLong(chunk -> chunk.length).sum())
               .map(

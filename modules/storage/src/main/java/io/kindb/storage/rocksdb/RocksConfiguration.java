@@ -34,6 +34,12 @@ final class RocksConfiguration implements AutoCloseable {
   private static final int LEVEL_0_FILE_COUNT = 8;
 
   /**
+   * Also limits how much of the next level a file overlaps. A range deletion sends its file down at
+   * once, and a small file with the keys of all groups would have the whole store rewritten.
+   */
+  private static final long MIN_COMPACTION_LIMIT_BYTES = 256 * MIB;
+
+  /**
    * Pinned, so that a newer RocksDB writes files that the previous release can read. Raising it
    * needs a new version of the data directory.
    */
@@ -65,6 +71,7 @@ final class RocksConfiguration implements AutoCloseable {
         .setMemtableMaxRangeDeletions(MAX_RANGE_DELETIONS_PER_MEMTABLE)
         .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)
         .setMaxBytesForLevelBase(Math.max(64 * MIB, LEVEL_0_FILE_COUNT * memtableBytes))
+        .setMaxCompactionBytes(Math.max(MIN_COMPACTION_LIMIT_BYTES, 4 * memtableBytes))
         .setCompressionPerLevel(
             List.of(
                 CompressionType.NO_COMPRESSION,

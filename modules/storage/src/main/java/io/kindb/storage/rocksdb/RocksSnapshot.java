@@ -41,15 +41,24 @@ final class RocksSnapshot implements StorageSnapshot {
   }
 
   @Override
-  public synchronized void scan(
-      byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
+  public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
+    scanRange(startKey, endKey, descending, /* readaheadBytes= */ 0, visitor);
+  }
+
+  /** With {@code readaheadBytes} of 0, RocksDB makes one system call for each block. */
+  synchronized void scanRange(
+      byte[] startKey, byte[] endKey, boolean descending, long readaheadBytes, Visitor visitor) {
     checkOpen();
     if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
       return;
     }
     byte[] limit = prefixLimit.findEndWithinPrefix(startKey, endKey);
     // A long scan would evict the blocks that point reads use.
-    ReadOptions options = new ReadOptions().setSnapshot(snapshot).setFillCache(limit != null);
+    ReadOptions options =
+        new ReadOptions()
+            .setSnapshot(snapshot)
+            .setFillCache(limit != null)
+            .setReadaheadSize(readaheadBytes);
     Scans.scanOnce(database, options, startKey, endKey, limit, descending, visitor);
   }
 

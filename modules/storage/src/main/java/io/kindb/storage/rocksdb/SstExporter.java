@@ -3,7 +3,6 @@ package io.kindb.storage.rocksdb;
 import io.kindb.runtime.Bytes;
 import io.kindb.storage.GroupExporter;
 import io.kindb.storage.Storage;
-import io.kindb.storage.StorageReader;
 import java.io.IOError;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -32,10 +31,11 @@ final class SstExporter implements GroupExporter {
   /** About 15 ms of work. */
   private static final int STEP_BYTES = 1 << 20;
 
+  private static final int READAHEAD_BYTES = 128 << 10;
   private static final int WRITE_BUFFER_BYTES = 128 << 10;
   private static final long MAX_FILE_BYTES = 32 << 20;
 
-  private final StorageReader source;
+  private final RocksSnapshot source;
   private final Options options;
   private final Path path;
   private final byte[] endKey;
@@ -45,7 +45,7 @@ final class SstExporter implements GroupExporter {
   private int flags;
   private long stepBytes;
 
-  SstExporter(StorageReader source, Options options, Path path, int groupId) {
+  SstExporter(RocksSnapshot source, Options options, Path path, int groupId) {
     this.source = source;
     this.options = options;
     this.path = path;
@@ -80,7 +80,7 @@ final class SstExporter implements GroupExporter {
   private void writePairs(byte[] startKey) throws IOException, RocksDBException {
     nextKey = null;
     stepBytes = 0;
-    source.scan(startKey, endKey, /* descending= */ false, this::writePair);
+    source.scanRange(startKey, endKey, /* descending= */ false, READAHEAD_BYTES, this::writePair);
     if (writer != null && (nextKey == null || writer.fileSize() >= MAX_FILE_BYTES)) {
       writer.finish();
       closeWriter();
