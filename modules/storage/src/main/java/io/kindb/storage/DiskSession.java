@@ -1,5 +1,6 @@
 package io.kindb.storage;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +8,12 @@ import org.jspecify.annotations.Nullable;
  * session's earlier writes. Unless {@code mayBlock}, they use only the store's own caches.
  */
 public interface DiskSession extends StorageWriter {
+  /** Reads on a worker thread, and brings what it reads into the store's caches. */
+  interface Loader {
+    /** Runs {@code reads}, whose reader is valid only during the call. */
+    void runReads(Consumer<StorageReader> reads);
+  }
+
   /** Stands for a value that is not in memory. */
   byte[] MISS = new byte[0];
 
@@ -26,11 +33,8 @@ public interface DiskSession extends StorageWriter {
       boolean mayBlock,
       StorageReader.Visitor visitor);
 
-  /**
-   * Returns a thread-safe reader that brings what it reads into the store's caches. It may lack the
-   * writes that have not been submitted.
-   */
-  StorageReader getLoader();
+  /** Returns a loader that may lack the writes that have not been submitted. */
+  Loader getLoader();
 
   /** Submits at least the writes of {@code key}. */
   void submitKey(byte[] key);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * thread may first register handlers on all of them.
  */
 public final class NettyRuntime implements NodeContext, AutoCloseable {
-  private static final int MAX_WORKER_COUNT = 32;
+  private static final int MAX_WORKER_COUNT = 48;
   private static final int LOOPS_PER_IO_THREAD = 3;
 
   private final @Nullable Disk disk;

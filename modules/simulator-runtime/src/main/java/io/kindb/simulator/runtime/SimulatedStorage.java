@@ -160,9 +160,9 @@ public final class SimulatedStorage implements Storage {
 
     /** The loader sees no later write, which is the worst case. */
     @Override
-    public StorageReader getLoader() {
+    public Loader getLoader() {
       ImmutableTree loadedContent = content;
-      return new StorageReader() {
+      var reader = new StorageReader() {
         @Override
         public byte @Nullable [] get(byte[] key) {
           loadListener.run();
@@ -175,6 +175,7 @@ public final class SimulatedStorage implements Storage {
           loadedContent.scan(startKey, endKey, descending, visitor);
         }
       };
+      return reads -> reads.accept(reader);
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -64,9 +65,49 @@ class RocksStorageTest extends StorageContractTest {
       coldReader.scanKeys(expected.lastKey(), Bytes.computeSuccessor(expected.lastKey()), 1);
       assertThat(coldReader.getMissCount()).isEqualTo(2);
       for (int count = 0; count < 500; count++) {
+        if (count % 100 == 0) {
+          assertBulkScansMatch(random, expected);
+        }
         assertLoadedReadsMatch(random, expected);
       }
     }
+  }
+
+  /** The scans of one evaluation share iterators, whose bounds and direction change. */
+  private void assertBulkScansMatch(RandomGenerator random, NavigableMap<byte[], byte[]> expected) {
+    record Scan(byte[] startKey, byte[] endKey, boolean descending) {}
+    var scans = new ArrayList<Scan>();
+    var expectedPairs = new ArrayList<List<String>>();
+    while (scans.size() < 200) {
+      byte[] key = drawChildKey(random);
+      byte[] prefix = Arrays.copyOf(key, Storage.FILTER_PREFIX_LENGTH);
+      byte[] prefixEnd = Bytes.computePrefixEnd(prefix);
+      if (random.nextInt(20) == 0) {
+        session.deleteRange(key, prefixEnd);
+        expected.subMap(key, prefixEnd).clear();
+      }
+      scans.add(
+          random.nextBoolean()
+              ? new Scan(key, prefixEnd, random.nextBoolean())
+              : new Scan(prefix, random.nextBoolean() ? key : prefixEnd, random.nextBoolean()));
+    }
+    for (Scan scan : scans) {
+      NavigableMap<byte[], byte[]> range = expected.subMap(scan.startKey, true, scan.endKey, false);
+      expectedPairs.add(
+          (scan.descending ? range.reversed() : range)
+              .entrySet().stream()
+                  .limit(2)
+                  .map(pair -> formatPair(pair.getKey(), pair.getValue()))
+                  .toList());
+    }
+    List<List<String>> actualPairs =
+        simulation.await(
+            session.readWithoutBlocking(
+                reader ->
+                    scans.stream()
+                        .map(scan -> scan(reader, scan.startKey, scan.endKey, scan.descending, 2))
+                        .toList()));
+    assertThat(actualPairs).isEqualTo(expectedPairs);
   }
 
   private void assertLoadedReadsMatch(

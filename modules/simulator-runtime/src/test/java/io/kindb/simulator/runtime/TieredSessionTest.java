@@ -79,8 +79,8 @@ class TieredSessionTest {
     }
 
     @Override
-    public StorageReader getLoader() {
-      return this;
+    public Loader getLoader() {
+      return reads -> reads.accept(this);
     }
 
     @Override
@@ -254,6 +254,21 @@ class TieredSessionTest {
     assertThat(reader.scanKeys(createKey(12_000), createKey(13_000), 3))
         .containsExactly(createKey(12_001), createKey(12_002), createKey(12_003));
     assertThat(reader.hasMisses()).isFalse();
+  }
+
+  @Test
+  void bulkEvaluationRetainsAllItsShortRows() {
+    openFullSession();
+    store.isResident = false;
+    NonBlockingReader reader = session.openReader();
+    List<byte[]> keys =
+        LongStream.range(10_000, 10_500).mapToObj(TieredSessionTest::createKey).toList();
+    reader.getAll(keys, 1 << 20);
+    simulation.await(reader.loadMisses());
+    store.readCount = 0;
+
+    assertThat(reader.getAll(keys, 1 << 20)).hasSize(500).containsOnly(ROW);
+    assertThat(store.readCount).isZero();
   }
 
   @Test

@@ -6,7 +6,6 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.DiskSession;
-import io.kindb.storage.StorageReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +23,10 @@ final class LoadQueue {
   private static final int MAX_BATCH_SIZE = 32;
   private static final int AVERAGED_BATCH_COUNT = 8;
 
-  /** Bounds the results that one evaluation retains from one round of loads. */
-  private static final int MAX_RETAINED_BYTES = 32 << 10;
+  // The results that one evaluation retains from one round of loads.
+  private static final long RETAINED_BYTES_PER_LOAD = 512;
+  private static final int MIN_RETAINED_BYTES = 32 << 10;
+  private static final int MAX_RETAINED_BYTES = 256 << 10;
 
   private static final class Request {
     final List<Load> loads;
@@ -37,6 +38,12 @@ final class LoadQueue {
     Request(List<Load> loads) {
       this.loads = loads;
     }
+
+    boolean exceedsRetainedBytes() {
+      return sizeBytes
+          > Math.clamp(
+              RETAINED_BYTES_PER_LOAD * loads.size(), MIN_RETAINED_BYTES, MAX_RETAINED_BYTES);
+    }
   }
 
   private record StartedLoad(Request request, Load load) {}
@@ -45,6 +52,7 @@ final class LoadQueue {
   private final DiskSession store;
   private final WriteStamps writes;
   private final int maxRunningCount;
+  private final int runLength;
   private final ArrayDeque<Request> waitingRequests = new ArrayDeque<>();
   private boolean isStartScheduled;
   private int runningCount;
@@ -54,7 +62,12 @@ final class LoadQueue {
   /** As {@code meanLoadNanos}, including the waits for a worker, for a CPU and for the loop. */
   private long meanElapsedNanos;
 
-  LoadQueue(EventLoop loop, DiskSession store, WriteStamps writes, int maxRunningCount) {
+  /**
+   * @param runLength how many consecutive loads of a request go to one worker
+   */
+  LoadQueue(
+      EventLoop loop, DiskSession store, WriteStamps writes, int maxRunningCount, int runLength) {
+    this.runLength = runLength;
     this.loop = loop;
     this.store = store;
     this.writes = writes;
@@ -111,32 +124,35 @@ final class LoadQueue {
     while (runningCount < maxRunningCount && !waitingRequests.isEmpty()) {
       var batch = new ArrayList<StartedLoad>();
       while (batch.size() < batchSize && !waitingRequests.isEmpty()) {
-        batch.add(startNextLoad());
+        startNextLoads(batch);
       }
       runningCount++;
-      StorageReader loader = store.getLoader();
+      DiskSession.Loader loader = store.getLoader();
       long startNanos = loop.getMonotonicNanos();
       loop.executeBlocking(() -> readBatch(batch, loader))
           .onValue(durationNanos -> finishBatch(batch, startNanos, durationNanos));
     }
   }
 
-  private StartedLoad startNextLoad() {
+  private void startNextLoads(List<StartedLoad> batch) {
     Request request = waitingRequests.remove();
-    Load load = request.loads.get(request.startedCount++);
-    if (request.startedCount < request.loads.size()) {
+    int endIndex = Math.min(request.loads.size(), request.startedCount + runLength);
+    while (request.startedCount < endIndex) {
+      Load load = request.loads.get(request.startedCount++);
+      loadCount++;
+      load.submitWrites(store);
+      load.stamp = writes.getLastStamp();
+      batch.add(new StartedLoad(request, load));
+    }
+    if (endIndex < request.loads.size()) {
       waitingRequests.add(request);
     }
-    loadCount++;
-    load.submitWrites(store);
-    load.stamp = writes.getLastStamp();
-    return new StartedLoad(request, load);
   }
 
   /** Runs on a worker thread, and returns its duration. */
-  private long readBatch(List<StartedLoad> batch, StorageReader loader) {
+  private long readBatch(List<StartedLoad> batch, DiskSession.Loader loader) {
     long startNanos = loop.getMonotonicNanos();
-    batch.forEach(started -> started.load.readResult(loader));
+    loader.runReads(reader -> batch.forEach(started -> started.load.readResult(reader)));
     return loop.getMonotonicNanos() - startNanos;
   }
 
@@ -149,7 +165,7 @@ final class LoadQueue {
     for (StartedLoad started : batch) {
       Request request = started.request;
       request.sizeBytes += started.load.sizeBytes;
-      if (request.sizeBytes > MAX_RETAINED_BYTES && started.load.sizeBytes > 0) {
+      if (request.exceedsRetainedBytes() && started.load.sizeBytes > 0) {
         started.load.discardResult();
       }
       if (++request.finishedCount == request.loads.size()) {

@@ -63,7 +63,7 @@ final class MissCollector implements NonBlockingReader, StoreAccess {
   public Promise<Unit> loadMisses() {
     List<Load> loads = getMisses();
     misses = null;
-    return session.loadQueue.runLoads(loads).andFinally(() -> recordLoads(loads));
+    return session.runLoads(loads).andFinally(() -> recordLoads(loads));
   }
 
   @Override

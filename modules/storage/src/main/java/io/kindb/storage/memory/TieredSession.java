@@ -16,6 +16,7 @@ import io.kindb.storage.StorageSnapshot;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 public final class TieredSession implements StorageSession {
   /** A leader that steps aside while its node is degraded usually returns within this time. */
   private static final long RETENTION_MILLIS = 30_000;
+
+  /**
+   * An evaluation with this many misses is bulk work, such as a batch of cascade steps. Its keys
+   * are usually in order, so consecutive loads share blocks, and one worker takes this many.
+   */
+  private static final int BULK_RUN_LENGTH = 32;
 
   private record BlockingAccess(DiskSession store) implements StoreAccess {
     @Override
@@ -43,10 +50,11 @@ public final class TieredSession implements StorageSession {
 
   final DiskSession store;
   final WriteStamps writes;
-  final LoadQueue loadQueue;
   final ProbePolicy probes = new ProbePolicy();
 
   private final EventLoop loop;
+  private final LoadQueue loadQueue;
+  private final LoadQueue bulkLoadQueue;
   private final StoreAccess blockingAccess;
   private final PagePool pool;
   private final AdmissionFilter admissionFilter;
@@ -60,7 +68,8 @@ public final class TieredSession implements StorageSession {
 
   /**
    * @param capacityBytes the size of the tier, which it takes from {@code allocator} as it fills
-   * @param maxLoadCount how many worker threads may read from the disk at once
+   * @param maxLoadCount how many worker threads may read from the disk at once for small
+   *     evaluations. Large ones have two thirds as many of their own
    */
   public TieredSession(
       EventLoop loop,
@@ -74,7 +83,9 @@ public final class TieredSession implements StorageSession {
     admissionFilter = new AdmissionFilter(capacityBytes);
     blockingAccess = new BlockingAccess(store);
     writes = new WriteStamps(capacityBytes);
-    loadQueue = new LoadQueue(loop, store, writes, maxLoadCount);
+    loadQueue = new LoadQueue(loop, store, writes, maxLoadCount, /* runLength= */ 1);
+    bulkLoadQueue =
+        new LoadQueue(loop, store, writes, Math.ceilDiv(2 * maxLoadCount, 3), BULK_RUN_LENGTH);
     preloader = new GroupPreloader(loop, pool, this::openReader);
   }
 
@@ -94,6 +105,7 @@ public final class TieredSession implements StorageSession {
   @Override
   public void releaseGroup(int groupId) {
     loadQueue.cancelLoads(groupId);
+    bulkLoadQueue.cancelLoads(groupId);
     cancelEviction(groupId);
     evictionsByGroupId.put(groupId, loop.schedule(RETENTION_MILLIS, () -> evictGroup(groupId)));
   }
@@ -105,7 +117,7 @@ public final class TieredSession implements StorageSession {
         pool.getCapacityBytes(),
         readCount - missCount,
         missCount,
-        loadQueue.getLoadCount(),
+        loadQueue.getLoadCount() + bulkLoadQueue.getLoadCount(),
         loadQueue.estimateDelayNanos());
   }
 
@@ -191,6 +203,11 @@ public final class TieredSession implements StorageSession {
   @Override
   public StorageSnapshot createSnapshot(int groupId) {
     return store.createSnapshot(groupId);
+  }
+
+  /** Completes when all {@code loads} have their results. */
+  Promise<Unit> runLoads(List<Load> loads) {
+    return (loads.size() >= BULK_RUN_LENGTH ? bulkLoadQueue : loadQueue).runLoads(loads);
   }
 
   /**

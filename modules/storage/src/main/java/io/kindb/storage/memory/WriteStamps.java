@@ -11,7 +11,7 @@ import io.kindb.storage.Storage;
  */
 final class WriteStamps {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
-  private static final int TIER_BYTES_PER_SLOT = 4 << 10;
+  private static final int TIER_BYTES_PER_SLOT = 1 << 10;
   private static final int MIN_SLOT_COUNT = 256;
   private static final int MAX_SLOT_COUNT = 16 << 10;
 

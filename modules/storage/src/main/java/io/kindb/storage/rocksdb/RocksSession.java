@@ -26,6 +26,7 @@ final class RocksSession implements DiskSession {
   private final PrefixScanner prefixScanner;
   private final CacheOnlyGet cacheOnlyGet;
   private final BlockingReader blockingReader;
+  private final RocksLoader loader;
   private final GroupBatches batches;
 
   RocksSession(
@@ -44,6 +45,7 @@ final class RocksSession implements DiskSession {
     this.prefixScanner = new PrefixScanner(loop, database);
     this.cacheOnlyGet = new CacheOnlyGet(database);
     this.blockingReader = new BlockingReader(database, prefixLimit);
+    this.loader = new RocksLoader(blockingReader);
   }
 
   @Override
@@ -65,8 +67,7 @@ final class RocksSession implements DiskSession {
       blockingReader.scan(startKey, endKey, descending, visitor);
       return true;
     }
-    if (limit != null
-        && Math.max(startKey.length, limit.length) <= PrefixScanner.MAX_BOUND_LENGTH) {
+    if (limit != null && PrefixIterator.supportsBounds(startKey, limit)) {
       return prefixScanner.scan(startKey, limit, descending, visitor);
     }
     ReadOptions options = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
@@ -74,8 +75,8 @@ final class RocksSession implements DiskSession {
   }
 
   @Override
-  public StorageReader getLoader() {
-    return blockingReader;
+  public Loader getLoader() {
+    return loader;
   }
 
   @Override
@@ -144,6 +145,7 @@ final class RocksSession implements DiskSession {
 
   void close() {
     prefixScanner.close();
+    loader.close();
     batches.close();
     cacheOnlyGet.close();
   }

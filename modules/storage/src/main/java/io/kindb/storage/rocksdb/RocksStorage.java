@@ -44,7 +44,7 @@ public final class RocksStorage implements Storage {
   private static final int CACHE_LINE_BYTES = 64;
   private static final String CURRENT_FILE_NAME = "CURRENT";
 
-  /** The reads from the disk that all loops together run at once. */
+  /** The reads from the disk that all loops together run at once, apart from bulk work. */
   private static final int MAX_LOAD_COUNT = 24;
 
   /**
