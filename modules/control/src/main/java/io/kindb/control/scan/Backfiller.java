@@ -77,9 +77,7 @@ final class Backfiller implements PageProcessor {
   @Override
   public Promise<Unit> flush() {
     return Parallel.forEach(
-            buffer.listRuns(),
-            PartitionAccess.REQUEST_CONCURRENCY,
-            run -> access.putEntries(run.get()))
+            buffer.listRuns(), buffer.computeRunConcurrency(), run -> access.putEntries(run.get()))
         .then(
             _ -> Parallel.forEach(ranges, PartitionAccess.REQUEST_CONCURRENCY, this::recheckRange));
   }

@@ -18,6 +18,11 @@ final class EntryBuffer {
   /** Sorting this many keys occupies the event loop for about a millisecond. */
   private static final int MAX_RUN_LENGTH = 4_096;
 
+  /**
+   * The first runs are sorted in one turn, and the collector copies those that wait for the window.
+   */
+  private static final int MAX_DECODED_ENTRY_COUNT = 3 * MAX_RUN_LENGTH;
+
   private final List<byte[]> pages = new ArrayList<>();
 
   /** A location is the index of a page in the upper half, and an offset in it in the lower. */
@@ -54,16 +59,32 @@ final class EntryBuffer {
     return entryKeys;
   }
 
-  /** Returns all entries, in runs of one partition each, which are decoded on demand. */
+  /** Returns all entries, in runs that are decoded on demand. The runs' partitions alternate. */
   List<Supplier<List<byte[]>>> listRuns() {
     var runs = new ArrayList<Supplier<List<byte[]>>>();
-    for (LongArrayList locations : locationsByPartitionId.values()) {
-      for (int start = 0; start < locations.size(); start += MAX_RUN_LENGTH) {
-        LongList run = locations.subList(start, Math.min(locations.size(), start + MAX_RUN_LENGTH));
-        runs.add(() -> run.longStream().mapToObj(this::readEntry).toList());
+    int maxEntryCount = computeMaxEntryCount();
+    for (int start = 0; start < maxEntryCount; start += MAX_RUN_LENGTH) {
+      for (LongArrayList locations : locationsByPartitionId.values()) {
+        if (start < locations.size()) {
+          LongList run =
+              locations.subList(start, Math.min(locations.size(), start + MAX_RUN_LENGTH));
+          runs.add(() -> run.longStream().mapToObj(this::readEntry).toList());
+        }
       }
     }
     return runs;
+  }
+
+  /** Returns how many runs may be decoded at once. */
+  int computeRunConcurrency() {
+    return Math.min(
+        PartitionAccess.REQUEST_CONCURRENCY,
+        MAX_DECODED_ENTRY_COUNT / Math.clamp(computeMaxEntryCount(), 1, MAX_RUN_LENGTH));
+  }
+
+  /** Returns the number of entries of the partition that has the most. */
+  private int computeMaxEntryCount() {
+    return locationsByPartitionId.values().stream().mapToInt(LongArrayList::size).max().orElse(0);
   }
 
   private byte[] readEntry(long location) {

@@ -162,19 +162,20 @@ public final class SimulatedStorage implements Storage {
     @Override
     public Loader getLoader() {
       ImmutableTree loadedContent = content;
-      var reader = new StorageReader() {
-        @Override
-        public byte @Nullable [] get(byte[] key) {
-          loadListener.run();
-          return loadedContent.get(key);
-        }
+      var reader =
+          new StorageReader() {
+            @Override
+            public byte @Nullable [] get(byte[] key) {
+              loadListener.run();
+              return loadedContent.get(key);
+            }
 
-        @Override
-        public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
-          loadListener.run();
-          loadedContent.scan(startKey, endKey, descending, visitor);
-        }
-      };
+            @Override
+            public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
+              loadListener.run();
+              loadedContent.scan(startKey, endKey, descending, visitor);
+            }
+          };
       return reads -> reads.accept(reader);
     }
 
