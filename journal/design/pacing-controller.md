@@ -149,3 +149,19 @@ had followed the delay. The higher rate then looked free, so the next dip was hi
 The free rate now rises only while the delay is near the lowest one, and `CongestionEstimatorTest` fails without that.
 
 The servers then handled about 97,000 requests/s with 2.6 of their four cores. Three starved generators were the limit. A profile of the loops is flat: no method but the socket calls has over 1.2%.
+
+## The estimator drifted
+
+In ten minutes on 48 machines, the mean node's packets rose from 8,800 a second to 11,800. The mean hid a switch: node after node went from about 9,000 to 14,000, stopped pacing, and mostly stayed there.
+
+The lowest delay crept towards the jitter. While its host starves a node, the rate is low and the jitter follows the delay, so each episode added a little, and under load nothing ever took it back.
+Once the loaded delay was within the tolerance of the lowest one, the unpaced rate counted as free. Pacing then lowered the rate below 75% of that, which made the jitter follow the delay and ended the pacing.
+`CongestionEstimatorTest` closes that loop with an episode of 3 s in each minute, and the old estimator stopped pacing in the twelfth.
+
+| Option | Verdict |
+|---|---|
+| No expiry | A network whose jitter has risen for good would be paced at every peak |
+| Creep only at a low rate | The episodes have a low rate |
+| **The minimum of one unbroken minute below half the free rate replaces the lowest delay** | Chosen. Each value is a new measurement, so nothing adds up |
+
+At 50,000 requests/s the drift cost no visible latency. It matters at higher rates, where unpaced nodes have collapsed.

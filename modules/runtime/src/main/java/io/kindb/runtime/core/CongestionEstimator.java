@@ -8,9 +8,9 @@ import java.util.List;
  * journal/design/pacing-controller.md.
  *
  * <p>The <i>jitter</i> is the queueing delay that remains at a low rate. The <i>free rate</i> is
- * the highest one at which the delay has stayed near the lowest of the last minutes. A delay that
+ * the highest one at which the delay has stayed near the lowest one. A delay that
  * persists well below the free rate has another cause, and becomes the new jitter. Above the free
- * rate, only that lowest delay counts as jitter.
+ * rate, only that lowest delay counts as jitter. The lowest delay rises only after a whole minute at a low rate, since short episodes of high delay would otherwise add up.
  */
 final class CongestionEstimator {
   /** The frames that one connection has sent in a window, and its queueing delay. */
@@ -42,7 +42,12 @@ final class CongestionEstimator {
   private static final double DELAY_GAIN = 0.25;
   private static final double JITTER_GAIN = 1.0 / 16;
 
-  /** The lowest delay and the free rate follow a change of the network in about five minutes. */
+  /** The lowest delay is measured again while the rate stays below this part of the free rate. */
+  private static final double QUIET_RATE_FRACTION = 0.5;
+
+  private static final int QUIET_WINDOW_COUNT = 600;
+
+  /** The free rate follows a change of the network in about five minutes. */
   private static final double EXPIRY_GAIN = 1.0 / 3_000;
 
   private long windowCount;
@@ -51,6 +56,8 @@ final class CongestionEstimator {
   private double jitterNanos;
   private double lowestDelayNanos;
   private double freeFramesPerSecond;
+  private int quietWindowCount;
+  private double lowestQuietDelayNanos;
 
   /**
    * Adds a window, and returns the delay that is due to the frame rate, or 0.
@@ -66,6 +73,7 @@ final class CongestionEstimator {
     } else {
       delayNanos += DELAY_GAIN * Math.min(stepNanos, MAX_STEP_NANOS + delayNanos - jitterNanos);
     }
+    updateLowestDelay(framesPerSecond);
     updateJitter(framesPerSecond);
     if (computeExcessNanos(Math.max(medianNanos, delayNanos), lowestDelayNanos) <= 0) {
       freeFramesPerSecond += DELAY_GAIN * Math.max(0, framesPerSecond - freeFramesPerSecond);
@@ -81,6 +89,22 @@ final class CongestionEstimator {
         - Math.max(MIN_TOLERANCE_NANOS, TOLERANCE_PER_JITTER * baselineNanos);
   }
 
+  private void updateLowestDelay(double framesPerSecond) {
+    lowestQuietDelayNanos =
+        quietWindowCount == 0 ? delayNanos : Math.min(lowestQuietDelayNanos, delayNanos);
+    boolean isQuiet =
+        framesPerSecond
+            < Math.max(MIN_FREE_FRAMES_PER_SECOND, QUIET_RATE_FRACTION * freeFramesPerSecond);
+    quietWindowCount = isQuiet ? quietWindowCount + 1 : 0;
+    if (quietWindowCount == QUIET_WINDOW_COUNT) {
+      quietWindowCount = 0;
+      lowestDelayNanos = lowestQuietDelayNanos;
+    }
+    if (++windowCount <= INITIAL_WINDOW_COUNT || delayNanos < lowestDelayNanos) {
+      lowestDelayNanos = delayNanos;
+    }
+  }
+
   private void updateJitter(double framesPerSecond) {
     if (framesPerSecond < LOW_RATE_FRACTION * freeFramesPerSecond) {
       adaptationEndWindow = windowCount + ADAPTATION_WINDOW_COUNT;
@@ -91,10 +115,6 @@ final class CongestionEstimator {
       jitterNanos += JITTER_GAIN * (delayNanos - jitterNanos);
     } else if (framesPerSecond > HIGH_RATE_FACTOR * freeFramesPerSecond) {
       jitterNanos = lowestDelayNanos;
-    }
-    lowestDelayNanos += EXPIRY_GAIN * (jitterNanos - lowestDelayNanos);
-    if (++windowCount <= INITIAL_WINDOW_COUNT || delayNanos < lowestDelayNanos) {
-      lowestDelayNanos = delayNanos;
     }
     jitterNanos = Math.min(Math.clamp(jitterNanos, lowestDelayNanos, delayNanos), MAX_JITTER_NANOS);
   }

@@ -39,6 +39,27 @@ class CongestionEstimatorTest {
     assertThat(estimateMicros(1, 16_000, 3_000)).isGreaterThan(1_500);
   }
 
+  @Test
+  void repeatedEpisodesOfHighDelayDoNotHideACongestion() {
+    estimateMicros(10, 8_000, 600);
+    for (int minute = 0; minute < 60; minute++) {
+      estimateMicros(3, 2_000, 8_000);
+      boolean isPacing = true;
+      for (int second = 3; second < 60; second++) {
+        isPacing = estimateMicros(1, isPacing ? 9_000 : 14_000, isPacing ? 1_300 : 1_500) > 0;
+      }
+      assertThat(isPacing).as("minute=%d", minute).isTrue();
+    }
+  }
+
+  @Test
+  void delayThatPersistsAtALowRateIsNoCongestionAtAHighOne() {
+    estimateMicros(10, 8_000, 600);
+    estimateMicros(130, 2_000, 3_000);
+
+    assertThat(estimateMicros(10, 20_000, 3_000)).isZero();
+  }
+
   /** Returns the last estimate. */
   private long estimateMicros(int seconds, int framesPerSecond, long delayMicros) {
     var samples =

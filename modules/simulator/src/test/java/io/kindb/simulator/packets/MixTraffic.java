@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -15,6 +16,17 @@ import java.util.stream.IntStream;
 final class MixTraffic {
   /** The frames between nodes during one period, and the latencies of the requests that ended. */
   record Report(double framesPerRequest, Map<TrackerRequest, List<Double>> latenciesMillis) {
+    /** Merges periods with equal numbers of requests. */
+    static Report mergeReports(List<Report> reports) {
+      var merged = new EnumMap<TrackerRequest, List<Double>>(TrackerRequest.class);
+      for (Report report : reports) {
+        report.latenciesMillis.forEach(
+            (type, values) -> merged.computeIfAbsent(type, _ -> new ArrayList<>()).addAll(values));
+      }
+      return new Report(
+          reports.stream().mapToDouble(Report::framesPerRequest).average().orElseThrow(), merged);
+    }
+
     double computePercentile(TrackerRequest type, int percent) {
       List<Double> sorted =
           latenciesMillis.getOrDefault(type, List.of()).stream().sorted().toList();
@@ -74,9 +86,15 @@ final class MixTraffic {
   }
 
   Report run(int requestsPerMilli, int durationMillis) {
+    long endMillis = simulation.getNowMillis() + durationMillis;
+    return runUntil(requestsPerMilli, () -> simulation.getNowMillis() >= endMillis);
+  }
+
+  Report runUntil(int requestsPerMilli, BooleanSupplier isFinished) {
     latenciesMillis = new EnumMap<>(TrackerRequest.class);
     long firstFrameCount = simulation.getNetwork().getFrameCount();
-    for (int millis = 0; millis < durationMillis; millis++) {
+    int durationMillis = 0;
+    for (; !isFinished.getAsBoolean(); durationMillis++) {
       for (int count = 0; count < requestsPerMilli; count++) {
         sendRequest();
       }

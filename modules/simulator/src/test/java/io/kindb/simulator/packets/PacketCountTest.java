@@ -8,6 +8,7 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.NetworkConditions;
 import io.kindb.simulator.runtime.Simulation;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
@@ -117,14 +118,15 @@ class PacketCountTest {
     assertThat(steadyReport.framesPerRequest()).isLessThan(5);
     assertThat(steadyReport.computePercentile(TrackerRequest.READ_BY_KEY, 50)).isLessThan(11);
     assertThat(steadyReport.computePercentile(TrackerRequest.LIST_CHILDREN, 50)).isLessThan(19);
-    // One burst decides the p99 of a window, which varies between 18 and 30 ms.
-    double[] sortedP99Millis =
-        Stream.iterate(steadyReport, _ -> traffic.run(REQUESTS_PER_MILLI, 200))
-            .limit(5)
-            .mapToDouble(window -> window.computePercentile(TrackerRequest.READ_BY_KEY, 99))
-            .sorted()
-            .toArray();
-    assertThat(sortedP99Millis[2]).isLessThan(20);
+    // One burst decides the p99 of a window, so the five windows together have the lower bound.
+    List<MixTraffic.Report> windows =
+        Stream.iterate(steadyReport, _ -> traffic.run(REQUESTS_PER_MILLI, 200)).limit(5).toList();
+    MixTraffic.Report total = MixTraffic.Report.mergeReports(windows);
+    System.out.println(total);
+    assertThat(total.computePercentile(TrackerRequest.READ_BY_KEY, 99)).isLessThan(23);
+    for (MixTraffic.Report window : windows) {
+      assertThat(window.computePercentile(TrackerRequest.READ_BY_KEY, 99)).isLessThan(30);
+    }
   }
 
   /** An {@code AwaitRows} without rows is a ping. */
