@@ -1,0 +1,55 @@
+"""Synchronizes the machines of a measurement, which all run the same program."""
+
+import contextlib
+import socket
+import threading
+import time
+
+CONNECT_TIMEOUT_SECONDS = 300
+
+
+def serve_barrier(listener: socket.socket, machine_count: int) -> None:
+    """Releases the machines whenever all have arrived. A machine that has disconnected no longer counts."""
+    connections = [listener.accept()[0] for _ in range(machine_count)]
+    listener.close()
+    for connection in connections:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL, socket.TCP_KEEPCNT):
+            connection.setsockopt(socket.IPPROTO_TCP, option, 5)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 30_000)
+    while connections := [connection for connection in connections if receive_arrival(connection)]:
+        for connection in connections:
+            with contextlib.suppress(OSError):  # The next receive_arrival reports it.
+                connection.sendall(b"x")
+
+
+def receive_arrival(connection: socket.socket) -> bool:
+    try:
+        return bool(connection.recv(1))
+    except OSError as error:
+        print(f"lost the connection to a machine: {error}", flush=True)
+        return False
+
+
+class MachineBarrier:
+    def __init__(self, controller_address: tuple[str, int], is_controller: bool, machine_count: int) -> None:
+        if is_controller:
+            listener = socket.create_server(controller_address, backlog=machine_count)
+            threading.Thread(target=serve_barrier, args=(listener, machine_count), daemon=True).start()
+        self.connection = connect_with_retry(controller_address)
+
+    def wait_for_all(self) -> None:
+        self.connection.sendall(b"x")
+        if not self.connection.recv(1):
+            raise ConnectionError("the controller has ended the measurement")
+
+
+def connect_with_retry(address: tuple[str, int]) -> socket.socket:
+    deadline = time.monotonic() + CONNECT_TIMEOUT_SECONDS
+    while True:
+        try:
+            return socket.create_connection(address)
+        except OSError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.5)
