@@ -8,9 +8,10 @@ import java.util.List;
  * journal/design/pacing-controller.md.
  *
  * <p>The <i>jitter</i> is the queueing delay that remains at a low rate. The <i>free rate</i> is
- * the highest one at which the delay has stayed near the lowest one. A delay that
- * persists well below the free rate has another cause, and becomes the new jitter. Above the free
- * rate, only that lowest delay counts as jitter. The lowest delay rises only after a whole minute at a low rate, since short episodes of high delay would otherwise add up.
+ * the highest one at which the delay has stayed near the lowest one. A delay that persists well
+ * below the free rate has another cause, and becomes the new jitter. Above the free rate, only that
+ * lowest delay counts as jitter. The lowest delay rises only after a whole minute at a low rate,
+ * since short episodes of high delay would otherwise add up.
  */
 final class CongestionEstimator {
   /** The frames that one connection has sent in a window, and its queueing delay. */
