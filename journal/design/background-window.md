@@ -156,3 +156,20 @@ before every delete in a self-referencing table, and a limit that depends on the
 
 Before, at 20,000 requests/s, the second tree of a process took 2.9 to 3.4 s, and the slowest request type had a p99 of 905, 118 and 1,139 ms. Afterwards, on another machine and at 30,000 requests/s, three trees in turn
 took 5.6, 4.3 and 3.1 s, with 140, 101 and 120 ms. The waits of a second did not recur, but these are not alternating runs.
+
+## A cascade may double the delay
+
+On 48 machines under the mix, a tree took 7.4 to 8.0 s, where release 0.3.0 had taken 4.1 to 4.6. I first suspected the new admission, the retained rows of an undo, and the benchmark's polls of `kindb.cascades`.
+The machines' samples showed the window instead. The mean server was only 0.35 cores busier during a tree, and the bare round trip rose from 4.1 to 5.3 ms: by the quarter that the window allows.
+The window had not changed, but the pacer had. Under 0.3.0 much of the base delay was a fixed wait for frames, so a quarter of it left more room for real queueing. That release doubled the others' p99, and this one raised it by 41%.
+
+The goal allows a doubling, and the target of 2 ms provides it only where the base is 3 ms or less. So a cascade is now always allowed twice the base. Backfills and cleanups are unchanged, since no request waits for them.
+
+| `GiantDeleteBenchmark tunnelled`, one seed | Tree, s | Read by key meanwhile: p50; p99, ms | Mean window | Before the delete |
+|---|--:|---|--:|---|
+| 48 nodes at 50,000 requests/s, 1.25 times the base | 2.7 | 13.1; 31 | About 7,000 | 7.3; 12 |
+| Twice the base | 1.4 | 12.1; 41 | About 25,000 | |
+| 18 nodes with 37% of the rows and requests, 1.25 times | 0.84 | 8.4; 18 | | 6.2; 10 |
+| Twice the base | 0.75 | 8.2; 21 | | |
+
+The small cluster hides the problem, since a burst to one of 17 peers is fuller than one to 47. The medians of the longer run are too high, because the simulated mix adds children to its lists as it runs.

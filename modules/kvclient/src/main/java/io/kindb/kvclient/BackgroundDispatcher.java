@@ -51,8 +51,7 @@ final class BackgroundDispatcher {
   }
 
   private final EventLoop loop;
-  private final long targetDelayMillis;
-  private final int maxBurstCount;
+  private final WindowSettings settings;
   private final Int2ObjectMap<Peer> peersByNodeId = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<Peer> waitingPeers = new ArrayDeque<>();
   private final ArrayDeque<Peer> stalledPeers = new ArrayDeque<>();
@@ -62,11 +61,9 @@ final class BackgroundDispatcher {
   private long lastResponseMillis;
   private boolean dispatchScheduled;
 
-  /** {@code maxBurstCount} limits the bursts in the window, whatever their delay. */
-  BackgroundDispatcher(EventLoop loop, long targetDelayMillis, int maxBurstCount) {
+  BackgroundDispatcher(EventLoop loop, WindowSettings settings) {
     this.loop = loop;
-    this.targetDelayMillis = targetDelayMillis;
-    this.maxBurstCount = maxBurstCount;
+    this.settings = settings;
   }
 
   /** Calls {@code sender} when the window has room, after the call has returned. */
@@ -100,7 +97,9 @@ final class BackgroundDispatcher {
     if (windowBurstCount == 0 && loop.getMonotonicMillis() - lastResponseMillis > STALL_MILLIS) {
       window = new DelayWindow(); // The old measurements describe another load.
     }
-    while (!waitingPeers.isEmpty() && window.hasCapacity() && windowBurstCount < maxBurstCount) {
+    while (!waitingPeers.isEmpty()
+        && window.hasCapacity()
+        && windowBurstCount < settings.maxBurstCount()) {
       Peer peer = waitingPeers.remove();
       if (peer.isStalled) {
         stalledPeers.add(peer);
@@ -119,7 +118,7 @@ final class BackgroundDispatcher {
   private long computeTargetNanos(WorkPriority priority) {
     double age =
         Math.max(0, loop.getMonotonicMillis() - priority.startMillis()) / TARGET_DOUBLING_MILLIS;
-    return (long) (1e6 * targetDelayMillis * (1 + age * age));
+    return (long) (1e6 * settings.targetDelayMillis() * (1 + age * age));
   }
 
   /** Requests that leave for one peer together. */
@@ -180,7 +179,7 @@ final class BackgroundDispatcher {
         long nowNanos = loop.getMonotonicNanos();
         double allowedNanos =
             Math.max(
-                window.getToleratedDelayNanos() + targetNanos,
+                window.computeAllowedDelayNanos(targetNanos, settings.baseDelayFactor()),
                 loop.getScheduler().isServingClients() ? 0 : IDLE_DELAY_NANOS);
         window.finishRequest(cost, nowNanos - startNanos, allowedNanos, nowNanos);
         lastResponseMillis = loop.getMonotonicMillis();

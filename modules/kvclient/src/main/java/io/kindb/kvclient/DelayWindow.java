@@ -36,9 +36,10 @@ final class DelayWindow {
     return limit;
   }
 
-  /** Returns the delay that is no sign of queueing, or 0 until the base is known. */
-  double getToleratedDelayNanos() {
-    return BASE_DELAY_FACTOR * baseDelayNanos;
+  /** Returns {@code targetNanos} until the base is known. */
+  double computeAllowedDelayNanos(long targetNanos, double baseDelayFactor) {
+    return Math.max(
+        BASE_DELAY_FACTOR * baseDelayNanos + targetNanos, baseDelayFactor * baseDelayNanos);
   }
 
   boolean hasCapacity() {

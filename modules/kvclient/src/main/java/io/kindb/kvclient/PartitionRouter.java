@@ -51,14 +51,6 @@ public final class PartitionRouter {
   private static final long MIN_OVERLOAD_BACKOFF_MILLIS = 25;
   private static final long MAX_OVERLOAD_BACKOFF_MILLIS = 800;
 
-  private static final long CASCADE_TARGET_DELAY_MILLIS = 2;
-  private static final long BACKFILL_TARGET_DELAY_MILLIS = 5;
-
-  // A cleanup is answered with its partition's next log entry, which can take a whole tick. That
-  // hides all but severe queueing, so the number of its bursts is limited too.
-  private static final long CLEANUP_TARGET_DELAY_MILLIS = 250;
-  private static final int MAX_CLEANUP_BURST_COUNT = 6;
-
   private final EventLoop loop;
   private final CancellableWaits cancellableWaits;
   private final Network network;
@@ -171,15 +163,7 @@ public final class PartitionRouter {
   }
 
   private BackgroundDispatcher createDispatcher(WorkClass workClass) {
-    return switch (workClass) {
-      case CASCADE ->
-          new BackgroundDispatcher(loop, CASCADE_TARGET_DELAY_MILLIS, Integer.MAX_VALUE);
-      case BACKFILL ->
-          new BackgroundDispatcher(loop, BACKFILL_TARGET_DELAY_MILLIS, Integer.MAX_VALUE);
-      case CLEANUP ->
-          new BackgroundDispatcher(loop, CLEANUP_TARGET_DELAY_MILLIS, MAX_CLEANUP_BURST_COUNT);
-      case FOREGROUND, AUDIT, MOVE -> throw new AssertionError(workClass + " has no window");
-    };
+    return new BackgroundDispatcher(loop, WindowSettings.forClass(workClass));
   }
 
   private <R extends PartitionResponse> Promise<R> sendOnRoute(

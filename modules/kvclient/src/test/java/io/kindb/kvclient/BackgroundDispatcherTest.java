@@ -19,8 +19,8 @@ class BackgroundDispatcherTest {
 
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop = simulation.addNode(1).start().getEventLoop(0);
-  private final BackgroundDispatcher dispatcher =
-      new BackgroundDispatcher(loop, TARGET_DELAY_MILLIS, Integer.MAX_VALUE);
+  private BackgroundDispatcher dispatcher =
+      new BackgroundDispatcher(loop, new WindowSettings(TARGET_DELAY_MILLIS, 1, Integer.MAX_VALUE));
   private final List<Integer> sentLabels = new ArrayList<>();
 
   // A peer that serves one request per millisecond, behind a network.
@@ -88,6 +88,15 @@ class BackgroundDispatcherTest {
     assertThat(responseCount).isGreaterThan(800);
     // The target, a quarter of the round trip, and one burst.
     assertThat(maxQueueMillis).isLessThan(TARGET_DELAY_MILLIS + 8 + 10);
+  }
+
+  @Test
+  void cascadeMayDoubleTheDelayOfALongPath() {
+    dispatcher = new BackgroundDispatcher(loop, WindowSettings.forClass(WorkClass.CASCADE));
+    startBacklog();
+    measureFor(1_000);
+    // One round trip, and one burst.
+    assertThat(maxQueueMillis).isBetween(roundTripMillis, roundTripMillis + 15);
   }
 
   @Test

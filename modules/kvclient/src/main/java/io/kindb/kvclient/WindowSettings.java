@@ -1,0 +1,33 @@
+package io.kindb.kvclient;
+
+import io.kindb.runtime.WorkClass;
+
+/**
+ * The limits of a {@link BackgroundDispatcher}. See journal/design/background-window.md.
+ *
+ * @param targetDelayMillis the allowed delay beyond the one that is no sign of queueing
+ * @param baseDelayFactor the multiple of the base delay that is allowed whatever the target, which
+ *     alone would be negligible on a slow network
+ * @param maxBurstCount limits the bursts in the window, whatever their delay
+ */
+record WindowSettings(long targetDelayMillis, double baseDelayFactor, int maxBurstCount) {
+  /** A client waits for a cascade, so it may double the latency of the others. */
+  private static final WindowSettings CASCADE = new WindowSettings(2, 2, Integer.MAX_VALUE);
+
+  private static final WindowSettings BACKFILL = new WindowSettings(5, 1, Integer.MAX_VALUE);
+
+  /**
+   * A cleanup is answered with its partition's next log entry, which can take a whole tick. That
+   * hides all but severe queueing, so the number of its bursts is limited too.
+   */
+  private static final WindowSettings CLEANUP = new WindowSettings(250, 1, 6);
+
+  static WindowSettings forClass(WorkClass workClass) {
+    return switch (workClass) {
+      case CASCADE -> CASCADE;
+      case BACKFILL -> BACKFILL;
+      case CLEANUP -> CLEANUP;
+      case FOREGROUND, AUDIT, MOVE -> throw new AssertionError(workClass + " has no window");
+    };
+  }
+}
