@@ -22,6 +22,7 @@ HTTP_PORT_OFFSET = 2000
 ECHO_PORT_OFFSET = 100
 BARRIER_PORT_OFFSET = 101
 READY_TIMEOUT_SECONDS = 90
+GIANT_CONNECTION_COUNT = 16
 GIANT_CASCADE_WAIT = "cascade_wait=60s"
 
 
@@ -62,9 +63,9 @@ class Machine:
         self.barrier = MachineBarrier((options.controller, options.port + BARRIER_PORT_OFFSET), self.is_controller,
                                       1 + len(options.servers) + len(options.generators))
         self.barrier.wait_for_all()
-        if options.host in options.servers:
-            start_monitor(options.servers, options.servers.index(options.host), options.port + ECHO_PORT_OFFSET,
-                          options.interface, self.directory / "machine.csv")
+        if not self.is_controller:
+            start_monitor(options.host, options.servers, options.port + ECHO_PORT_OFFSET, options.interface,
+                          self.directory)
 
     def close(self) -> None:
         for process in self.processes:
@@ -171,7 +172,8 @@ class Machine:
         """The delete waits for its cascade, since a poll of kindb.cascades asks every partition."""
         return self.build_bench_command(
             hosts, "giant-series", "--phase", phase, "--first", first_number, "--count", count,
-            "--period", period_seconds, "--descendants", self.options.descendants, "--set", GIANT_CASCADE_WAIT)
+            "--period", period_seconds, "--descendants", self.options.descendants, "--set", GIANT_CASCADE_WAIT,
+            "--connections", GIANT_CONNECTION_COUNT)
 
     def delete_giants(self, name: str, hosts: str, first_number: int, count: int, period_seconds: int) -> None:
         """Controller: deletes giant workspaces and verifies the result, which the report shows."""

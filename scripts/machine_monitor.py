@@ -1,4 +1,4 @@
-"""Records a server's CPU time, its packets, and the bare TCP round trips to the other servers."""
+"""Records a machine's CPU time, its packets, and its bare TCP round trips to some servers."""
 
 import contextlib
 import csv
@@ -69,9 +69,11 @@ def record_samples(peer_addresses: list[tuple[str, int]], interface: str, path: 
             writer.writerow([second, *increases, " ".join(f"{value:.1f}" for value in round_trips_ms)])
 
 
-def start_monitor(hosts: list[str], index: int, port: int, interface: str, path: Path) -> None:
-    """Monitors `hosts[index]` until the process ends. All of `hosts` must call this."""
-    server = EchoServer((hosts[index], port), EchoHandler)
-    threading.Thread(target=server.serve_forever, daemon=True).start()
-    addresses = [(host, port) for host in (hosts[index + 1:] + hosts[:index])[:ECHO_PEER_COUNT]]
-    threading.Thread(target=record_samples, args=(addresses, interface, path), daemon=True).start()
+def start_monitor(host: str, servers: list[str], port: int, interface: str, directory: Path) -> None:
+    """Monitors `host` until the process ends. Each of `servers` must call this."""
+    if host in servers:
+        threading.Thread(target=EchoServer((host, port), EchoHandler).serve_forever, daemon=True).start()
+    addresses = [(server, port) for server in servers if server != host]
+    random.shuffle(addresses)
+    path = directory / ("server.csv" if host in servers else "generator.csv")
+    threading.Thread(target=record_samples, args=(addresses[:ECHO_PEER_COUNT], interface, path), daemon=True).start()
