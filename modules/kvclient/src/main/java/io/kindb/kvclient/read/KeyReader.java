@@ -12,7 +12,6 @@ import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.KeyBatch;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.RowFetch;
-import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.ForwardedRead;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -51,6 +50,7 @@ public final class KeyReader {
   private final @Nullable Snapshot snapshot;
   private final ReadSender sender;
   private final SnapshotReader snapshotReader;
+  private final ReadRecorder recorder;
   private @Nullable List<Integer> scannedPartitionIds;
   private @Nullable ReadWindow window;
 
@@ -58,9 +58,6 @@ public final class KeyReader {
   private @Nullable RowFetch forwardedFetch;
 
   private boolean uncertainScansAllowed;
-  private boolean recordsReads;
-  private int restartCount;
-  private Promise<Unit> validation = Promise.done();
 
   /** {@code cancellationCheck} runs before each request, and throws to prevent it. */
   public KeyReader(
@@ -82,6 +79,7 @@ public final class KeyReader {
     this.snapshot = snapshot;
     sender = new ReadSender(gateway, fence.getTag(), partitionCount, cancellationCheck);
     snapshotReader = new SnapshotReader(gateway, schema, sender, snapshot);
+    recorder = new ReadRecorder(gateway, this, sender, snapshot);
   }
 
   /** Returns whether a partition has accepted the catalog version (I13). */
@@ -116,17 +114,12 @@ public final class KeyReader {
 
   /** Starts to record reads for {@link #validateReads}, in place of an earlier attempt's. */
   public void startRecording() {
-    ReadSet readSet = requireNonNull(snapshot).findReadSet();
-    recordsReads = true;
-    restartCount = snapshot.getRestartCount();
-    if (readSet != null) {
-      readSet.clearReads();
-    }
+    recorder.startRecording();
   }
 
   /** Ignores the responses that arrive after the attempt has ended. */
   public void stopRecording() {
-    recordsReads = false;
+    recorder.stopRecording();
   }
 
   /**
@@ -134,77 +127,7 @@ public final class KeyReader {
    * restarts the attempt. It must precede any effect of their results.
    */
   public Promise<Unit> validateReads() {
-    if (findReadSet() != null) {
-      validation = validation.then(_ -> repeatUnvalidatedReads());
-    }
-    return validation;
-  }
-
-  private Promise<Unit> repeatUnvalidatedReads() {
-    ReadSet readSet = findReadSet();
-    // A late response to an earlier attempt may have restarted the snapshot.
-    if (readSet == null
-        || sender.isRestarted()
-        || requireNonNull(snapshot).getRestartCount() != restartCount) {
-      return Promise.failed(new RetryException(RetryException.Reason.READ_RESTART));
-    }
-    List<ReadSet.Read> reads = readSet.takeUnvalidatedReads();
-    if (reads != null && reads.isEmpty()) {
-      return Promise.done();
-    }
-    Snapshot target = requireNonNull(snapshot);
-    // The results are not decoded, so a schema change since the reads need not fail them.
-    var tag =
-        FenceTag.forTransaction(
-            Math.max(fence.getTag().version(), gateway.getLatestSchema().getVersion()));
-    var validator =
-        new ReadValidator(
-            new ReadSender(gateway, tag, partitionCount, sender::throwIfCancelled),
-            new ReadWindow(this, gateway.loop()),
-            target.getUnobservedReadTime());
-    return (reads == null ? Promise.of(false) : validator.validateReads(reads))
-        .then(
-            isValid ->
-                isValid
-                    ? Promise.done()
-                    : Promise.failed(
-                        sender.restart(recordsReads ? target::restartAfterConflict : () -> {})));
-  }
-
-  private @Nullable ReadSet findReadSet() {
-    return recordsReads ? requireNonNull(snapshot).findReadSet() : null;
-  }
-
-  private void recordRequest(int partitionId) {
-    ReadSet readSet = findReadSet();
-    if (readSet != null) {
-      readSet.recordRequest(partitionId);
-    }
-  }
-
-  private void recordPage(KeyRange range, int limit, int maxBytes, PageResult response) {
-    ReadSet readSet = findReadSet();
-    if (readSet != null
-        && !sender.isRestarted()
-        && response instanceof PartitionResponse.Page page) {
-      readSet.recordPage(range, limit, maxBytes, page);
-    }
-  }
-
-  private Unit recordRows(List<byte[]> keys, @Nullable StoredRow[] rows, @Nullable RowFetch fetch) {
-    ReadSet readSet = findReadSet();
-    if (readSet != null && !sender.isRestarted()) {
-      long timestamp = requireNonNull(snapshot).getTimestamp();
-      for (int index = 0; index < rows.length; index++) {
-        StoredRow row = rows[index];
-        if (fetch != null && fetch.isWrittenEarlier(index)) {
-          readSet.recordEarlierRow(keys.get(index));
-        } else if (row != null) {
-          readSet.recordRow(keys.get(index), row.value(), timestamp);
-        }
-      }
-    }
-    return Unit.VALUE;
+    return recorder.validateReads();
   }
 
   /** Lets short scans of all partitions save a round, at the risk of a restart. */
@@ -252,7 +175,7 @@ public final class KeyReader {
   public Promise<List<StoredRow>> getFirstItemRows(List<byte[]> itemKeys, List<byte[]> keys) {
     int coveredCount = 0;
     while (coveredCount < keys.size()
-        && findReadSet() != null
+        && recorder.findReadSet() != null
         && !sender.isRestarted()
         && requireNonNull(snapshot).isEntryCovered(itemKeys.get(coveredCount))) {
       coveredCount++;
@@ -266,7 +189,7 @@ public final class KeyReader {
         .getFirstRows(keys)
         .handle(
             rows -> {
-              ReadSet readSet = findReadSet();
+              ReadSet readSet = recorder.findReadSet();
               if (readSet != null && !sender.isRestarted()) {
                 keys.subList(0, rows.size()).forEach(readSet::recordCoveredRow);
               }
@@ -274,7 +197,7 @@ public final class KeyReader {
             },
             failure ->
                 Promise.failed(
-                    settled.isGlobalTimestampRequired() && recordsReads
+                    settled.isGlobalTimestampRequired() && recorder.isRecording()
                         ? restartWithGlobalTimestamp()
                         : failure));
   }
@@ -308,10 +231,11 @@ public final class KeyReader {
 
   /** Reads {@code keys} into {@code rows}, and leaves null where they exceed {@code maxBytes}. */
   Promise<?> fillRows(List<byte[]> keys, @Nullable StoredRow[] rows, int maxBytes) {
-    keys.forEach(key -> recordRequest(Keys.getPartitionId(key)));
+    keys.forEach(key -> recorder.recordRequest(Keys.getPartitionId(key)));
     RowFetch fetch = startFetch(keys, maxBytes);
     if (fetch == null) {
-      return fillRowsByPartition(keys, rows, maxBytes).map(_ -> recordRows(keys, rows, null));
+      return fillRowsByPartition(keys, rows, maxBytes)
+          .map(_ -> recorder.recordRows(keys, rows, null));
     }
     return fetch
         .awaitRows()
@@ -320,7 +244,7 @@ public final class KeyReader {
               System.arraycopy(unchangedRows, 0, rows, 0, rows.length);
               return fillMissingRows(keys, rows, maxBytes);
             })
-        .map(_ -> recordRows(keys, rows, fetch));
+        .map(_ -> recorder.recordRows(keys, rows, fetch));
   }
 
   /**
@@ -347,7 +271,7 @@ public final class KeyReader {
   }
 
   private RowFetch createFetch(long timestamp, List<byte[]> keys, int maxBytes) {
-    ReadSet readSet = findReadSet();
+    ReadSet readSet = recorder.findReadSet();
     return new RowFetch(
         fence.getTag().version(),
         timestamp,
@@ -429,7 +353,7 @@ public final class KeyReader {
   Promise<PageResult> readPage(KeyRange range, int limit, int maxBytes) {
     ForwardedRows.Scan forwarded =
         range.rowTableId() > 0
-                && findReadSet() != null
+                && recorder.findReadSet() != null
                 && requireNonNull(snapshot).isTimestampOpen()
                 && gateway.clusterVersion().isActive(ClusterFeature.FORWARDED_READS)
             ? gateway.router().getForwardedRows().openScan(range.getPartitionId())
@@ -458,7 +382,7 @@ public final class KeyReader {
         .handle(
             page -> {
               List<byte[]> keys = ForwardedRead.listRowKeys(page, range.rowTableId());
-              ReadSet readSet = findReadSet();
+              ReadSet readSet = recorder.findReadSet();
               if (keys.isEmpty() || readSet == null) {
                 forwarded.close();
               } else {
@@ -479,11 +403,11 @@ public final class KeyReader {
       int limit,
       int maxBytes,
       Function<ReadTime, PartitionRequest.Read<? extends T>> requestFactory) {
-    recordRequest(range.getPartitionId());
+    recorder.recordRequest(range.getPartitionId());
     return sendRead(range.getPartitionId(), true, requestFactory)
         .map(
             response -> {
-              recordPage(range, limit, maxBytes, response);
+              recorder.recordPage(range, limit, maxBytes, response);
               return response;
             });
   }
@@ -498,12 +422,13 @@ public final class KeyReader {
       return Promise.of(Optional.empty());
     }
     if (beginUncertainScan()) {
-      recordRequest(KeyCodec.ANY_PARTITION);
+      recorder.recordRequest(KeyCodec.ANY_PARTITION);
       return snapshot.hasTimestamp()
           ? sendMergedScan(range, limit, snapshot.getReadTime(KeyCodec.ANY_PARTITION))
               .map(
                   result -> {
-                    result.ifPresent(page -> recordPage(range, limit, UNRESERVED_BYTES, page));
+                    result.ifPresent(
+                        page -> recorder.recordPage(range, limit, UNRESERVED_BYTES, page));
                     return result;
                   })
           : Promise.of(Optional.empty());
