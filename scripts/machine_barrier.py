@@ -33,15 +33,23 @@ def receive_arrival(connection: socket.socket) -> bool:
 
 class MachineBarrier:
     def __init__(self, controller_address: tuple[str, int], is_controller: bool, machine_count: int) -> None:
+        self.server_thread: threading.Thread | None = None
         if is_controller:
             listener = socket.create_server(controller_address, backlog=machine_count)
-            threading.Thread(target=serve_barrier, args=(listener, machine_count), daemon=True).start()
+            self.server_thread = threading.Thread(target=serve_barrier, args=(listener, machine_count), daemon=True)
+            self.server_thread.start()
         self.connection = connect_with_retry(controller_address)
 
     def wait_for_all(self) -> None:
         self.connection.sendall(b"x")
         if not self.connection.recv(1):
             raise ConnectionError("the controller has ended the measurement")
+
+    def leave_barrier(self) -> None:
+        """The controller waits until all machines have left."""
+        self.connection.close()
+        if self.server_thread:
+            self.server_thread.join()
 
 
 def connect_with_retry(address: tuple[str, int]) -> socket.socket:
