@@ -36,3 +36,15 @@ The totals are equal, and 0.4.0 had half as many real requests again, or more. T
 The comparison of 24 with 48 machines was not run.
 
 The next run should load one cluster at a time, and check each loader's exit status before it measures. It needs about ten minutes.
+
+## The second run
+
+The questions, written before it. Local nodes cannot answer them: their packets are cheap, their hosts equal, and the simulator charges no CPU time for a request.
+
+1. With the second round of lists, the longer confirmation of high latency and the estimator without drift: what are the latencies at 2,000 deletes/s? How much of the tail is the network's own?
+2. Which allowed delay makes a giant delete fastest while it at most doubles the others' p99? The simulator says twice the base.
+3. Does the loss of a zone still stall the cluster?
+4. What are the saturated rates of 0.4.0 and 0.3.0 on the same machines?
+5. Do 48 machines serve 1.8 times the rate of 24? Is every answer right while they grow, and on 300 small nodes?
+
+A closer reading of the first run: one starved generator had 33% of its reads above 50 ms, and the other eighteen 2.1 to 4.5%. So it caused two fifths of the tail. The generators are now monitored too.
