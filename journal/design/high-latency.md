@@ -43,3 +43,10 @@ The gain cannot be as large as on 15 machines: the delays there fell into two gr
 
 In the simulator, with a mean jitter of 5 ms on five of 48 nodes, the rule lowers the p99 of an insert from 65 to 50 ms and of an update from 54 to 42. That of a list rose from 117 to 156, in one run.
 A tenth of the clients use those nodes, so they set the p99 either way. Choosing the urgent follower by its delay changed nothing measurable, in the simulator or on the machines, and was removed.
+
+## Episodes
+
+On 48 machines the problem was reported 80 times in ten minutes, by 30 nodes, and each report moved about 85 leaderships away and back. I had taken the reports for false. The machines' own samples show that they were true but short:
+nearly each came while the host withheld one to two cores, and in about three quarters of the 37 that I read, the bare round trip was near its usual value again within three seconds. The problem lasts at least 10 s.
+
+So the sign must now last 2.5 s instead of 300 ms. A slow event loop keeps 300 ms, since it costs seconds and not milliseconds. `HighLatencyTest` has an episode of 2 s.

@@ -31,13 +31,20 @@ final class HealthMonitor {
   /** A problem is reported for this long after its last sign, so that leaders do not oscillate. */
   private static final int RECOVERY_TICKS = 150;
 
+  /** Covers the time that peers need to report a load that has begun on all nodes at once. */
+  private static final long CONFIRMATION_MILLIS = 300;
+
+  /** A shorter episode costs less than moving all leaderships away and back. */
+  private static final long HIGH_LATENCY_CONFIRMATION_MILLIS = 2_500;
+
   private final NodeRuntime runtime;
   private final int localNodeId;
   private final WriteAheadLog wal;
   private final long intervalMillis;
-  private final SlownessDetector slowLoopDetector = new SlownessDetector();
-  private final SlownessDetector highLatencyDetector = new SlownessDetector();
-  private final SlownessDetector slowReadsDetector = new SlownessDetector();
+  private final SlownessDetector slowLoopDetector = new SlownessDetector(CONFIRMATION_MILLIS);
+  private final SlownessDetector highLatencyDetector =
+      new SlownessDetector(HIGH_LATENCY_CONFIRMATION_MILLIS);
+  private final SlownessDetector slowReadsDetector = new SlownessDetector(CONFIRMATION_MILLIS);
   private final Map<Integer, ReplicaProblems> replicaProblemsByLoopIndex =
       new ConcurrentSkipListMap<>();
   private volatile NodePhase phase = NodePhase.RUNNING;

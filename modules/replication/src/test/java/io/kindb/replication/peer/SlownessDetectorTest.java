@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class SlownessDetectorTest {
   private static final long TICK_MILLIS = 100;
 
-  private final SlownessDetector detector = new SlownessDetector();
+  private final SlownessDetector detector = new SlownessDetector(300);
   private long nowMillis;
 
   @Test

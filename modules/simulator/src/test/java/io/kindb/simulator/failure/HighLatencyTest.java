@@ -54,6 +54,15 @@ class HighLatencyTest {
   }
 
   @Test
+  void shortEpisodeOfHighLatencyMovesNoLeadership() {
+    setJitterMicros(NODE_INDEX, JITTER_MICROS);
+    simulation.runFor(2_000);
+    setJitterMicros(NODE_INDEX, 0);
+
+    assertThatLeadersStay();
+  }
+
+  @Test
   void latencyOfAllNodesMovesNoLeadership() {
     for (int index = 0; index < NODE_COUNT; index++) {
       setJitterMicros(index, JITTER_MICROS);
