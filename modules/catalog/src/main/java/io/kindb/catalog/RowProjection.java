@@ -7,6 +7,8 @@ import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenCustomHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public record RowProjection(List<Column> columns, int[] columnIds, List<Condition> conditions) {
   /** A longer tuple is seldom repeated, and is not worth its hash. */
   private static final int MAX_MERGED_TUPLE_BYTES = 1 << 10;
+
+  /** Limits the time of one merge of results. */
+  private static final int MAX_MERGED_RESULT_BYTES = 64 << 10;
 
   /**
    * Requires that a column is not NULL, and that it compares with a value as one of the flags says.
@@ -63,7 +68,7 @@ public record RowProjection(List<Column> columns, int[] columnIds, List<Conditio
     var codec = new RowCodec(columns.subList(0, isNeeded.length));
     @Nullable Object[] values = new Object[isNeeded.length];
     var scratch = new ByteWriter();
-    var countsByTuple = new Object2IntLinkedOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
+    var countsByTuple = createTupleCounts();
     int rowCount = 0;
     int byteCount = 0;
     for (; rowCount < storedValues.size(); rowCount++) {
@@ -82,12 +87,55 @@ public record RowProjection(List<Column> columns, int[] columnIds, List<Conditio
         byteCount -= scratch.getSize();
       }
     }
+    writeTuples(countsByTuple, result);
+    return new Result(result.toByteArray(), rowCount, byteCount);
+  }
+
+  /**
+   * Removes the first of {@code results}, and further ones while they have fewer than {@code
+   * maxRowCount} rows and are small. Returns them as one result, in which equal rows are merged.
+   */
+  public byte[] mergeResults(Queue<byte[]> results, int maxRowCount) {
+    if (results.size() == 1 || results.element().length > MAX_MERGED_RESULT_BYTES) {
+      return results.remove();
+    }
+    var countsByTuple = createTupleCounts();
+    int totalRowCount = 0;
+    int byteCount = 0;
+    while (!results.isEmpty()
+        && totalRowCount < maxRowCount
+        && results.element().length <= MAX_MERGED_RESULT_BYTES - byteCount) {
+      byte[] encoded = results.remove();
+      byteCount += encoded.length;
+      for (var reader = new ByteReader(encoded); reader.getRemaining() > 0; ) {
+        int rowCount = reader.readVarInt();
+        int startOffset = encoded.length - reader.getRemaining();
+        for (int columnId : columnIds) {
+          if (reader.readBoolean()) {
+            ValueCodec.skipValue(reader, getDataType(columnId));
+          }
+        }
+        countsByTuple.addTo(
+            Arrays.copyOfRange(encoded, startOffset, encoded.length - reader.getRemaining()),
+            rowCount);
+        totalRowCount += rowCount;
+      }
+    }
+    var merged = new ByteWriter();
+    writeTuples(countsByTuple, merged);
+    return merged.toByteArray();
+  }
+
+  private static Object2IntLinkedOpenCustomHashMap<byte[]> createTupleCounts() {
+    return new Object2IntLinkedOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
+  }
+
+  private static void writeTuples(Map<byte[], Integer> countsByTuple, ByteWriter result) {
     countsByTuple.forEach(
-        (tuple, tupleCount) -> {
-          result.writeVarInt(tupleCount);
+        (tuple, rowCount) -> {
+          result.writeVarInt(rowCount);
           result.writeRaw(tuple);
         });
-    return new Result(result.toByteArray(), rowCount, byteCount);
   }
 
   /**

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.ByteWriter;
 import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,16 @@ class RowProjectionTest {
     assertThat(applyProjection(new int[] {0}, nonZero))
         .extracting(row -> row[0])
         .containsExactly(1L, 2L, 4L);
+  }
+
+  @Test
+  void mergesResultsUpToRowCount() {
+    var projection = new RowProjection(COLUMNS, new int[] {1}, List.of());
+    var results = new ArrayDeque<>(Collections.nCopies(3, projection.encodeRows(STORED_ROWS)));
+    assertThat(projection.decodeRows(projection.mergeResults(results, 5)))
+        .extracting(row -> row[1])
+        .containsExactly(-5L, -5L, 7L, 7L, 7L, 7L, null, null);
+    assertThat(results).hasSize(1);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.DmlStatement;
+import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.ddl.DdlExecutor;
@@ -83,20 +84,22 @@ final class StatementDispatcher {
                   .declareCursor(cursor, engine.getServices(), state, resolver, interruption);
           default -> {
             Promise<StatementResult> earlierResult = insertGroup.pollResult();
-            yield earlierResult != null ? earlierResult : runPlan(resolver, interruption);
+            yield earlierResult != null
+                ? earlierResult
+                : runPlan(statement, resolver, interruption);
           }
         };
     return result;
   }
 
   private Promise<StatementResult> runPlan(
-      PlanRun.PlanResolver resolver, Interruption interruption) {
-    return new PlanRun(engine.getServices(), state, interruption, resolver)
-        .start()
+      Statement statement, PlanRun.PlanResolver resolver, Interruption interruption) {
+    var run = new PlanRun(engine.getServices(), state, interruption, resolver);
+    return (statement instanceof Query ? run.startQuery() : run.start())
         .recover(
             failure ->
                 failure instanceof BlockRequiredException && block.isAutocommit()
-                    ? runInBlock(interruption, () -> runPlan(resolver, interruption))
+                    ? runInBlock(interruption, () -> runPlan(statement, resolver, interruption))
                     : Promise.failed(failure));
   }
 

@@ -110,11 +110,9 @@ final class MergedRowCursor implements RowCursor {
                   break;
                 }
                 StoredRow stored = storedRows.get(position);
-                Row row = RowReader.decodeRow(table, getRowKey(scanKey), stored.value());
-                boolean confirmed =
-                    row != null && (index == null || index.confirmEntry(scanKey, row));
-                rowBytes += confirmed ? ROW_OVERHEAD_BYTES + stored.getSizeBytes() : 0;
-                addRow(confirmed ? row : null, rows);
+                Row row = RowReader.decodeScannedRow(table, index, scanKey, stored);
+                rowBytes += row != null ? ROW_OVERHEAD_BYTES + stored.getSizeBytes() : 0;
+                addRow(row, rows);
               }
               unreadItems =
                   position == page.size()
@@ -125,7 +123,7 @@ final class MergedRowCursor implements RowCursor {
   }
 
   private byte[] getRowKey(byte[] scanKey) {
-    return index == null ? scanKey : Keys.getRowKey(scanKey, table.getId());
+    return RowReader.getRowKey(table, index, scanKey);
   }
 
   private void addRow(@Nullable Row row, List<Row> rows) {

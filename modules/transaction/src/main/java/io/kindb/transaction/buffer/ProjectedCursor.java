@@ -20,9 +20,11 @@ final class ProjectedCursor implements ValueCursor {
   /** A larger round has a very wide row, which is not worth holding twice. */
   private static final long MAX_PREFETCHED_BYTES = 4 << 20;
 
+  private static final int MAX_DECODED_VALUE_COUNT = 1 << 17;
+
   private final RowProjection projection;
   private final KeyCursor pages;
-  private final Deque<KeyValue> fetchedPages = new ArrayDeque<>();
+  private final Deque<byte[]> fetchedPages = new ArrayDeque<>();
   private @Nullable Promise<List<KeyValue>> prefetchedPages;
   private int fetchSize;
   private long heldBytes;
@@ -33,7 +35,7 @@ final class ProjectedCursor implements ValueCursor {
     fetchSize = Math.max(1, range.expectedRowCount());
   }
 
-  /** Decodes one page at a time, because its rows take more memory than its encoding. */
+  /** Decodes a few pages at a time, because their rows take more memory than their encoding. */
   @Override
   public Promise<List<@Nullable Object[]>> fetchValues() {
     var rows = new ArrayList<@Nullable Object[]>();
@@ -42,9 +44,11 @@ final class ProjectedCursor implements ValueCursor {
               if (fetchedPages.isEmpty()) {
                 return fetchPages();
               }
-              return Promise.of(
-                  !rows.addAll(
-                      projection.decodeRows(requireNonNull(fetchedPages.remove().rowValue()))));
+              byte[] page =
+                  projection.mergeResults(
+                      fetchedPages,
+                      Math.max(1, MAX_DECODED_VALUE_COUNT / projection.columns().size()));
+              return Promise.of(!rows.addAll(projection.decodeRows(page)));
             })
         .map(_ -> rows);
   }
@@ -67,7 +71,8 @@ final class ProjectedCursor implements ValueCursor {
             heldBytes *= 2;
             prefetchedPages = Promise.start(this::requestPages);
           }
-          return fetchedPages.addAll(items);
+          items.forEach(item -> fetchedPages.add(requireNonNull(item.rowValue())));
+          return !items.isEmpty();
         });
   }
 
