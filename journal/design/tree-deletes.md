@@ -38,3 +38,25 @@ The calls fall because a SET NULL of a row that is deleted anyway disappears.
 - A SET NULL of a surviving row sends the whole tree to steps. The partition could evaluate it in the commit, as it does a step.
 - Deletes in transaction blocks, and of several rows, still take steps.
 - A move takes four round trips: the row, its old and new parents, and the commit. The old parent is known only from the row. A condition on the *values* of its references, guessed from the new parent, would save one.
+
+## The limit of 2,048 entries was a cliff
+
+Beside release 0.3.0 on a quiet machine, at 40,000 requests/s, the slowest cascade of a 12 s block had risen from 34 to 58 ms to 42 to 93 ms. That is one workspace delete in a hundred, so it decides the sustained rate.
+I suspected the wasted search and the two counts of the admission. A trace of a delete of 1,500 rows gave them 4, 3 and 3 ms. The other 65 to 85 ms were its steps: a level of 1,024 is paced, and a new window starts with one burst at a time.
+
+Three nodes of one loop, 256 partitions, under 8,000 requests/s of the mix on a busy machine. The variants were switched inside the processes. Each cell is the median of six deletes, in ms; a workspace has 1.7 entries for each row.
+
+| Rows | 100 | 300 | 600 | 1,000 | 1,500 | 3,000 |
+|---|--:|--:|--:|--:|--:|--:|
+| One commit up to 2,048 entries | 8 | 15 | 17 | 21 | 113 | 143 |
+| Always steps, without a permit | 17 | 21 | 31 | 51 | 89 | 160 |
+| The same, and levels below 8,192 are not paced | 14 | 20 | 34 | 59 | 63 | 79 |
+| **One commit up to 8,192 entries** | 7 | 12 | 16 | 21 | 25 | 34 |
+
+The last row also had the higher thresholds, which a single commit does not consult. It beats even unpaced steps, which need a log entry for each level and partition, and null references of rows that are deleted next.
+With the benchmark's sizes, one workspace in 200 exceeded the old limit, and one in 1,100 exceeds the new one.
+
+The costs stay near the old ones. Only four searches of a loop have the large limit, and no tree has more than 2,048 partitions. A giant delete wastes a longer search.
+The gateway builds the commit in one turn, which took 0.6 ms for each 1,000 entries.
+
+In the mix, 14 of 100 tree commits failed and took steps, 12 of them at the stale entry of a deleted row. A condition "absent or a descendant" would save those, but they are small trees of busy tenants and far from 50 ms. I did not build it.

@@ -75,6 +75,17 @@ class TreeDeleteTest {
   }
 
   @Test
+  void treeOfEightThousandEntriesTakesOneCommit() {
+    client.query(
+        "INSERT INTO comments SELECT 1000 + n, 200 + n % 4 FROM generate_series(1, 8000) n");
+
+    client.query(DELETE);
+
+    assertThat(countRows()).isEqualTo("[[1, 2, 2, 4, 8]]");
+    assertThat(stepCount).isZero();
+  }
+
+  @Test
   void undoRestoresTheWholeTree() {
     client.query(DELETE);
 
@@ -171,7 +182,7 @@ class TreeDeleteTest {
   @ValueSource(
       strings = {
         "UPDATE tasks SET body = repeat('x', 1500000) WHERE id = 200",
-        "INSERT INTO comments SELECT 1000 + n, 200 + n % 4 FROM generate_series(1, 2100) n",
+        "INSERT INTO comments SELECT 1000 + n, 200 + n % 4 FROM generate_series(1, 8200) n",
         "INSERT INTO comments SELECT 300 - n, NULL, 301 - n FROM generate_series(1, 10) n",
         "SET cascade_wait = '5s'"
       })

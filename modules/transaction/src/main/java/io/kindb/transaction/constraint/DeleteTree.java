@@ -20,6 +20,8 @@ import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.Promise;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,7 +36,7 @@ import java.util.TreeMap;
  * was first found (I1, I8), and no row has another entry below it.
  */
 public final class DeleteTree {
-  private static final int MAX_ENTRY_COUNT = 2_048;
+  private static final int MAX_PARTITION_COUNT = 2_048;
   private static final int MAX_DEPTH = 8;
   private static final int MIN_REQUEST_LIMIT = 32;
 
@@ -48,19 +50,22 @@ public final class DeleteTree {
 
   private final Gateway gateway;
   private final byte[] rootKey;
+  private final int maxEntryCount;
   private final long deadlineMillis;
 
   /** For each row, the entries that lead to it, starting with the one that found it. */
   private final Map<byte[], List<byte[]>> entryKeysByRowKey = KeyMap.createMap();
 
+  private final IntSet partitionIds = new IntOpenHashSet();
   private final List<ChildRange> ranges = new ArrayList<>();
   private int listedRangeCount;
   private int entryCount;
   private int depth;
   private boolean abandoned;
 
-  public DeleteTree(Gateway gateway, TableSchema table, byte[] rootKey) {
+  public DeleteTree(Gateway gateway, TableSchema table, byte[] rootKey, int maxEntryCount) {
     this.gateway = gateway;
+    this.maxEntryCount = maxEntryCount;
     this.rootKey = rootKey;
     deadlineMillis = gateway.loop().getMonotonicMillis() + TIMEOUT_MILLIS;
     addRow(table, rootKey);
@@ -95,6 +100,7 @@ public final class DeleteTree {
   /** {@code rootVersion} is that of the row that the statement read, or {@link Condition#ANY}. */
   public CommitRequest createRequest(FenceTag tag, long rootVersion, int roleId) {
     var request = new CommitRequest(tag);
+
     entryKeysByRowKey.forEach(
         (key, entryKeys) -> {
           boolean isRoot = Arrays.equals(key, rootKey);
@@ -119,8 +125,10 @@ public final class DeleteTree {
   /** A commit that reaches an unavailable partition would keep the other rows locked. */
   private void addRow(TableSchema table, byte[] key) {
     entryKeysByRowKey.put(key, new ArrayList<>(1));
+    partitionIds.add(Keys.getPartitionId(key));
     abandoned |=
-        table.getTable().state() != ElementState.PUBLIC
+        partitionIds.size() > MAX_PARTITION_COUNT
+            || table.getTable().state() != ElementState.PUBLIC
             || !gateway.router().isLikelyAvailable(Keys.getPartitionId(key));
     for (Edge edge : table.getChildEdges()) {
       abandoned |= !isSupported(edge);
@@ -160,7 +168,7 @@ public final class DeleteTree {
           .add(range);
     }
     listedRangeCount = ranges.size();
-    int remainingCount = MAX_ENTRY_COUNT - entryCount;
+    int remainingCount = maxEntryCount - entryCount;
     int limit =
         Math.min(
             remainingCount + 1,
@@ -193,7 +201,7 @@ public final class DeleteTree {
       ChildRange range = batch.get(index);
       for (byte[] entryKey : response.entryKeysByPrefix().get(index)) {
         entryCount += Math.ceilDiv(entryKey.length, Keys.MAX_SHORT_KEY_LENGTH);
-        if (entryCount > MAX_ENTRY_COUNT || !range.edge.getDeleteBehavior().changesChildren()) {
+        if (entryCount > maxEntryCount || !range.edge.getDeleteBehavior().changesChildren()) {
           return false;
         }
         range.entryKeys.add(entryKey);

@@ -11,6 +11,17 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
  */
 public final class TreeDeletePolicy {
   private static final int MAX_RUNNING_COUNT = 32;
+
+  /**
+   * Up to this size one commit is two to four times as fast as steps
+   * (journal/design/tree-deletes.md).
+   */
+  private static final int LARGE_ENTRY_COUNT = 8_192;
+
+  /** A search beside this many others has the small limit, which bounds the memory of all. */
+  private static final int MAX_LARGE_SEARCH_COUNT = 4;
+
+  private static final int SMALL_ENTRY_COUNT = 2_048;
   private static final int MAX_SCORE = 16;
   private static final int MIN_SCORE = -4;
   private static final int GAIN = 2;
@@ -34,6 +45,11 @@ public final class TreeDeletePolicy {
     }
     runningCount++;
     return true;
+  }
+
+  /** Returns the most entries of the search that {@link #tryStartSearch} has just allowed. */
+  int getMaxEntryCount() {
+    return runningCount <= MAX_LARGE_SEARCH_COUNT ? LARGE_ENTRY_COUNT : SMALL_ENTRY_COUNT;
   }
 
   void finishSearch(TableSchema table, boolean wasUseful) {

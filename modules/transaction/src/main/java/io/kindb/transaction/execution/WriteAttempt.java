@@ -126,7 +126,10 @@ final class WriteAttempt {
 
   /** Yields false if nothing has changed, so that the delete needs a tombstone. */
   private Promise<Boolean> tryDeleteTree(RowDelta root) {
-    var tree = new DeleteTree(state.getGateway(), root.table(), root.change().key());
+    TreeDeletePolicy policy = state.getResources().treeDeletes();
+    var tree =
+        new DeleteTree(
+            state.getGateway(), root.table(), root.change().key(), policy.getMaxEntryCount());
     Row base = root.change().base();
     return tree.searchDescendants()
         .then(
@@ -143,12 +146,7 @@ final class WriteAttempt {
         .recover(
             failure ->
                 failure instanceof RetryException ? Promise.of(false) : Promise.failed(failure))
-        .andFinally(
-            () ->
-                state
-                    .getResources()
-                    .treeDeletes()
-                    .finishSearch(root.table(), committed && tree.hasDescendants()));
+        .andFinally(() -> policy.finishSearch(root.table(), committed && tree.hasDescendants()));
   }
 
   private Promise<Unit> checkAndCommit(ConstraintChecker check) {
