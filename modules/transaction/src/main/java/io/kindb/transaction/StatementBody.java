@@ -2,7 +2,6 @@ package io.kindb.transaction;
 
 import io.kindb.catalog.Schema;
 import io.kindb.runtime.Promise;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The work of one statement. It is run again with a new {@link RowAccess} after a read restart, a
@@ -11,14 +10,6 @@ import org.jspecify.annotations.Nullable;
  */
 public interface StatementBody<T> {
   Promise<T> run(RowAccess rows);
-
-  /**
-   * Returns an equivalent of {@link #run} under {@code schema}, or null. It has no effect, and
-   * reports no error: {@link #run} may still follow.
-   */
-  default @Nullable ShortRead<T> findShortRead(Schema schema) {
-    return null;
-  }
 
   /** Called before the statement starts, but only in a block that has changed the schema. */
   default TableAccess describeAccess(Schema schema) {

@@ -41,10 +41,7 @@ public record IndexScan(
   public record Bound(Column column, ComparisonOperator operator, BoundExpression value) {
     /** Returns null if the value is NULL. */
     ScanRange.@Nullable Bound evaluate(Frame frame, @Nullable Object[] row) {
-      return createRangeBound(value.evaluate(row, frame));
-    }
-
-    ScanRange.@Nullable Bound createRangeBound(@Nullable Object boundValue) {
+      Object boundValue = value.evaluate(row, frame);
       return boundValue == null ? null : new ScanRange.Bound(boundValue, operator.acceptsOrder(0));
     }
 

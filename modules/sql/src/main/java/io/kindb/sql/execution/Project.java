@@ -54,7 +54,7 @@ public record Project(Operator input, List<BoundExpression> expressions) impleme
         .flatMapBatches(batch -> window.processRows(batch, rows -> computeRows(frame, rows)));
   }
 
-  boolean copiesColumns() {
+  private boolean copiesColumns() {
     for (int index = 0; index < expressions.size(); index++) {
       if (!(expressions.get(index) instanceof BoundColumn)) {
         return false;

@@ -84,15 +84,6 @@ public record Plan(
         && (hasSideEffects() || changesSettings);
   }
 
-  /** Returns whether the statement only returns rows, without subqueries, routines or effects. */
-  public boolean isPlainQuery() {
-    return command == Command.SELECT
-        && copyFormat == null
-        && slots.isEmpty()
-        && routines == null
-        && !changesSettings;
-  }
-
   /** Returns whether a run calls a sequence, advisory lock or signal function. */
   public boolean hasSideEffects() {
     return !slots.isEmpty() && slots.stream().anyMatch(Slot::hasSideEffects);

@@ -1,7 +1,6 @@
 package io.kindb.sql.session;
 
 import io.kindb.sql.bind.OutputColumn;
-import io.kindb.sql.execution.ShortReadPlan;
 import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.type.SqlType;
@@ -16,8 +15,7 @@ record CachedPlan(
     @Nullable List<ResultColumn> columns,
     boolean hasEnumParameter,
     boolean hasZonedLiteral,
-    long constantBytes,
-    @Nullable ShortReadPlan shortRead) {
+    long constantBytes) {
   static CachedPlan of(Plan plan, ParameterTypes parameterTypes) {
     List<OutputColumn> columns = plan.columns();
     return new CachedPlan(
@@ -25,10 +23,7 @@ record CachedPlan(
         columns == null ? null : columns.stream().map(CachedPlan::describeColumn).toList(),
         plan.parameterTypes().stream().anyMatch(type -> type.findEnumType() != null),
         parameterTypes.hasZonedLiteral(),
-        parameterTypes.getConstantMemory().getExcessBytes(),
-        columns != null && plan.isPlainQuery()
-            ? ShortReadPlan.analyzePlan(plan.root(), columns.size())
-            : null);
+        parameterTypes.getConstantMemory().getExcessBytes());
   }
 
   /** Converts the labels that {@link TypeCodec#ofParameter} has left as strings. */

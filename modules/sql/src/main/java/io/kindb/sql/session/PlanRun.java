@@ -4,12 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.NameScope;
-import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.BlockRequiredException;
-import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
@@ -22,15 +20,12 @@ import io.kindb.sql.execution.Limit;
 import io.kindb.sql.execution.LockRows;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.RowSource;
-import io.kindb.sql.execution.ShortReadPlan;
 import io.kindb.sql.execution.StatementExecution;
 import io.kindb.sql.logical.Command;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.ColumnBackfill;
 import io.kindb.transaction.RowAccess;
-import io.kindb.transaction.ScanRange;
-import io.kindb.transaction.ShortRead;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.TableAccess;
 import java.util.ArrayList;
@@ -84,7 +79,6 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   private @Nullable PlanResolver resolver;
 
   private @Nullable CachedPlan cachedPlan;
-  private boolean isQuery;
   private boolean hasSideEffects;
   private List<@Nullable Object[]> buffer = List.of();
   private long bufferedBytes;
@@ -112,12 +106,6 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
         state
             .getBlock()
             .executeStatement(state.createStatementSettings(interruption.getCancellation()), this));
-  }
-
-  /** As {@link #start}, for a SELECT whose result is sent at once. It may be a short read. */
-  Promise<StatementResult> startQuery() {
-    isQuery = true;
-    return start();
   }
 
   /** Must follow the result of {@link #start}. */
@@ -172,67 +160,6 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
         .cached
         .plan()
         .describeAccess();
-  }
-
-  @Override
-  public @Nullable ShortRead<Unit> findShortRead(Schema schema) {
-    if (!isQuery) {
-      return null;
-    }
-    ResolvedPlan resolved;
-    try {
-      resolved = getResolver().resolvePlan(state.getNameScope(), () -> schema);
-      if (resolved.cached.shortRead() != null) {
-        state.checkAccess(resolved.cached.plan());
-      }
-    } catch (SqlException _) {
-      return null; // The attempt repeats it, and has its catalog version confirmed (I13).
-    } catch (RetryException _) {
-      return null;
-    }
-    ShortReadPlan plan = resolved.cached.shortRead();
-    ScanRange range = plan == null ? null : plan.createRange(resolved.parameters);
-    return plan == null || range == null ? null : new PlannedRead(resolved.cached, plan, range);
-  }
-
-  private final class PlannedRead implements ShortRead<Unit> {
-    private final CachedPlan cached;
-    private final ShortReadPlan plan;
-    private final ScanRange range;
-
-    PlannedRead(CachedPlan cached, ShortReadPlan plan, ScanRange range) {
-      this.cached = cached;
-      this.plan = plan;
-      this.range = range;
-    }
-
-    @Override
-    public ScanRange getRange() {
-      return range;
-    }
-
-    @Override
-    public @Nullable Unit acceptRows(List<Row> rows) {
-      List<@Nullable Object[]> batch = plan.projectRows(rows);
-      long batchBytes = HeapSizes.estimateBatchBytes(batch);
-      if (batchBytes > MemoryReservation.UNRESERVED_BYTES) {
-        plan.suspend();
-        return null;
-      }
-      if (range.index() != null) {
-        state.getActivity().recordIndexScan(range.index().getIndex().id());
-      }
-      cachedPlan = cached;
-      buffer = batch;
-      bufferedBytes = batchBytes;
-      rowCount = batch.size();
-      return Unit.VALUE;
-    }
-
-    @Override
-    public void recordIncompletePage() {
-      plan.suspend();
-    }
   }
 
   @Override

@@ -9,7 +9,6 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.DmlStatement;
-import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.ddl.DdlExecutor;
@@ -84,22 +83,20 @@ final class StatementDispatcher {
                   .declareCursor(cursor, engine.getServices(), state, resolver, interruption);
           default -> {
             Promise<StatementResult> earlierResult = insertGroup.pollResult();
-            yield earlierResult != null
-                ? earlierResult
-                : runPlan(statement, resolver, interruption);
+            yield earlierResult != null ? earlierResult : runPlan(resolver, interruption);
           }
         };
     return result;
   }
 
   private Promise<StatementResult> runPlan(
-      Statement statement, PlanRun.PlanResolver resolver, Interruption interruption) {
-    var run = new PlanRun(engine.getServices(), state, interruption, resolver);
-    return (statement instanceof Query ? run.startQuery() : run.start())
+      PlanRun.PlanResolver resolver, Interruption interruption) {
+    return new PlanRun(engine.getServices(), state, interruption, resolver)
+        .start()
         .recover(
             failure ->
                 failure instanceof BlockRequiredException && block.isAutocommit()
-                    ? runInBlock(interruption, () -> runPlan(statement, resolver, interruption))
+                    ? runInBlock(interruption, () -> runPlan(resolver, interruption))
                     : Promise.failed(failure));
   }
 

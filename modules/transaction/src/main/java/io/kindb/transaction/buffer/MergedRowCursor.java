@@ -110,9 +110,11 @@ final class MergedRowCursor implements RowCursor {
                   break;
                 }
                 StoredRow stored = storedRows.get(position);
-                Row row = RowReader.decodeScannedRow(table, index, scanKey, stored);
-                rowBytes += row != null ? ROW_OVERHEAD_BYTES + stored.getSizeBytes() : 0;
-                addRow(row, rows);
+                Row row = RowReader.decodeRow(table, getRowKey(scanKey), stored.value());
+                boolean confirmed =
+                    row != null && (index == null || index.confirmEntry(scanKey, row));
+                rowBytes += confirmed ? ROW_OVERHEAD_BYTES + stored.getSizeBytes() : 0;
+                addRow(confirmed ? row : null, rows);
               }
               unreadItems =
                   position == page.size()
@@ -123,7 +125,7 @@ final class MergedRowCursor implements RowCursor {
   }
 
   private byte[] getRowKey(byte[] scanKey) {
-    return RowReader.getRowKey(table, index, scanKey);
+    return index == null ? scanKey : Keys.getRowKey(scanKey, table.getId());
   }
 
   private void addRow(@Nullable Row row, List<Row> rows) {

@@ -275,18 +275,6 @@ public final class RowReader {
     return storedValue == null ? null : table.getRowCodec().decodeRow(key, storedValue);
   }
 
-  /** Returns the key of the row that {@code scanKey} of {@code index}, or of the table, names. */
-  static byte[] getRowKey(TableSchema table, @Nullable IndexSchema index, byte[] scanKey) {
-    return index == null ? scanKey : Keys.getRowKey(scanKey, table.getId());
-  }
-
-  /** Returns null if the row is absent, or does not confirm the entry {@code scanKey} (I1). */
-  static @Nullable Row decodeScannedRow(
-      TableSchema table, @Nullable IndexSchema index, byte[] scanKey, StoredRow stored) {
-    Row row = decodeRow(table, getRowKey(table, index, scanKey), stored.value());
-    return row != null && (index == null || index.confirmEntry(scanKey, row)) ? row : null;
-  }
-
   private static void addStoredRow(
       KeyMatches matches, Schema schema, byte[] key, StoredRow stored) {
     Row row = decodeRow(schema.getTable(Keys.getRelationId(key)), key, stored.value());

@@ -15,7 +15,6 @@ import io.kindb.transaction.IsolationLevel;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
-import io.kindb.transaction.buffer.ShortReader;
 import io.kindb.transaction.bulk.BulkLoader;
 import io.kindb.transaction.bulk.EditApplier;
 import io.kindb.transaction.constraint.ConstraintErrors;
@@ -45,12 +44,7 @@ public final class ClusterDatabase implements Database {
 
   @Override
   public <T> Promise<T> executeAutocommit(StatementSettings settings, StatementBody<T> body) {
-    return resources
-        .statementQueue()
-        .executeStatement(
-            () ->
-                ShortReader.executeStatement(
-                    resources.gateway(), settings, body, () -> runAutocommit(settings, body)));
+    return resources.statementQueue().executeStatement(() -> runAutocommit(settings, body));
   }
 
   private <T> Promise<T> runAutocommit(StatementSettings settings, StatementBody<T> body) {
