@@ -60,3 +60,11 @@ The costs stay near the old ones. Only four searches of a loop have the large li
 The gateway builds the commit in one turn, which took 0.6 ms for each 1,000 entries.
 
 In the mix, 14 of 100 tree commits failed and took steps, 12 of them at the stale entry of a deleted row. A condition "absent or a descendant" would save those, but they are small trees of busy tenants and far from 50 ms. I did not build it.
+
+## Refused deletes had switched the search off
+
+With the larger limit, workspaces of 500 rows still took 30 to 50 ms in the mix, and 17 ms in my own schema. A trace of each attempt showed why: 2,259 of 2,586 attempts on `workspaces` did not search at all.
+The mix has two refused deletes of a workspace for each one that succeeds, each with two attempts, and every one lowered the table's score. `PacketCountTest` had not shown it, since it times each request type alone.
+
+A search that ends at a blocking entry now leaves the score unchanged. In a run of the same length no attempt was skipped, and the workspaces that went in one commit rose from 65 to 419, of about 535.
+A refused delete pays a round trip for each attempt's search. Of the others, 64 met the stale entry of a deleted row, and 48 that of a deleted invoice.

@@ -155,6 +155,20 @@ class TreeDeleteTest {
   }
 
   @Test
+  void refusedDeletesDoNotStopTheSearches() {
+    client.query("INSERT INTO invoices VALUES (1, 207)");
+    for (int count = 0; count < 10; count++) {
+      SqlResult result = client.awaitResult("DELETE FROM workspaces WHERE id = 1");
+      assertThat(result.getSqlState().getCode()).isEqualTo("23503");
+    }
+
+    client.query(DELETE);
+
+    assertThat(countRows()).isEqualTo("[[1, 2, 2, 4, 8]]");
+    assertThat(stepCount).isZero();
+  }
+
+  @Test
   void referenceFromOutsideTheTreeIsNulledByAStep() {
     client.query("UPDATE tasks SET assignee_id = 10 WHERE id = 207");
 

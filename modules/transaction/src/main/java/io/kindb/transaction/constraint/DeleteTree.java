@@ -62,6 +62,7 @@ public final class DeleteTree {
   private int entryCount;
   private int depth;
   private boolean abandoned;
+  private boolean hasBlockingEntry;
 
   public DeleteTree(Gateway gateway, TableSchema table, byte[] rootKey, int maxEntryCount) {
     this.gateway = gateway;
@@ -95,6 +96,11 @@ public final class DeleteTree {
 
   public boolean hasDescendants() {
     return entryCount > 0;
+  }
+
+  /** Returns whether the search ended at an entry that probably refuses the delete. */
+  public boolean hasBlockingEntry() {
+    return hasBlockingEntry;
   }
 
   /** {@code rootVersion} is that of the row that the statement read, or {@link Condition#ANY}. */
@@ -201,7 +207,8 @@ public final class DeleteTree {
       ChildRange range = batch.get(index);
       for (byte[] entryKey : response.entryKeysByPrefix().get(index)) {
         entryCount += Math.ceilDiv(entryKey.length, Keys.MAX_SHORT_KEY_LENGTH);
-        if (entryCount > maxEntryCount || !range.edge.getDeleteBehavior().changesChildren()) {
+        hasBlockingEntry |= !range.edge.getDeleteBehavior().changesChildren();
+        if (entryCount > maxEntryCount || hasBlockingEntry) {
           return false;
         }
         range.entryKeys.add(entryKey);

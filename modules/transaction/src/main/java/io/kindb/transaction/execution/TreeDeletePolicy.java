@@ -7,7 +7,8 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 /**
  * Decides which deletes of one event loop first search their {@link DeleteTree}. A search that
  * finds no descendant, or too many, only adds round trips. So each table has a score, which rises
- * with each useful search and falls with each other one.
+ * with each useful search and falls with each other one. A refused delete leaves it unchanged,
+ * since it says nothing about the trees of those that succeed.
  */
 public final class TreeDeletePolicy {
   private static final int MAX_RUNNING_COUNT = 32;
@@ -52,12 +53,16 @@ public final class TreeDeletePolicy {
     return runningCount <= MAX_LARGE_SEARCH_COUNT ? LARGE_ENTRY_COUNT : SMALL_ENTRY_COUNT;
   }
 
-  void finishSearch(TableSchema table, boolean wasUseful) {
+  void finishSearch(TableSchema table, DeleteTree tree, boolean isDeleted) {
     runningCount--;
+    if (tree.hasBlockingEntry()) {
+      return;
+    }
     if (scoresByTableId.size() > MAX_TABLE_COUNT) {
       scoresByTableId.clear();
     }
-    int score = scoresByTableId.get(table.getId()) + (wasUseful ? GAIN : -1);
+    int score =
+        scoresByTableId.get(table.getId()) + (isDeleted && tree.hasDescendants() ? GAIN : -1);
     scoresByTableId.put(table.getId(), Math.clamp(score, MIN_SCORE, MAX_SCORE));
   }
 }

@@ -146,7 +146,7 @@ final class WriteAttempt {
         .recover(
             failure ->
                 failure instanceof RetryException ? Promise.of(false) : Promise.failed(failure))
-        .andFinally(() -> policy.finishSearch(root.table(), committed && tree.hasDescendants()));
+        .andFinally(() -> policy.finishSearch(root.table(), tree, committed));
   }
 
   private Promise<Unit> checkAndCommit(ConstraintChecker check) {
