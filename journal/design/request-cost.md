@@ -45,3 +45,70 @@ Each was a cluster of its own, with one loop a node, on a busy machine. Such clu
 | The parallel collector | +5% ± 7; -11% ± 4 |
 | `Promise`'s combinators always inlined | -3% ± 5 |
 | No concurrent refinement, and regions of 8 MB | -2% ± 6 |
+
+## A second path for short reads
+
+A read by key, or a limited list of one parent's children, ran without a transaction's state, operators or a retry loop, and fell back to the general path after anything unusual.
+It is the commit "Read by key and list children without a transaction's state", which the next but two removes. Three nodes with one loop, their disks in memory, on a busy machine; the path was switched inside the processes.
+
+| | General path | Short path | Gain |
+|---|--:|--:|--:|
+| Reads by key alone, µs of the loops and I/O threads | 33.7 | 31.5 | 7% |
+| Lists of five rows alone | 53.7 | 45.7 | 15% |
+| The mix, µs of all threads | 113 | 110 | 3% |
+| The mix, requests/s | 33,700 | 34,000 | 1% ± 2 |
+
+The plan had been to continue only if a read by key fell to 22 µs. I had read the gateway's 20% of the profile as the cost of its generality. Most of it is the protocol, routing and decoding, which any path needs.
+The path also repeated the rules for privileges, table states, the minimum catalog version and the confirmation of errors, in 400 lines. So it was removed.
+
+One part of that commit stays. A gateway merges the projected pages of a scan before it decodes them, so equal rows of different partitions are evaluated once. `GROUP BY` over 600,000 rows fell from
+132, 135 and 136 ms to 97, 99 and 86. Counts (47 ms) and filters (60 ms) did not change. Half of their time is copying keys and values out of the memory tier's pages.
+
+## The roofline, and the remaining gap
+
+Twice PostgreSQL's 60,000 requests/s on 12 CPUs allows 100 µs a request with every CPU full, or 89 at the 10.7 CPUs that the nodes use. A request costs 145 to 155.
+The shares are from 63,383 samples of three saturated nodes with one loop each, without the compiler, and are applied to 149 µs. The floors are estimates, except the client's socket, which was measured with a C server.
+
+| Part | Share, % | µs | Floor, µs | Why it stays above the floor |
+|---|--:|--:|--:|---|
+| Writes to clients | 14 | 21 | 12 | Most of it wakes a client's thread on a halted virtual CPU |
+| Writes to peers, polling, reads and wake-ups | 17 | 25 | 2 | 0.89 frames a request: 256 connections over nine loops leave a turn only two requests |
+| The log's writes, syncs and workers | 7 | 11 | 4 | With Raft's share, which is in the last row |
+| Memtable inserts and flushes | 2 | 3 | 9 | With the memory tier's share, likewise. No compaction fell into the profile |
+| Gateway, partitions, Raft, the memory tier and codecs | 60 | 89 | 10 | No method has 1%. Interface calls that miss their inline cache have 3% |
+
+| For 100 requests | Count |
+|---|--:|
+| Effects that are replicated, apart from outcomes that share an entry | 63: 41 prepares, 16 commits of one partition, 6 batches of steps |
+| Outcomes | 41, of which 3 need an entry of their own |
+| Calls for reads; rows that they read | 75; 124 |
+| Confirmation rounds | 63 |
+| Statements that are repeated | 0.2 |
+
+I counted these to find a request that takes a slow path by mistake, which had just paid for [workspace deletes](tree-deletes.md#refused-deletes-had-switched-the-search-off). There is none, in either layout.
+So the gap is the design's: a scattered insert changes three replicated partitions, a list reads each row in another partition, and every read needs a follower's word. PostgreSQL writes one log record and reads local memory.
+Even a free gateway would leave 120 µs. Closing the gap needs fewer messages for each request, by storing a row with its parent and by one Raft group for each loop. Both change the format, and neither was built.
+
+Statement statistics, with their histograms and index counters, are 0.6% of the profile. Parsing, binding and planning are 0.1%.
+
+## Other tenants during a giant delete
+
+Three nodes with one loop and 2 GB deleted 170,000 rows, under 9,000 reads, lists and updates a second from pgbench. The machine was busy.
+
+| Variant | Delete, s | Others' p50, ms | p99, ms |
+|---|---|---|---|
+| Unchanged | 4.0; 3.9; 3.9; 3.9; 4.3 | 7.0 to 8.0 | 46; 53; 103; 75; 194 |
+| Slices of 0.1 ms instead of 0.5 | 3.7; 3.4 | 7.3; 7.0 | 53; 51 |
+| Bursts of a quarter the size | 3.5 | 6.5 | 61 |
+| Both | 3.9 | 5.8 | 82 |
+| RocksDB and the compiler at the lowest priority | 3.2; 3.9 | 7.4; 7.4 | 51; 69 |
+| All of these, and short time slices for workers | 2.6; 2.8 | 6.5; 7.3 | 58; 61 |
+
+I had expected the scheduler's slices to set the tail. The collector does: the three nodes paused 9 to 16 times in each delete, mostly for 15 to 45 ms, which is 5 to 9% of the time. Nearly every request needs two nodes.
+A deleted row allocates 16 kB on its three replicas, of which 29% are the buffers of RocksDB's batches and 9% those of log entries. A pause copies about 25 MB of survivors.
+A p99 of 15 ms needs pauses for less than 1% of the time, so a fifth of that garbage or a much larger heap, and a window that queues less. The latter lengthens the delete, which has no slack either.
+
+| Also tried | Result |
+|---|---|
+| Each collector thread pinned to one loop's CPU, on one node with four CPUs | Median pause 9.7 ms against 9.9. The threads already run in parallel |
+| The projects deleted before the workspace, which bounds the gain of avoiding SET NULL on rows that are deleted next | 1.7 to 2.0 s against 2.0 to 2.3 |
