@@ -49,7 +49,7 @@ Each was a cluster of its own, with one loop a node, on a busy machine. Such clu
 ## A second path for short reads
 
 A read by key, or a limited list of one parent's children, ran without a transaction's state, operators or a retry loop, and fell back to the general path after anything unusual.
-It is the commit "Read by key and list children without a transaction's state", which the next but two removes. Three nodes with one loop, their disks in memory, on a busy machine; the path was switched inside the processes.
+It is the commit "Read by key and list children without a transaction's state", which "Remove the second path for short reads" undoes. Three nodes with one loop, their disks in memory, on a busy machine; the path was switched inside the processes.
 
 | | General path | Short path | Gain |
 |---|--:|--:|--:|
@@ -73,9 +73,8 @@ The shares are from 63,383 samples of three saturated nodes with one loop each, 
 |---|--:|--:|--:|---|
 | Writes to clients | 14 | 21 | 12 | Most of it wakes a client's thread on a halted virtual CPU |
 | Writes to peers, polling, reads and wake-ups | 17 | 25 | 2 | 0.89 frames a request: 256 connections over nine loops leave a turn only two requests |
-| The log's writes, syncs and workers | 7 | 11 | 4 | With Raft's share, which is in the last row |
-| Memtable inserts and flushes | 2 | 3 | 9 | With the memory tier's share, likewise. No compaction fell into the profile |
-| Gateway, partitions, Raft, the memory tier and codecs | 60 | 89 | 10 | No method has 1%. Interface calls that miss their inline cache have 3% |
+| Everything else: the log 7, RocksDB 2, and the gateway, partitions, Raft, the memory tier and codecs 60 | 69 | 103 | 23 | No method has 1%, and interface calls that miss their inline cache have 3%. No compaction fell into the profile |
+| **Total** | 100 | 149 | 37 | |
 
 | For 100 requests | Count |
 |---|--:|
