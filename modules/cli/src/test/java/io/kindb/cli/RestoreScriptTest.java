@@ -30,9 +30,10 @@ class RestoreScriptTest {
   private static TestCluster cluster;
 
   @BeforeAll
-  static void startCluster() {
+  static void startCluster() throws SQLException {
     cluster = new TestCluster(directory.resolve("kindb"));
     cluster.start();
+    cluster.execute("CREATE ROLE reporter");
   }
 
   @AfterAll
@@ -71,7 +72,8 @@ class RestoreScriptTest {
 
       assertThat(String.join("\n", log))
           .containsSubsequence(
-              "interrupted restore", "FOREIGN KEY", "COPY", "VALIDATE", "Restored 2 rows");
+              "interrupted restore", "FOREIGN KEY", "COPY", "VALIDATE", "Restored 2 rows")
+          .doesNotContain("Repeating");
       assertThat(TestQueries.queryLines(connection, "SELECT id FROM nodes WHERE name = 'b'"))
           .containsExactly("3");
       assertThat(
@@ -113,6 +115,9 @@ class RestoreScriptTest {
       ALTER TABLE ONLY public.nodes ADD CONSTRAINT nodes_name_key UNIQUE (name);
       CREATE TRIGGER fail BEFORE INSERT ON public.nodes FOR EACH ROW EXECUTE FUNCTION public.fail();
       ALTER TABLE ONLY public.nodes ADD CONSTRAINT nodes_parent_fkey FOREIGN KEY (parent) REFERENCES public.nodes (id);
+      ALTER TABLE public.nodes DISABLE TRIGGER fail;
+      CREATE OR REPLACE VIEW public.names AS SELECT id, name FROM public.nodes GROUP BY id;
+      GRANT SELECT ON TABLE public.nodes TO reporter;
       """
                 .formatted(rows));
     Restore.runScript(

@@ -28,9 +28,10 @@ final class BulkPlan {
    */
   private static final Pattern INDEPENDENT_STATEMENT =
       Pattern.compile(
-          "COPY |SELECT pg_catalog\\.setval\\(|SET default_table|COMMENT ON |CREATE (?:CONSTRAINT )?TRIGGER |ALTER TABLE (?:ONLY )?"
+          "COPY |SELECT pg_catalog\\.setval\\(|SET default_table|COMMENT ON |CREATE (?:CONSTRAINT )?TRIGGER "
+              + "|GRANT |REVOKE |CREATE OR REPLACE VIEW |ALTER TABLE (?:ONLY )?"
               + NAME
-              + "\\s+(?:ADD CONSTRAINT "
+              + "\\s+(?:DISABLE TRIGGER|ADD CONSTRAINT "
               + NAME
               + " CHECK|ALTER COLUMN "
               + NAME
