@@ -10,4 +10,4 @@ Seed 3001663, on seven to nine nodes, left a consumer's row without its parent u
 | Rejected | Pinning under every key that blocks updates. That is the default, so a giant cascade would delay all its inner rows, and reach the memory limit |
 | Test | `StreamOrderTest.replacedKeyOutlastsTheReferenceThatItsCascadeExempts` |
 
-The same block with a referenced UNIQUE key gives an UPDATE, which cannot be delayed. That is now a [stated exception](../../docs/streaming.md#foreign-keys). `StreamReferenceChecker` does not accept it, and no seed has shown it.
+The same block with a referenced UNIQUE key gives an UPDATE, which cannot be delayed. Such a commit [expands its cascades](deferred-unique-ignored-the-blocks-cascade.md).

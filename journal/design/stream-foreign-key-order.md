@@ -30,6 +30,6 @@ Four nodes, the subscriber, the generator and a simulator shared two CPUs, so th
 | An exchange under a `DEFERRABLE` constraint | Split | Updates, as PostgreSQL sends them. Its subscriber does not check such a constraint |
 | `ON UPDATE CASCADE` of a referenced UNIQUE key | The cycle had the order of the partitions, so a child could precede its parent, which no immediate check accepts | The parent first. The consumer's own action then moves the children |
 
-I tried the stated exception on a PostgreSQL 15 subscriber with enabled foreign-key triggers. A delete and then the key's update worked, also with 52,000 descendants: the stream had the whole cascade in that transaction.
-Only the update under a deferred key, and then the delete, stopped it, and it continued once its triggers had their default state. A default subscriber follows both, which `ReplicationTest` checks.
-It stays an exception. Delaying the UPDATE would have to delay every later write of that row and every reference to its new key.
+An UPDATE is never delayed: that would have to delay every later write of its row, and every reference to its new key. So at first one case was a stated exception, which I tried on a PostgreSQL 15 subscriber with enabled foreign-key triggers.
+A delete and then the key's update worked, also with 52,000 descendants, since a later statement expands a block's cascades. The update under a deferred key, and then the delete, stopped the subscriber with 23503.
+A commit now expands its cascades if a deferred check needs them, so the stream has no such transaction. `ReplicationTest` runs both orders on that subscriber.

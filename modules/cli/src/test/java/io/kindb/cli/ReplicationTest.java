@@ -227,6 +227,7 @@ class ReplicationTest {
     execute(
         kindb, "UPDATE members SET login = 'first' WHERE id = 1; DELETE FROM teams WHERE id = 2");
     execute(kindb, "DELETE FROM teams WHERE id = 1; UPDATE members SET code = 0 WHERE id = 7");
+    execute(kindb, "UPDATE members SET code = -9 WHERE id = 9; DELETE FROM teams WHERE id = 3");
 
     assertSubscriberIsEqual(List.of("teams", "members", "files"));
     assertThat(queryLines(postgres, "SELECT id, login FROM cards"))
