@@ -8,7 +8,7 @@ const PHONE_WIDTH = 380;
 
 await inspectPage(url, async (page, waitForText) => {
   await waitForText('#health.error', /\d+% of the statements fail.*1 statement blocked for over 5 s, the oldest by pid \d+/);
-  await waitForText('#waits tr', /UPDATE tasks SET title = \$1.*idle in transaction.*FOR UPDATE/);
+  await waitForText('#waits tr', /UPDATE tasks SET title = \$1.*role kindb.*idle in transaction.*FOR UPDATE.*pg_terminate_backend/);
   await waitForText('#queries tr', /SELECT due FROM tasks.*100%, SQLSTATE 42703/);
   await waitForText('#nodes tr', /\d ms.*\d GB/);
   await waitForText('#hottest-partitions tr', /\d+%/);

@@ -26,7 +26,7 @@ export function findRootBlockerId(waiter, { sessions }) {
 }
 
 function describeSession({ processId, userName, applicationName, nodeId }) {
-  return `pid ${processId} (${[userName, applicationName, `node ${nodeId}`].filter(Boolean).join(', ')})`;
+  return `pid ${processId} (${[userName && `role ${userName}`, applicationName && `application ${applicationName}`, `node ${nodeId}`].filter(Boolean).join(', ')})`;
 }
 
 function drawBlocker(waiter, load) {
@@ -38,6 +38,7 @@ function drawBlocker(waiter, load) {
   return createElement('div', {}, [
     createText('warning wrapped', `${describeSession(blocker)}, ${blocker.state} for ${formatAge(blocker)}`),
     createCode(blocker.query),
+    createElement('div', {}, [createText('note wrapped', `pg_terminate_backend(${processId}) ends it.`)]),
   ]);
 }
 

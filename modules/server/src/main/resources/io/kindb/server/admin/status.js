@@ -9,6 +9,7 @@ const REFRESH_INTERVAL_MILLIS = 2000;
 const MAX_CASCADE_COUNT = 10;
 const MAX_SCHEMA_CHANGE_COUNT = 6;
 const MAX_HOT_PARTITION_COUNT = 5;
+const MIN_HOT_SHARE = 0.1;
 const MAX_LINK_COUNT = 3;
 const RESPONSE_TIMEOUT_MILLIS = 5000;
 
@@ -59,7 +60,11 @@ function drawHottestPartitions({ partitions }) {
       partition.partitionId,
       partition.leaderNodeId,
       formatValue(getRate(partition)),
-      `${Math.round((100 * getRate(partition)) / totalRate)}%`,
+      // A hot row is the usual cause of such a share.
+      createText(
+        getRate(partition) / totalRate > Math.max(MIN_HOT_SHARE, 4 / partitions.length) ? 'warning' : '',
+        `${Math.round((100 * getRate(partition)) / totalRate)}%`,
+      ),
     ]);
   return rows.length === 0
     ? createText('note', 'None has served a request recently.')
