@@ -2,6 +2,7 @@ package io.kindb.cli;
 
 import io.kindb.cli.client.AdminClient;
 import io.kindb.runtime.NodeAddress;
+import java.time.Duration;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -17,6 +18,11 @@ abstract class HostCommand extends Subcommand {
   @Mixin CredentialOptions credentialOptions = new CredentialOptions();
 
   final AdminClient openAdminClient() {
-    return new AdminClient(host, credentialOptions.readCredentials().clusterSecret().getValue());
+    return openAdminClient(AdminClient.DEFAULT_CONNECT_TIMEOUT);
+  }
+
+  final AdminClient openAdminClient(Duration connectTimeout) {
+    return new AdminClient(
+        host, credentialOptions.readCredentials().clusterSecret().getValue(), connectTimeout);
   }
 }

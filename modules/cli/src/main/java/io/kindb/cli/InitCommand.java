@@ -16,6 +16,9 @@ import picocli.CommandLine.Option;
 /** {@code kindb init}. */
 @Command(name = "init", description = "Form a new cluster from started nodes, once.")
 final class InitCommand extends HostCommand {
+  /** Scripts run this command just after they launch the nodes, which a busy machine delays. */
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(45);
+
   private static final Duration SERVING_TIMEOUT = Duration.ofMinutes(5);
   private static final long POLL_INTERVAL_MILLIS = 200;
 
@@ -54,7 +57,7 @@ final class InitCommand extends HostCommand {
             Objects.requireNonNullElse(partitionCount, AdminRequest.DEFAULT_PARTITION_COUNT),
             replicas,
             Objects.requireNonNullElse(minimumNodeCount, replicas));
-    try (AdminClient client = openAdminClient()) {
+    try (AdminClient client = openAdminClient(START_TIMEOUT)) {
       if (restoreOptions != null) {
         restoreCluster(
             client, restoreOptions.selectSource(partitionCount), request.minimumNodeCount());

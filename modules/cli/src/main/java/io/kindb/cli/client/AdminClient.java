@@ -17,15 +17,22 @@ public final class AdminClient implements AutoCloseable {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
 
   /** Covers the start of a node that was launched just before the command. */
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+  public static final Duration DEFAULT_CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
   private static final long RETRY_INTERVAL_MILLIS = 100;
 
   private final NodeAddress address;
   private final PeerClient client;
+  private final Duration connectTimeout;
 
   public AdminClient(NodeAddress address, String clusterSecret) {
+    this(address, clusterSecret, DEFAULT_CONNECT_TIMEOUT);
+  }
+
+  /** Each request is repeated for {@code connectTimeout} while the node is unreachable. */
+  public AdminClient(NodeAddress address, String clusterSecret, Duration connectTimeout) {
     this.address = address;
+    this.connectTimeout = connectTimeout;
     this.client = new PeerClient(clusterSecret);
   }
 
@@ -83,7 +90,7 @@ public final class AdminClient implements AutoCloseable {
 
   /** Returns null if the node is unreachable soon after {@code startNanos}. */
   private <Q, R> @Nullable R callOnce(Service<Q, R> service, Q request, long startNanos) {
-    boolean retryIfUnreachable = System.nanoTime() - startNanos < CONNECT_TIMEOUT.toNanos();
+    boolean retryIfUnreachable = System.nanoTime() - startNanos < connectTimeout.toNanos();
     try {
       return client.call(service, address, request, AdminRequest.TIMEOUT_MILLIS);
     } catch (UnreachableException | HandlerException exception) {
