@@ -58,7 +58,8 @@ class ReleasedDataTest {
     extractFixture(version + "-migration", cluster.getAddress(0).port());
     try {
       cluster.runClusterCommand("start");
-      cluster.execute("CREATE TABLE later (id int)"); // Waits for the interrupted migration.
+      // DDL on another table would not wait for the interrupted migration.
+      cluster.execute("ALTER TABLE tasks ALTER number SET DEFAULT 0");
 
       assertThat(runQuery(cluster, "SELECT count(*), sum(id + number), sum(priority) FROM tasks"))
           .isEqualTo("5000|0|15000");
