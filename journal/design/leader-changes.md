@@ -39,9 +39,8 @@ Two later changes:
 - A node counts as resigned only after three redirects without an answer between them. Without reports, the benchmark's worst second of the return fell from 20.0 to 18.5 frames a request, and its p99 from 30 to 28 ms.
 - The old leader holds requests during a transfer too. At first it redirected them to a target that still named it, and I had raised the limit on redirects instead, which a slow disk defeated.
 
-On nine local nodes with 4,096 partitions, the slowest request of the other clients after a node's return fell from 6.7 s in release 0.3.0 to 0.1 and 0.2 s, and after a zone's from 11 to 0.5 s
-([all phases](../../docs/performance.md#failures-and-restarts)). That includes the warm-up and every other change since. Two runs logged no barrier, and 485 of their 529 statements above 1 s were SELECTs.
-A starved node still misses its goal, at 2.6 and 5.7 s. I did not trace that, nor the pool's 2.5 to 2.8 s in a rolling restart.
+On nine local nodes with 4,096 partitions, the slowest request of the other clients after a node's return fell from 6.7 s in release 0.3.0 to 0.1 and 0.2 s, and after a zone's from 11 to 0.5 s. That includes the warm-up and every other change since. Two runs logged no barrier, and 485 of their 529 statements above 1 s were SELECTs.
+A starved node still missed its goal, at 2.6 and 5.7 s, and the pool had 2.5 to 2.8 s in a rolling restart. [Both ended later](zone-loss.md#a-starved-node).
 
 ## Not built
 

@@ -69,3 +69,11 @@ Its slowest requests, 2.6 and 5.7 s, had two causes. Three local nodes with one 
   and the transfers start in that tick instead of at the next check. Ranking the voters of 455 groups took 10 to 19 ms of CPU time, so up to 0.2 s on that node; groups with the same members now share the result.
 
 In `StarvedNodeTest` the second change shortens the time until the other clients' p99 is normal from 1.6 to 1.4 s for a node, and from 1.4 to 1.2 s for a zone.
+
+On nine nodes, all of these together took the slowest request of the other clients from 2.6 and 5.7 s to 1.1, 1.4 and 1.3 s, and with a starved zone from 2.0 and 2.3 s to 1.5, 1.3 and 1.5 s
+([all phases](../../docs/performance.md#failures-and-restarts)). Those runs do not separate the changes, and their data fits in memory, so they say nothing of slow reads.
+Three local nodes on a busy machine still had 2.5 s once, before the last change of the probes, in a process's first handover: 1.1 s until the problem, and 1.2 s for the transfers. A traced one with compiled code took 0.25 s.
+Followers could instead elect a successor without the starved leader, as after a pause. I did not build that, since it loses the row locks.
+
+**Still open.** After four of the six returns from a kill, a late second had a p99 above 50 ms, for the others or for the pool. Three of them came 34 or 35 s after the restart.
+Both the last leaderships and the script's `kindb check-restart`, which shares the generators' CPUs, end then. I did not find out which it is.
