@@ -40,7 +40,9 @@ The load of all rows took 935 s before and 725 s afterwards, but other changes o
 
 A get of an absent key still costs 15 µs in nine sorted runs, and gets were still 53% of a later profile of the load. Untried: RocksDB's MultiGet on the workers, and one scan for each run of ascending new keys.
 
-## A cold cascade, not yet fixed
+## A cold cascade
+
+[A later journal](cold-cascades.md) has what came of this.
 
 Three nodes with one loop and 512 MB each shared four CPUs of a busy machine. They held 1.9 million rows in 32 partitions, had just restarted, and their files were dropped from the page cache ten times a second.
 One idle delete of a 500,000-row tree took **60 s**, in one run. That and the benchmark's reads around it, 70 s in all, used 236 s of CPU and read 6.3 GB, although the three stores together had 1.5 GB.

@@ -26,7 +26,7 @@ The tokenizer is written here, since no library has PostgreSQL's token classes f
 
 It misses 60 s (`docs/search.md`), and is bound by the CPU of the scope's event loop. In its profile the memory tier's `applyDelete` had 35% of the samples, because the top level of the
 page directory was searched linearly. Halving there, and sorting each round of stale entries, brought that to 14-18%. The elapsed time did not improve on the shared machine: 61 s before, 68 and 64 s after.
-Computing the terms again has 19%. The next step is to remove a scope's range at once, when the deleted root is the scope and no row can remain in it.
+Computing the terms again has 19%. [A later journal](cold-cascades.md) has another cause. The next step is to remove a scope's range at once, when the deleted root is the scope and no row can remain in it.
 
 Just after the delete, a search for two one-letter prefixes in that scope took 1.8 to 3.0 s. With three replicas it had not returned when the run was stopped, and a node reported a slow event loop.
 The likely cause, not confirmed, is RocksDB's deletion markers.

@@ -56,3 +56,5 @@ The final build, against the same commit with pairs and the old limits, had half
 The next step is to time the phases of each move: waiting, sending, installing and promotion. I changed limits three times without that evidence.
 
 Three concurrent deletes of 500,000 rows during such a join took 81, 81 and 123 s on the busy machine before these changes, and 39, 41 and 67 s on the quiet one. The promise is 60 s, so this is an open issue. Their cause was not examined.
+
+Later journals have the causes of [the join's rate](join-rate.md) and of [the deletes' duration](cold-cascades.md).

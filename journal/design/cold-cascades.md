@@ -1,0 +1,64 @@
+# Cascades on cold data, and with many index entries
+
+## The 67 seconds were two cascades in a row
+
+Three concurrent deletes of 500,000 rows had taken 39, 41 and 67 s, which [the last journal](snapshot-files.md) recorded as a broken I11. The script printed only each delete's total.
+Three nodes admit two such deletes at once, so the third waits for one of the others, and I11's 60 s start at its commit. The script now prints both parts.
+
+`scripts/measure-operations cold` on the quiet machine, one run each:
+
+| Build | First two, s | Third: wait + cascade, s | The mix's p99 and slowest request, ms |
+|---|---|---|---|
+| Before | 42; 43 | 42 + 22 | 188; 3,604 |
+| Bulk loads, and one throttle for each node | 24; 24 | 25 + 36 | 1,860; 6,062 |
+
+So no cascade exceeded 60 s in either. The second run's third cascade and its p99 were worse. They coincided with 30 s in which the joining node could not install snapshots,
+because [its compactions were behind](join-rate.md). That the one caused the other is my inference.
+
+## Where the time goes
+
+Two deletes on three nodes of 1 GB and one loop, with 1.4 GB each and no page cache, on four CPUs of a busy machine. Shares of all samples, with the JVMs just started:
+
+| Part | % |
+|---|--:|
+| Loads on workers: scans of child ranges; gets | 14; 10 |
+| Reads of RocksDB on the loop: probes; loaded results that were read again | 4; 3 |
+| Waking and parking workers | About 6 |
+| Compaction | 24 |
+| The compiler | 9 |
+
+I had expected the rows' gets to dominate. A task or user has two child ranges, and each scan created an iterator over every file of level 0, which was about 40% of its cost.
+The batch size also collapsed to one load, because it follows elapsed time, and a worker that waits for a CPU looks like a slow disk.
+
+| Change | Why |
+|---|---|
+| An evaluation with 32 misses has its own queue, and a worker takes 32 consecutive loads | Sorted keys share blocks, and a worker wakes a 32nd as often. A client's read no longer waits behind these |
+| The scans of a batch share an iterator | Its creation is paid once |
+| A round retains 512 bytes for each load | 256 rows of 130 bytes exceeded the old 32 kB, and the rest was read again on the loop |
+| Four times as many write stamps | A collision makes the loop read again too |
+
+They were measured only together: LOCAL_DELETES
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| MultiGet | Gets are 10% of the profile, so that is the most it could save. It also reads the blocks of 32 keys at once, and their size is unknown until then: a batch of 10 MB rows would hold gigabytes outside the memory budget. Not timed |
+| Loading the child ranges with the row | It saves no read. The discarded evaluation is under 2% of the profile, and the round of loads overlaps with those of other batches |
+| Prefetch | The runs were bound by CPU: 16 of 20 CPUs were busy on the quiet machine, and about one waited for the disk |
+| SET NULL after the deletes | [It lost with warm data](cascade-throughput.md). It would save up to 360,000 of 860,000 gets, so it may win here |
+
+## Seven million GIN entries
+
+`scripts/measure-operations search` deletes a workspace whose 375,000 comments have 20 words each. All their entries are in one partition. Three nodes with one loop and 2 GB shared four CPUs of a busy machine.
+
+The delete wrote 13.6 GB for stores of under 1 GB. Its rows went faster than their entries, so the queue of stale entries stayed at its limit of a sixteenth of the memory budget.
+That queue is replicated state: each checkpoint, every few seconds, serialized it on every replica and wrote it to RocksDB. A full queue also makes other clients' deletes wait.
+
+A wide level now pauses at 4.5 MiB, which is three rounds. The large limit is for an outage of the entries' partition, so it applies again when no round has ended for 2 s.
+
+SEARCH_RUNS
+
+What remains is RocksDB's work for 7 million deletion markers on each replica: about 13% in memtable inserts, and 32% in flushes and compactions. Computing the terms again is under 5%.
+Removing the scope as a key range would save most of that, and is not built. It needs a proof from the catalog that no row of the scope survives, which the usual schema does not give:
+`comments.workspace_id` has no foreign key of its own. Every step would also have to know that its entries are already gone.
