@@ -53,7 +53,7 @@ final class SimulatedLoop extends AbstractEventLoop {
   @Override
   public Timer schedule(long delayMillis, Runnable task) {
     var timer = new SimulatedTimer(task);
-    simulation.schedule(delayMillis, timer::expire);
+    simulation.scheduleTimer(process, delayMillis, timer::expire);
     return timer;
   }
 

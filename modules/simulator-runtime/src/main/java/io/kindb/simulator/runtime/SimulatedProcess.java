@@ -189,5 +189,6 @@ public final class SimulatedProcess implements NodeContext {
       }
     }
     transport.closeLinks(notifyPeers);
+    simulation.cancelTimers(this);
   }
 }

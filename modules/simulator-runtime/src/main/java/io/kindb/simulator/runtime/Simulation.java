@@ -209,6 +209,20 @@ public final class Simulation {
     return callObserver;
   }
 
+  /** Schedules a timer of {@code owner}, which {@link #cancelTimers} covers. */
+  void scheduleTimer(SimulatedProcess owner, long delayMillis, Runnable task) {
+    ((Event) schedule(delayMillis, task)).owner = owner;
+  }
+
+  /** A pending timer would keep all the memory of a stopped process. */
+  void cancelTimers(SimulatedProcess owner) {
+    for (Event event : events) {
+      if (owner.equals(event.owner)) {
+        event.cancel();
+      }
+    }
+  }
+
   EventLoop.Timer scheduleAt(long timeNanos, Runnable task) {
     var event = new Event(timeNanos, scheduledEventCount++, task);
     events.add(event);
@@ -219,6 +233,7 @@ public final class Simulation {
     private final long timeNanos;
     private final long sequence;
     private Runnable task;
+    private @Nullable SimulatedProcess owner;
 
     Event(long timeNanos, long sequence, Runnable task) {
       this.timeNanos = timeNanos;
@@ -229,6 +244,7 @@ public final class Simulation {
     @Override
     public void cancel() {
       task = () -> {};
+      owner = null;
     }
 
     @Override
