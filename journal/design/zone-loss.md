@@ -60,6 +60,19 @@ One node with three loops on four CPUs, `--memory 512M` and 2.8 million rows, in
 | On the spare CPU | 5,089; 6,291 | 3,441; 1,393 |
 | On all CPUs while reads wait | 10,512; 10,636 | 1,032; 87 |
 
+## The second run on 48 machines
+
+**With all of this, the zone's loss was worse:** a median of 2.3 s for all of its 36 s, and 43 s at most. These hosts were worse too. Before the kill, 11 of the 32 survivors were degraded, and the hosts withheld 1 to 2.6 of the four cores from ten of them.
+
+- **Capacity.** Without a zone, a write needs both remaining replicas, and a group whose two replicas are starved must be led by one of them. Moving leaderships cannot help there. I take that for the cause of the median, but did not trace it.
+- **Shedding worked where a healthy peer existed.** One node went from 198 leaderships to 114, and its read delay from 2.3 s to none, within 8 s.
+- **A bug caused the second peak.** Every sign required a healthy majority of the peers. One node lacked two cores throughout, but its signs ended when that majority was lost, and 10 s later it was "healthy again".
+  Its degraded peers then passed it their groups, from 57 to 132, and its read delay exceeded 14 s. It could not report slow reads for 6 s either, for the same reason.
+  Only becoming degraded needs that majority now, since that is what could start a stampede. Staying degraded, taking leaderships back and slow reads compare with the healthy peers alone. Two simulator tests fail without that; it was not run on the machines.
+- **After the zone's return** about 20 global barriers delayed commits by 0.3 to 3.2 s each. The mix needs none, so they were probably lists at their eighth restart. That is open.
+
+A next step is to let a read delay of seconds lower a node's rank, so that it may also pass groups to degraded peers.
+
 ## A starved node
 
 Its slowest requests, 2.6 and 5.7 s, had two causes. Three local nodes with one CPU and 455 leaderships each were traced.

@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -112,32 +113,44 @@ public record HealthView(
 
   /** Returns whether {@code delayMicros} shows that this node cannot serve more work now. */
   public boolean isLoopBusy(long delayMicros) {
-    return isLoopDelayAbove(delayMicros, BUSY_LOOP_DELAY_MICROS, BUSY_PEER_RATIO);
+    return delayMicros >= BUSY_LOOP_DELAY_MICROS
+        && exceedsHealthyPeers(delayMicros, BUSY_PEER_RATIO, NodeHealth::loopDelayMicros);
   }
 
   /** Returns whether {@code delayMicros} shows that this node cannot serve the work that it has. */
   public boolean isLoopOverloaded(long delayMicros) {
-    return isLoopDelayAbove(delayMicros, SLOW_LOOP_DELAY_MICROS, SLOW_LOOP_PEER_RATIO);
+    return delayMicros >= SLOW_LOOP_DELAY_MICROS
+        && areMostPeersHealthy(
+            peer -> delayMicros >= SLOW_LOOP_PEER_RATIO * peer.loopDelayMicros());
   }
 
   /** Returns whether the link delay shows that this node cannot serve more work now. */
   public boolean areLinksBusy() {
-    return isLinkDelayAbove(BUSY_LINK_DELAY_MICROS, BUSY_PEER_RATIO);
+    return local.linkDelayMicros() >= BUSY_LINK_DELAY_MICROS
+        && exceedsHealthyPeers(
+            local.linkDelayMicros(), BUSY_PEER_RATIO, NodeHealth::linkDelayMicros);
   }
 
   /** Returns whether the link delay shows that others would serve this node's work much faster. */
   public boolean areLinksOverloaded() {
-    return isLinkDelayAbove(SLOW_LINK_DELAY_MICROS, SLOW_LINK_PEER_RATIO);
+    long delayMicros = local.linkDelayMicros();
+    return delayMicros >= SLOW_LINK_DELAY_MICROS
+        && areMostPeersHealthy(
+            peer -> delayMicros >= SLOW_LINK_PEER_RATIO * peer.linkDelayMicros());
   }
 
   /** Returns whether the read delay shows that this node cannot serve more work now. */
   public boolean areReadsBusy() {
-    return isReadDelayAbove(BUSY_READ_DELAY_MICROS, BUSY_PEER_RATIO);
+    return local.readDelayMicros() >= BUSY_READ_DELAY_MICROS
+        && exceedsHealthyPeers(
+            local.readDelayMicros(), BUSY_PEER_RATIO, NodeHealth::readDelayMicros);
   }
 
   /** Returns whether the read delay shows that this node cannot serve the work that it has. */
   public boolean areReadsOverloaded() {
-    return isReadDelayAbove(SLOW_READ_DELAY_MICROS, SLOW_READ_PEER_RATIO);
+    return local.readDelayMicros() >= SLOW_READ_DELAY_MICROS
+        && exceedsHealthyPeers(
+            local.readDelayMicros(), SLOW_READ_PEER_RATIO, NodeHealth::readDelayMicros);
   }
 
   /**
@@ -181,24 +194,25 @@ public record HealthView(
     return problems;
   }
 
-  /** The comparison with the peers keeps a load that slows all nodes from degrading any. */
-  private boolean isLoopDelayAbove(long delayMicros, long minDelayMicros, int peerRatio) {
-    return delayMicros >= minDelayMicros
-        && areMostPeersHealthy(peer -> delayMicros >= peerRatio * peer.loopDelayMicros());
+  /**
+   * Returns whether {@code delayMicros} is {@code ratio} times that of most healthy peers. Degraded
+   * peers do not count, because their problems do not make this node any faster.
+   */
+  private boolean exceedsHealthyPeers(
+      long delayMicros, int ratio, ToLongFunction<NodeHealth> delayGetter) {
+    List<NodeHealth> healthyPeers =
+        local.linkedNodeIds().stream()
+            .map(this::getHealth)
+            .filter(peer -> !peer.isDegraded())
+            .toList();
+    long fasterCount =
+        healthyPeers.stream()
+            .filter(peer -> delayMicros >= ratio * delayGetter.applyAsLong(peer))
+            .count();
+    return 2 * fasterCount > healthyPeers.size();
   }
 
-  private boolean isLinkDelayAbove(long minDelayMicros, int peerRatio) {
-    long delayMicros = local.linkDelayMicros();
-    return delayMicros >= minDelayMicros
-        && areMostPeersHealthy(peer -> delayMicros >= peerRatio * peer.linkDelayMicros());
-  }
-
-  private boolean isReadDelayAbove(long minDelayMicros, int peerRatio) {
-    long delayMicros = local.readDelayMicros();
-    return delayMicros >= minDelayMicros
-        && areMostPeersHealthy(peer -> delayMicros >= peerRatio * peer.readDelayMicros());
-  }
-
+  /** A condition for degrading this node, so that a load that slows all nodes degrades none. */
   private boolean areMostPeersHealthy(Predicate<NodeHealth> furtherCondition) {
     long healthyCount =
         local.linkedNodeIds().stream()

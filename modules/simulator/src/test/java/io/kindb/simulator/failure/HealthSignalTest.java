@@ -92,6 +92,17 @@ class HealthSignalTest {
   }
 
   @Test
+  void starvedNodeStaysDegradedWhileHalfOfItsPeersAre() {
+    cluster.getMachine(NODE_INDEX).setMaxCpuWaitMicros(STARVED_WAIT_MICROS);
+    simulation.runFor(3_000);
+    cluster.getNode(1).setPhase(NodePhase.WARMING_UP);
+    simulation.runFor(15_000);
+
+    assertThat(fetchNodeStatus().problems()).containsExactly("slow event loop");
+    assertThat(fetchNodeStatus().leaderCount()).isZero();
+  }
+
+  @Test
   void occasionalPausesMoveNoLeadership() {
     for (int round = 0; round < 10; round++) {
       cluster.getMachine(NODE_INDEX).pause();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.NodeStatus;
+import io.kindb.replication.NodePhase;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -66,6 +67,17 @@ class SlowReadsTest {
     cluster.getSimulation().runFor(30_000);
     assertThat(fetchNodeStatuses())
         .allMatch(node -> node.leaderCount() == LEADERS_PER_NODE && node.problems().isEmpty());
+  }
+
+  @Test
+  void slowReadsAreReportedWhileHalfOfThePeersAreDegraded() {
+    cluster.getNode(0).setPhase(NodePhase.WARMING_UP);
+    cluster.getNode(3).setPhase(NodePhase.WARMING_UP);
+    cluster.getSimulation().runFor(2_000);
+    cluster.getMachine(COLD_NODE_INDEX).setDiskReadCostMicros(COLD_READ_COST_MICROS);
+    traffic.run(1, 3_000);
+
+    assertThat(fetchColdNodeStatus().problems()).containsExactly("slow reads");
   }
 
   @Test
