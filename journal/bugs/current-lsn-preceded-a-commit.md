@@ -1,6 +1,6 @@
 # The current LSN preceded an acknowledged commit
 
-`pg_current_wal_lsn()` returned a global timestamp. A transaction's LSNs start at its timestamp or after its predecessor's, and each row takes one. A microsecond has 1,024 timestamps, so the LSNs never get far ahead.
+`pg_current_wal_lsn()` returned a global timestamp. A transaction's LSNs start at its timestamp or after its predecessor's, and each row takes two. A microsecond has 1,024 timestamps, so the LSNs never get far ahead.
 But after a backward clock jump the hybrid clock only counts events. The LSNs then passed it, and a consumer that waited for the current LSN, as on the way back to PostgreSQL, could stop before the last commits.
 Three of about 4,000 seeds of the backup scenario showed it. No release had it.
 

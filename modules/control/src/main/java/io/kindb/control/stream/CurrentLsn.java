@@ -5,12 +5,12 @@ import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
 
 /**
- * Bounds the LSNs of all commits up to a timestamp. Each row takes one LSN, and a microsecond has
+ * Bounds the LSNs of all commits up to a timestamp. Each row takes two LSNs, and a microsecond has
  * 1,024, so the timestamp is normally that bound. But while the hybrid clock is ahead of the wall
  * clocks, as after a backward jump, it only counts events, and the LSNs can pass it.
  */
 final class CurrentLsn {
-  /** It covers ten million rows. */
+  /** It covers five million rows. */
   private static final long MAX_MARGIN = 10_000L << HybridClock.LOGICAL_BITS;
 
   /** With a smaller lead, the wall clock soon carries the slots past the margin. */
