@@ -8,7 +8,6 @@ import contextlib
 import shutil
 import subprocess
 import time
-import urllib.request
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -18,21 +17,12 @@ from machine_barrier import MachineBarrier
 from machine_monitor import start_monitor
 
 ZONES = "abc"
-HTTP_PORT_OFFSET = 2000
 ECHO_PORT_OFFSET = 100
 BARRIER_PORT_OFFSET = 101
 READY_TIMEOUT_SECONDS = 90
+KILL_MARKER = "measure-cluster has killed this node"
 GIANT_CONNECTION_COUNT = 16
 GIANT_CASCADE_WAIT = "cascade_wait=60s"
-
-
-def is_node_ready(host: str, port: int) -> bool:
-    try:
-        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-            f"http://{host}:{port + HTTP_PORT_OFFSET}/ready", timeout=5).close()
-        return True
-    except OSError:
-        return False
 
 
 @dataclass
@@ -113,13 +103,19 @@ class Machine:
         """Servers: kills their nodes among `node_indexes`."""
         for index in cluster.processes_by_index.keys() & node_indexes:
             cluster.processes_by_index.pop(index).kill()
+            with open(self.directory / f"{cluster.name}-node-{index}.log", "a") as log:
+                print(KILL_MARKER, file=log)
 
     def wait_until_ready(self, cluster: Cluster, node_indexes: Iterable[int]) -> None:
-        """Servers: waits until each of their nodes in `node_indexes` has been ready, or reports that it is not."""
+        """Servers: waits until each of their nodes in `node_indexes` accepts SQL, or reports that it does not.
+
+        It reads the log, since /ready also fails for a node on a slow machine.
+        """
         deadline = time.monotonic() + READY_TIMEOUT_SECONDS
         for index in cluster.processes_by_index.keys() & node_indexes:
             process, (host, port) = cluster.processes_by_index[index], cluster.addresses[index]
-            while not is_node_ready(host, port):
+            log_path = self.directory / f"{cluster.name}-node-{index}.log"
+            while " accepts SQL" not in log_path.read_text().rpartition(KILL_MARKER)[2]:
                 if process.poll() is not None or time.monotonic() > deadline:
                     print(f"the node at {host}:{port} is not ready; exit status={process.poll()}", flush=True)
                     break
