@@ -31,7 +31,7 @@ So only one run reached three times the previous rate. The guess that compilatio
 
 With the mix on the source at 20 requests a second, and the owner killed during the copy, the import took 115 s. Verifying took 12 s and finishing 2.3 s. After a workspace delete in KinDB, the subscribed source's seven tables were equal.
 
-With 10 million rows on two CPUs ([figures](../../docs/performance.md#undo-streams-and-import)), the import had 2.1 and 2.4 times the previous rate. 50 million rows were not run: they need 25 GB, and their source 14 GB.
+With 10 million rows on two CPUs ([figures](../../docs/performance.md#streams-and-import)), the import had 2.1 and 2.4 times the previous rate. 50 million rows were not run: they need 25 GB, and their source 14 GB.
 Of a node's 205 CPU seconds, its loop took 69, compactions 50, the workers 45 and the compilers 17; no method exceeded 5% of the Java samples. Validating the foreign keys was a fifth of the time.
 Omitting that would come near the goal, and was rejected: a source with disabled triggers can hold orphans. After 45 s of the mix in KinDB, all tables of the subscribed source were equal.
 

@@ -24,7 +24,7 @@ Three nodes of one loop, 256 partitions, pgbench and a pgjdbc consumer, all on t
 | A backlog of 1.5 million changes, per second | 406,000; 401,000; 433,000 |
 | Lag at 20,000 changes a second for 19 s, p99 and maximum in ms | 409 and 501; 145 and 199; 130 and 165; 188 and 269 |
 
-These runs precede [the order for foreign keys](stream-foreign-key-order.md). [Later ones](../../docs/performance.md#undo-streams-and-import), on two CPUs, read 221,000 to 286,000 changes a second; the two sets do not show what that order costs.
+These runs precede [the order for foreign keys](stream-foreign-key-order.md). [Later ones](../../docs/performance.md#streams-and-import), on two CPUs, read 221,000 to 286,000 changes a second; the two sets do not show what that order costs.
 
 Of 130 simulator seeds, 19 rebuilt every table from a slot. In 13 the slot was invalidated, which led to [two bugs](../bugs/slot-invalidated-below-its-limit.md); the checker accepts it only on a disk without free bytes. One seed showed that `AppliedChangeChecker` expected a scan without a snapshot to wait for a proposed range removal.
 
