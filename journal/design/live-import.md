@@ -31,8 +31,28 @@ So only one run reached three times the previous rate. The guess that compilatio
 
 With the mix on the source at 20 requests a second, and the owner killed during the copy, the import took 115 s. Verifying took 12 s and finishing 2.3 s. After a workspace delete in KinDB, the subscribed source's seven tables were equal.
 
-With 10 million rows on two CPUs ([figures](../../docs/performance.md#streams-and-import)), the import had 2.1 and 2.4 times the previous rate. 50 million rows were not run: they need 25 GB, and their source 14 GB.
+With 10 million rows on two CPUs and 3 GB nodes, the restore took 701 s and the import 292 and 339 s, which is 2.4 and 2.1 times its rate.
 Of a node's 205 CPU seconds, its loop took 69, compactions 50, the workers 45 and the compilers 17; no method exceeded 5% of the Java samples. Validating the foreign keys was a fifth of the time.
 Omitting that would come near the goal, and was rejected: a source with disabled triggers can hold orphans. After 45 s of the mix in KinDB, all tables of the subscribed source were equal.
+
+## Attempts at three times the rate
+
+None was kept. Each line is one import of 5 million rows on three shared CPUs, whose CPU seconds varied by 10% without any change.
+
+| Attempt | Nodes' CPU seconds | Verdict |
+|---|---|---|
+| None, on 8 GB nodes | 185; 186 | The loops have 94, the compilers 33, the workers 23, compactions 22, flushes 15 and the collector 9 |
+| Sort eight batches together, so that each covers fewer memtable nodes | 162; 167; 171 | It looked like 12%. But the compilers' time fell as much, and a run without it had the same 83 s on the loops. The host had changed |
+| Always allow the window 40 ms | 189; 153 | The import's own heartbeat counts as a client, which I expected to throttle it. The runs took 84 and 85 s, against 81 and 91 s |
+| Twenty files in level 0 instead of eight, on 3 GB nodes | 221, against 229 and 232 | Compactions fell from 34 to 18 s, and the workers' reads rose by 5 s. It only defers a compaction at this size, and doubles the temporary disk space |
+
+Of the Java threads' samples, memtable inserts have 16%, the memory tier 11%, parsing and encoding 9%, and sorting 2%. So no local change gives the missing quarter.
+
+[50.9 million rows](../../docs/performance.md#streams-and-import) took 1,237 s to copy, 415 s to validate, and 20 s to catch up. The rate fell from 65,000 rows a second before the kill to about 30,000. The killed node's 10 s and its catch-up cost about a minute.
+At 42 million rows, a node had flushed 7.3 GB and compacted 22.3 GB. Of the CPU time at that point, compactions had 40%, the loops 26% and the workers 25%, which insert into the memtable and read RocksDB for each primary key.
+Every flushed file spans all partitions, and keys begin with the partition, so each compaction rewrites tables that were complete long before.
+
+**What could reach the goal.** Spool each partition's writes unsorted, sort them once, and ingest one file for each partition and table. That removes the memtable, the compactions and the reads, since a sort finds duplicates, and a merge of two sorted files validates a key.
+It needs a replicated ingest command and a spool that survives a kill. It was not built. Dropping only the conditions on primary keys was rejected again, for the reason in the first table.
 
 **Open.** A takeover repeats each incomplete table; other nodes could hold the snapshot instead. A restore parses on one node.
