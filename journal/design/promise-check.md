@@ -33,7 +33,7 @@ One run is `kindb bench history`. The other has 22 clients that were written for
 | No trigger is skipped or repeated | 10 | One audit row for each inserted and each cascaded row |
 | Replicas and indexes agree | 5 | `kindb check`, also on each restored cluster |
 
-An import (6) and a real power loss are not part of these runs.
+A real power loss is not part of these runs. An import (6) has [its own](#single-features).
 
 ## Results
 
@@ -41,13 +41,37 @@ An import (6) and a real power loss are not part of these runs.
 |---|---|--:|---|
 | 40dca25c | `kindb bench history`, 240 s, 1,046 families | 11 | No violation. The slowest cascade was confirmed after 52 s, outages included |
 | 40dca25c | All promises, 310 s | 13 | No violation |
+| cbfc4be0 | All promises on six nodes, which forward reads; 220 s, no moves or lost disks | 13 | No violation |
+| fa7061b1 | All promises, 320 s | 13 | No violation |
+| 803770ad | `kindb bench history`, 240 s, 1,062 families | 9 | No violation. The slowest cascade was confirmed after 39 s |
+
+The rates are low: a run of all promises has about 700 checked inserts, 200 races, 60 checks of rules, 10 to 15 deep cascades and a few undos. So it finds frequent faults, and the simulator has to find the rare ones.
+
+### Single features
+
+All ran on real nodes, on commits from 40dca25c to aeeeb061.
+
+| Subject | Combined with | Result |
+|---|---|---|
+| Detached cascades: 400 of them | Racing moves, inserts, deletes and reused keys; undo; rewrites; faults; an upgrade from 0.3.0 and a node's return to it | Passed |
+| Online rewrites | Writers with exact models, lock waiters, cancel requests, faults | Passed |
+| Tree deletes of up to 8,000 rows | Twelve at once on nodes of 512 MB, a kill, undo | Passed |
+| Undo | Random graphs; two at once with a kill; a cancel request; the archive; a restore into the middle of a cascade or an undo | Passed |
+| Streams | 113 random graphs with key updates, savepoints and concurrent blocks; the consumer checks each commit | Passed |
+| Import and the way back | Faults while it copies, follows and finishes | Equal tables |
+| Data beyond memory; snapshots over old keys | Cascades, kills, moves, an empty disk | Passed |
+| Reads during planned changes | Five joins and decommissions | No error |
+| An old or empty disk whose only live peer lacks its writes | With and without a reboot | Refused until the third node returned |
+| Prepared reads, projected scans, and blocks on random schemas | Compared with PostgreSQL | [One false 23505](../bugs/deferred-unique-ignored-the-blocks-cascade.md), which is fixed |
+
+That find came from a small generator with six key values, whose statements collide often. A broader one met it once in 500 schemas.
 
 ## Tests that their authors had changed
 
 | Test | Verdict |
 |---|---|
 | `StagedChangeCrashTest` | Weakened: it avoided a metadata leader that also leads partitions. That case is back, and must end with 40001 and no trace |
-| `PacketCountTest` | Loosened for a real regression of speed under congestion: a read's median rose from 8.9 to 10.2 ms, and two of five windows had a p99 above the bound, at 23 and 30 ms |
+| `PacketCountTest` | Loosened for a real regression of speed under congestion: a read's median rose from 8.9 to 10.2 ms, and two of five windows had a p99 above the bound, at 23 and 30 ms. It now bounds all windows together at 22 ms, and each at 30 ms |
 | `JobQueueTest` | Justified. The bound of 25 reads a job belonged to a design with wrong answers. 200 is above the measured 161 to 180, and far below the earlier 451 |
 | `CatchUpPacingTest`, `CascadeMemoryTest`, `CopyMigrationTest`, `LostWritesTest`, the simulator's waits for moves | As strict as before, or changed with the documented behavior |
 
