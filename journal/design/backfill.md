@@ -88,3 +88,19 @@ PostgreSQL sorts once and writes one copy of the index; its standbys replay page
 cost 10 µs on three replicas together, and the RocksDB rows above already take 14. Dropping the recheck would save about
 5%. Only ingesting sorted files would do, which needs a complete shuffle before the first write and 4,096 ingestions on
 each replica. That was not tried.
+
+## The mix during an index build
+
+`scripts/measure-operations index`, on four CPUs of a busy machine, one run for each row. DDL on another table took a median of 0.6 to 0.7 s in the four runs that had it.
+
+| Build, data | CREATE INDEX, s | p99 before and during it, ms |
+|---|--:|---|
+| 32 runs decoded at once; 5 million rows, 1,000 requests/s | 27 | 19; 373 |
+| The same; 1.4 GB on nodes of 1 GB, 500 requests/s | 54 | 23; 795 |
+| The same, at a load average of 155, with the final pass | 205 | 59; 400 to 1,500 in the scan, and 100 to 200 in that pass |
+| Three long runs at once; 3 million rows, 500 requests/s | 32 | 40; 885 |
+| The same | 21 | 39; 383 |
+
+A flush sorted 32 runs of 4,096 entries in one turn, and I suspected that and the collector's copying of them. Bounding it showed no gain at this noise.
+The window cannot fall below one request for each loop, and a request of 256 rows that miss the memory tier is read twice, the second time on the loop. So on few CPUs the build never pauses.
+A pause at the window's minimum is the next thing to try, on a quiet machine.

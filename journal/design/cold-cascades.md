@@ -37,7 +37,14 @@ The batch size also collapsed to one load, because it follows elapsed time, and 
 | A round retains 512 bytes for each load | 256 rows of 130 bytes exceeded the old 32 kB, and the rest was read again on the loop |
 | Four times as many write stamps | A collision makes the loop read again too |
 
-They were measured only together: LOCAL_DELETES
+They were measured only together: two deletes from a copy of one data set, alternating, on the busy machine.
+
+| Loops of a node | Before: s; CPU, s | After: s; CPU, s |
+|---|---|---|
+| One | 51; 168 | 44; 139 |
+| Three, at a load average of 130 to 200 | 109; 290 and 119; 352 | 119; 301 and 108; 269 |
+
+The second row also has the later changes to compaction, and shows no gain beyond its noise. So the gain rests on one pair of runs here and one on the quiet machine.
 
 ## Not built
 
@@ -57,7 +64,12 @@ That queue is replicated state: each checkpoint, every few seconds, serialized i
 
 A wide level now pauses at 4.5 MiB, which is three rounds. The large limit is for an outage of the entries' partition, so it applies again when no round has ended for 2 s.
 
-SEARCH_RUNS
+| From a copy of one data set | Delete, s | CPU, s | Written, GB | A search for two prefixes afterwards, s |
+|---|---|---|---|---|
+| Before; the second run also lacks the bulk loads | 66; 105 | 204; 245 | 13.6; 13.0 | 5.8; 3.8 |
+| With the pause, and [smaller compactions](join-rate.md) | 59; 72; 75 | 183; 181; 173 | 8.7; 8.7; 8.5 | 0.2; 0.2; 0.5 |
+
+The first run of each row was at a lower load of the machine than the others. The goal of 60 s is not met on these CPUs.
 
 What remains is RocksDB's work for 7 million deletion markers on each replica: about 13% in memtable inserts, and 32% in flushes and compactions. Computing the terms again is under 5%.
 Removing the scope as a key range would save most of that, and is not built. It needs a proof from the catalog that no row of the scope survives, which the usual schema does not give:

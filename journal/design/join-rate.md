@@ -28,4 +28,14 @@ That forced a flush, kept the ingested files out of the last level, and had each
 
 I had expected the shared throttle alone to reach 90 MB/s. The logs of that run gave the other findings.
 
-LOCAL_JOINS
+The remaining changes were timed together, and only on four CPUs of a busy machine: 840 MB under 500 requests/s, alternating, from a copy of one data set.
+
+| Loops of a node | Before: MB/s; CPU, s; written, GB | All changes |
+|---|---|---|
+| One | 10.5; 155; 7.6 | 15.5; 103; 4.4 |
+| Three | 11.5; 203; 7.0 | 16.0; 121; 5.1 |
+
+Those CPUs were saturated, so the goal of 53 MB/s is not established. On paper the new minimum gives three senders of three loops 75 MB/s.
+
+**That minimum has a cost.** It is 18% of a core for each loop, whatever the clients' latency. With twelve loops on those four CPUs and 1,000 requests/s, a join had a p99 of 3.9 s. I have no such run with the old minimum.
+The next step is the quiet run of the final code, with and without giant deletes.

@@ -108,3 +108,12 @@ Commit cea1ff0 held 50,000 requests/s, twice the first run's rate. It has less C
 - The second run had another overload, of 50 s, after one of its six restarts. Peers logged 75 losses of their links to the restarted node
   within 30 s. It may take its leaderships back while its JVM is too cold to serve them.
 - On 300 nodes, 13 of 9,319 history reads exceeded 15 s. Those inspected were of families with hundreds of keys, during 6,000 moves a minute and continuous DDL.
+
+## The simulator at 1,000 nodes
+
+`--added-nodes 997` exhausted heaps of 5 and 7 GB, and 497 one of 4 GB. I blamed the square of the node count, since each node has its own image and connections, but 500 nodes had only 0.8 GB in use at first.
+The log showed the other factor: a seed cuts the power of the whole cluster several times, and a stopped process stayed reachable from its pending timers. Those are now cancelled, which leaves the trace as it was. I did not measure that change by itself.
+
+With 15 GB, seed 1 then ran through 16,000 restarts, and passed its workloads' checks, the audit and the change log's check in about 17 minutes. In the slot's check the heap was 99% full, and I stopped it after 15 more minutes. What filled it is unknown.
+
+`ClusterSizeBenchmark` first ran four periods of 100,000 requests, and the frames of a request grew from 12 to 17 at 48 nodes. Presumably the inserts had lengthened the lists, so it now runs one short period.
