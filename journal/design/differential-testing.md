@@ -123,3 +123,19 @@ The random test has one writer, and missed what the Flyway test under the mix th
 An excused difference used to end its case unless both systems refused the statement, so more excuses silently meant fewer comparisons: 2,430 cases of 500 statements
 had compared 1,020,274. Now the transaction is rolled back, or PostgreSQL takes over KinDB's rows, and the suite asserts the number of statements and a bound on the excuses.
 `CASCADE_BEFORE_RESTRICT` matched any key with the right SQLSTATE, and now only the one that KinDB's error names.
+
+## 20,000 cases with views, triggers and generated columns
+
+Three clusters ran 20,000 cases of 100 statements, on five successive commits from 40dca25c to 676a5c2e. No rule explained the differences below. None had different rows after a statement that both accepted.
+
+| Difference | Verdict |
+|---|---|
+| A type change without a cast, of a column that a view reads: 0A000 instead of 42804 | Fixed |
+| `UNIQUE USING INDEX` with `NULLS NOT DISTINCT`: 42809 | It now gives the documented 0A000 |
+| 0A000 for `ON UPDATE CASCADE` into a stricter domain, or for a GIN index on only scalar values | Documented refusals, for which the tester has no rule |
+| A type change of a column in a trigger's `UPDATE OF`, which PostgreSQL refuses | KinDB accepts it |
+| Both refuse, with different SQLSTATEs: a generated column and a missing arbiter, a deferred UNIQUE and a deferred foreign key, a duplicate and 21000, a taken constraint name | Each statement has two faults, or PostgreSQL's error comes from its own catalog |
+| XX000 from PostgreSQL, for a type change of an array key | KinDB accepts it |
+| `SET CONSTRAINTS` under a released savepoint, and then a rollback to an earlier one. PostgreSQL keeps the setting | KinDB undoes it, as it does without the inner savepoint |
+
+So the tester ends with unexplained differences in most runs of 1,000 cases, and each report must still be read.

@@ -17,3 +17,11 @@ Scans run at half their rate meanwhile. Smaller rounds did not help index scans,
 
 **Wrong guess.** The change was reverted once, because `WideRowTest.setNullThatNeedsTransactionsRunsFewAtATime` then saw no reservation for reads, and the small rounds seemed to escape the budget.
 The test measured the wrong memory class. Its lower bound had held only because of the DELETE's own scan.
+
+## What remains in the tail
+
+Nearly all slow reads beside table scans came in the first two seconds, or when the scans began again together: an unlimited scan first tries all partitions in one round, which does not yield.
+I first suspected a leak, because the gateway promoted 24 MB in each young collection beside index scans. Class histograms during table scans showed a constant heap, and a marking cycle freed all of it.
+
+In three later runs, table scans raised the p99 2.1, 2.6 and 2.5 times, and tenant scans 3.6, 2.7 and 3.4 times. The two worse runs had 15 scans a second instead of 2, so some scans did not yield.
+A likely cause, not checked: a loop yields only to its own short statements, and all four readers may have been on the other one.
