@@ -13,3 +13,5 @@ Since the last such run, on 0.2.0, the restart rule, the log's layout and the ch
 The smallest cluster that answers it has five servers and a client: four that hold replicas at all times, so that a node can lack a partition, and one that joins and leaves.
 
 The first run did not pass, because [long reads starved](../bugs/long-reads-starved-on-a-real-network.md). **Second question:** does the same schedule pass with that fix?
+
+The second run left 3 cascades unconfirmed. **Third question:** does the final code, with larger chunks of keys, pass the same schedule?
