@@ -25,3 +25,5 @@ a power loss of all nodes a round trip through cold JVMs took a second. So the r
 **Rejected.** The mean of the short statements follows lock waits. The duration of the rounds themselves feeds back: larger rounds take longer, and would grow again.
 
 **Test.** `LongReadTest.longKeyListNeedsFewRoundTripsAlsoBesideLocalStatements`.
+
+**Open.** On fa7061b1, [the same schedule](../design/release-0.4.0-checks.md) left 2 of 4,435 cascades unconfirmed.
