@@ -111,3 +111,11 @@ A p99 of 15 ms needs pauses for less than 1% of the time, so a fifth of that gar
 |---|---|
 | Each collector thread pinned to one loop's CPU, on one node with four CPUs | Median pause 9.7 ms against 9.9. The threads already run in parallel |
 | The projects deleted before the workspace, which bounds the gain of avoiding SET NULL on rows that are deleted next | 1.7 to 2.0 s against 2.0 to 2.3 |
+
+Trees of 500,000 rows under 5,000 requests/s, on four CPUs of a busy machine, took 9.7 to 13.5 s with a p99 of 133 to 750 ms; release 0.3.0, alternating, took 8.8 to 13.0 s with 148 to 348 ms. Other processes used those CPUs during the first runs.
+With 86 connections instead of 256, or on an overloaded machine, the other tenants fell seconds behind. PostgreSQL took 7.9 to 9.4 s there.
+
+## Client writes without a spare CPU
+
+On four CPUs, three unplaced nodes served 0.85 times the reads by key of release 0.3.0. Switched inside the processes, offloading from two writes on gave 28,400 a second, from eight on 30,200, and never 31,600.
+With spare CPUs the sender gains 10%, so it stays. It should be off where threads are not placed and the CPUs are full; that was not built.
