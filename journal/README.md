@@ -27,6 +27,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [The change log, and backup on top of it](design/change-log.md)
 - [Moving socket writes and memtable inserts off the event loops](design/client-sender.md)
 - [Forming a cluster and delivering its image](design/cluster-formation.md)
+- [Cascades on cold data, and with many index entries](design/cold-cascades.md)
 - [Cascades within one partition](design/colocated-cascades.md)
 - [Partial and expression indexes](design/computed-indexes.md)
 - [Rounds under a row lock](design/contended-transactions.md)
@@ -59,6 +60,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [One health signal](design/health-signal.md)
 - [A node with high latency leads nothing](design/high-latency.md)
 - [Comparing row locks with PostgreSQL](design/interleaving-test.md)
+- [Why a join copied 29 MB/s](design/join-rate.md)
 - [Large and slow commits](design/large-commits.md)
 - [Data several times a node's memory](design/large-data.md)
 - [Stalls while leaders change](design/leader-changes.md)
@@ -91,6 +93,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Placement: a limit for each node, and no repair of a silent zone](design/placement-limits.md)
 - [Placement: copysets that are recovered, not stored](design/placement.md)
 - [Runs beside PostgreSQL](design/postgres-comparison.md)
+- [Checking each promise against recorded clients](design/promise-check.md)
 - [Public schemas](design/public-schemas.md)
 - [Query rewrites](design/query-rewrites.md)
 - [Raft without heartbeats](design/raft-quiescence.md)
@@ -98,6 +101,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Rounds of reads and lists](design/read-rounds.md)
 - [Recorded histories](design/recorded-histories.md)
 - [Reference ids from column stamps; the reverse index as an ordinary index](design/reference-ids.md)
+- [Checks of release 0.4.0](design/release-0.4.0-checks.md)
 - [Checkpoints, snapshots and restored disks](design/replica-recovery.md)
 - [Replication slots on the change log](design/replication-slots.md)
 - [What a request of the mix costs, and what does not lower it](design/request-cost.md)
@@ -136,6 +140,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [TLS by default](design/tls-by-default.md)
 - [Transport and event loops](design/transport.md)
 - [Small trees in one commit](design/tree-deletes.md)
+- [The pace and cost of an undo](design/undo-pacing.md)
 - [Undoing a delete](design/undo.md)
 - [Three drafts that failed their first merge](design/unmerged-drafts.md)
 - [Differences in what PostgreSQL leaves unspecified](design/unspecified-sequence-values.md)
@@ -147,6 +152,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [The wire protocol](design/wire-protocol.md)
 - [The cost of a write](design/write-path.md)
 - [Bulk work that stalled every event loop](design/write-stalls.md)
+- [Why a zone's loss stalled 48 machines](design/zone-loss.md)
 
 ## Bugs
 
@@ -167,6 +173,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Samples of inserts read the same ancestors repeatedly](bugs/ancestor-samples-repeated-their-reads.md)
 - [Concurrent ancestor walks exhausted the heap](bugs/ancestor-walks-exhausted-the-heap.md)
 - [`ANY` and `ALL` failed on a date after the last timestamp](bugs/array-comparison-overflowed-on-late-dates.md)
+- [The audit compared replicas at two log indexes](bugs/audit-compared-two-log-indexes.md)
 - [A copy in batches failed beside an update](bugs/batched-copy-fails-beside-update.md)
 - [Steps, rewrites, drops and locks did not count their keys](bugs/batches-did-not-count-long-keys.md)
 - [The parameters of one Bind ended a node](bugs/bind-parameters-exhausted-the-heap.md)
@@ -212,6 +219,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [Correlated queries of a large system relation were 7 times slower](bugs/correlated-catalog-queries-recomputed-rows.md)
 - [Thousands of correlated subqueries blocked an event loop](bugs/correlated-subqueries-blocked-the-event-loop.md)
 - [Some corruption made a node exit at every start](bugs/corruption-taken-for-later-format.md)
+- [The current LSN preceded an acknowledged commit](bugs/current-lsn-preceded-a-commit.md)
 - [A cursor omitted rows after its session's DDL was refused](bugs/cursor-lost-a-refused-batch.md)
 - [A cursor saw its transaction's later writes](bugs/cursor-saw-later-writes.md)
 - [Custom settings exhausted the heap](bugs/custom-settings-exhaust-heap.md)
@@ -227,6 +235,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A decommission failed a running dump](bugs/decommission-fails-dump.md)
 - [One delete of a deep and wide tree exhausted every heap](bugs/deep-cascade-exhausted-every-heap.md)
 - [A deferred duplicate was reported as 40001](bugs/deferred-duplicate-reported-as-40001.md)
+- [A deferred UNIQUE check ignored its block's own cascade](bugs/deferred-unique-ignored-the-blocks-cascade.md)
 - [A delayed commit took effect after its advisory lock had passed on](bugs/delayed-commit-followed-the-next-lock-holder.md)
 - [A delayed setval followed the next holder of its advisory lock](bugs/delayed-setval-follows-the-next-lock-holder.md)
 - [A delete during the commit of a migration failed with XX000](bugs/delete-during-commit-internal-error.md)
@@ -349,6 +358,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A locking subquery locked rows that its query did not need](bugs/locking-subquery-locked-unneeded-rows.md)
 - [A locking subquery read its row outside the statement's snapshot](bugs/locking-subquery-read-outside-the-snapshot.md)
 - [A long chain misses 60 s from its commit (open)](bugs/long-chain-misses-its-deadline.md)
+- [Reads of long key lists starved on a real network](bugs/long-reads-starved-on-a-real-network.md)
 - [A role with a long name could not log in](bugs/long-role-name-cannot-log-in.md)
 - [A long value in a key condition exhausted the heap](bugs/long-search-keys-exhausted-the-heap.md)
 - [Long stale entries put every replica into a crash loop](bugs/long-stale-entries-exhausted-every-replica.md)
@@ -372,6 +382,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [`nextval` beside a set-returning call leaves no gaps](bugs/nextval-beside-set-returning-call.md)
 - [nextval passed the bound of a concurrent narrowing](bugs/nextval-passed-a-narrowed-bound.md)
 - [DDL that changed nothing left the following copy unchecked](bugs/no-op-alter-skips-copy-check.md)
+- [A stopping node waited for a backup destination that hangs](bugs/node-stop-waited-for-the-destination.md)
 - [During an upgrade, an old node missed rows in an expression index](bugs/old-node-missed-new-index-entries.md)
 - [A node that was behind accepted an old password](bugs/old-password-accepted.md)
 - [An open insert got another parent when a migration renumbered its parents](bugs/open-insert-misses-a-renumbering.md)
@@ -412,6 +423,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [A recheck skipped rows under an EXISTS that is no semi-join](bugs/recheck-skipped-rows-without-a-semi-join.md)
 - [The recheck of an UPDATE with a join tried only one join row](bugs/recheck-tried-one-join-row.md)
 - [A background error from which RocksDB had recovered halted the node later](bugs/recovered-background-error-halts-node.md)
+- [A recovery waits for a removed node](bugs/recovery-awaits-a-removed-node.md)
 - [Updates of a foreign-key column starved the writes below that row](bugs/reference-updates-starve-ancestor-checks.md)
 - [A refused decommission removed a node](bugs/refused-decommission-removes-a-node.md)
 - [A refused Parse kept the previous unnamed statement](bugs/refused-parse-kept-the-unnamed-statement.md)
@@ -523,6 +535,7 @@ A later entry can supersede an earlier one. The [manual](../README.md#documentat
 - [An intact store of format 1 could be taken for a copy](bugs/store-of-version-1-was-taken-for-a-copy.md)
 - [A stored array beyond the digit limit cannot be printed (open)](bugs/stored-array-beyond-the-digit-limit.md)
 - [A stored chain of over 100 operators gets 54001 (open)](bugs/stored-operator-chain-exceeds-nesting.md)
+- [A stream sent a replaced key before its children](bugs/stream-sent-a-replaced-key-before-its-children.md)
 - [A streaming query did not see its own set_config](bugs/streaming-query-missed-its-own-setting.md)
 - [Each run of a subquery resolved ties differently](bugs/subquery-resolved-ties-differently.md)
 - [Concurrent queries of a system relation exhausted the heap](bugs/system-relations-exhausted-the-heap.md)

@@ -44,11 +44,11 @@ The machine had 32 cores and a load average of 100 to 225, so checks with a time
 | `kindb demo` in a fresh clone with an empty Maven repository | 54413d83 | Passed |
 | `bin/test` in that clone | The same | Only in part: about half of the modules with the linters, and then all without them, running only `ArchitectureTest`. Both resolved every dependency |
 | `scripts/check-release` | 40dca25c, fa7061b1 | Passed |
-| `scripts/check-upgrade` from 512b276f | 40dca25c | Passed: three histories, the mix and the audit |
+| `scripts/check-upgrade` from 512b276f | 40dca25c, fa7061b1 | Passed: three histories, the mix and the audit |
 | `ReleasedDataTest`, with formats 1 to 4 and SIGKILL | 7be8e35b or just before | Passed |
 | `FlywayMigrationTest` with 50,000 tasks at 500 requests a second | The same | No request failed |
 | `scripts/check-applications` | 8cba8b06 | Redmine and Gitea passed. PostgreSQL itself gave Redmine four errors in 100 new issues, which I did not examine |
-| `scripts/check-disk-faults` | 8cba8b06, fa7061b1 | 17 of 38 passed, and 17 were not reached. `growth` and `shedding` got 40001 twice each, and two damaged stores were not replaced within 120 s. The logs that I read show event loops that stalled for seconds |
+| `scripts/check-disk-faults` | 8cba8b06, fa7061b1 | 19 of 38 passed, and 15 were not reached. `growth` and `shedding` got 40001 twice each, and two damaged stores were not replaced within 120 s. The logs that I read show event loops that stalled for seconds |
 
 ### Reproduction scripts
 
@@ -62,7 +62,7 @@ The 158 scripts that reproduce earlier bugs ran on 54413d83, and 146 passed ther
 | A SELECT during a join, with 4,096 partitions | Passed on 40dca25c. Later one query exceeded 60 s, and once the setup lost its metadata leader. No query got 40001 |
 | Inserts outrun a cascade | **Failed in all six runs.** The appender was stopped after 19,000 to 24,000 rows, but that chain outlasted 60 s. One run of 512b276f beside one of these passed narrowly, with 17,000 rows. Load is likely, and a slower chain is not excluded |
 | SET NULL of 3 million rows with a composite index | **123 s** instead of 60, at a load average of 133. Not repeated |
-| A TLS reconnect storm, a starved node, a restart under load | They need six idle CPUs. On fa7061b1 and busy CPUs, the first two passed and the third had a p99 of 3.4 s instead of 1 s |
+| A TLS reconnect storm, a starved node, a restart under load | They need six idle CPUs. On fa7061b1 and busy CPUs, the first two passed and the third had a p99 of 3.4 s instead of 1 s. On idle CPUs it passed once on 803770ad, with 883 ms |
 
 So many scripts first failed in `kindb init`, which waited 10 s for a node to listen, that it now waits 45 s.
 

@@ -111,3 +111,18 @@ errors are not checked against the state, only that the block has no effect.
 | 464276d | 100,000 | 0 | |
 
 A sweep of 30c1232, which still had that last fault, found nothing in 12 hours of CPU before I stopped it. So a clean sweep does not exclude a fault this rare.
+
+## What the seeds found before release 0.4.0
+
+About 1,000 plain seeds and 5,000 of the backup scenario ran before the final sweep.
+
+| Seeds | Cause | In |
+|---|---|---|
+| 4000114, 4104631, 4104024 | A checker read a replica that had just begun to move, or had left its node | The checkers |
+| 4001102 | The replay took a rewrite's lagging copy for the row | The checkers |
+| 4101015 and many more | A repeated request made the audit compare two log entries | The product; no data differed |
+| 4105501, 4107330 | [A commit stored a dangling deferred reference](../bugs/deferred-unique-ignored-the-blocks-cascade.md) | The product |
+| 4105826, 4106389, 4107350 | [The current LSN preceded a commit](../bugs/current-lsn-preceded-a-commit.md) | The product |
+| 4102816 | [A recovery waits for a removed node](../bugs/recovery-awaits-a-removed-node.md) | The product; open |
+
+A plain seed now costs about 7 s of CPU and one of the backup scenario 3 s. So 20,000 plain seeds need about 40 CPU-hours, and were not run.
