@@ -14,13 +14,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterVersion {
   /**
-   * The oldest version that a node writes: that of the previous release. Earlier versions are read
-   * from disk, after a stop of all nodes.
+   * The oldest version that a node writes. Earlier ones are read from disk, after a stop of all nodes.
    */
   public static final int OLDEST = 4;
 
   /** The newest version that this release defines. */
-  public static final int LATEST = 5;
+  public static final int LATEST = 6;
 
   private record RemovalListener(int maxAnnouncedVersion, Runnable action) {}
 

@@ -60,11 +60,10 @@ public final class ClusterRun {
   private final FaultInjector faults;
   private final List<Workload> workloads;
 
-  /** Null in a run with an upgrade, before which subtrees are removed without a timestamp. */
-  private final @Nullable AppliedChangeChecker changeChecker;
+  private final AppliedChangeChecker changeChecker;
 
   /**
-   * Is present in a third of the seeds without an upgrade, and in all of {@link Scenario#BACKUP}
+   * Is present in a third of the seeds, and in all of {@link Scenario#BACKUP}
    * and {@link Scenario#COMBINED}.
    */
   private final @Nullable StreamChecker streamChecker;
@@ -85,7 +84,7 @@ public final class ClusterRun {
         scenario.runsAllWorkloads() && seed % 7 == 0 ? 5 : SimulatedCluster.REPLICA_COUNT;
     int clusterVersion =
         scenario == Scenario.FAULTS && seed % 4 == 0
-            ? ClusterVersion.OLDEST
+            ? ClusterVersion.LATEST - 1
             : ClusterVersion.LATEST;
     cluster =
         SimulatedCluster.startWithReplicas(
@@ -97,18 +96,15 @@ public final class ClusterRun {
             drawThresholds(new Choices(sizes)),
             clusterVersion);
     new RarePathCounter(cluster, partitionCount, replicaCount, statistics).start();
-    changeChecker =
-        ClusterFeature.TIMESTAMPED_SUBTREE_REMOVAL.isActiveIn(clusterVersion)
-            ? new AppliedChangeChecker(cluster)
-            : null;
+    changeChecker = new AppliedChangeChecker(cluster);
     boolean hasAllConsumers = scenario == Scenario.COMBINED || scenario == Scenario.BACKUP;
     streamChecker =
-        changeChecker != null && (hasAllConsumers || seed % 3 == 1)
+        hasAllConsumers || seed % 3 == 1
             ? new StreamChecker(cluster)
             : null;
     simulation = cluster.getSimulation();
     backup =
-        changeChecker != null && (hasAllConsumers || seed % 2 == 1)
+        hasAllConsumers || seed % 2 == 1
             ? new BackupRun(cluster, changeChecker, statistics)
             : null;
     simulation.setPacingForced(sizes.nextInt(4) == 0);
@@ -188,12 +184,11 @@ public final class ClusterRun {
 
   /** A third of the seeds reads the row changes of every other partition. */
   private List<ChangeLogConsumer> drawConsumers() {
-    AppliedChangeChecker checker = changeChecker;
-    if (checker == null || scenario == Scenario.BACKUP || simulation.getSeed() % 3 != 0) {
+    if (scenario == Scenario.BACKUP || simulation.getSeed() % 3 != 0) {
       return List.of();
     }
     return IntStream.rangeClosed(1, cluster.getLatestSchema().getPartitionCount() / 2)
-        .mapToObj(number -> new ChangeLogConsumer(cluster, checker, 2 * number))
+        .mapToObj(number -> new ChangeLogConsumer(cluster, changeChecker, 2 * number))
         .toList();
   }
 
@@ -230,12 +225,10 @@ public final class ClusterRun {
     SimulatedConnection connection = connectToStableNode();
     workloads.forEach(workload -> workload.checkFinalState(connection));
     waitUntilReplicasAreComparable(connection);
-    if (changeChecker != null) {
-      changeChecker.checkTables();
-      statistics.addCount("change read from the log", changeChecker.countReadChanges());
-      if (streamChecker != null) {
-        checkStream(streamChecker, connection, changeChecker);
-      }
+    changeChecker.checkTables();
+    statistics.addCount("change read from the log", changeChecker.countReadChanges());
+    if (streamChecker != null) {
+      checkStream(streamChecker, connection, changeChecker);
     }
     if (backup != null) {
       checkRestoredCluster(backup.restoreRandomCut());
@@ -301,7 +294,7 @@ public final class ClusterRun {
     waitUntil(
         "every transaction is resolved", () -> hasNoOpenWork(cluster), CASCADE_DEADLINE_MILLIS);
     checkStream(
-        requireNonNull(streamChecker), connectToStableNode(), requireNonNull(changeChecker));
+        requireNonNull(streamChecker), connectToStableNode(), changeChecker);
   }
 
   /** It must finish the transactions, cascades and schema change of its cut. */
