@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterVersion {
   /**
-   * The oldest version that a node writes. Earlier ones are read from disk, after a stop of all nodes.
+   * The oldest version that a node writes. Earlier ones are read from disk, after a stop of all
+   * nodes.
    */
   public static final int OLDEST = 4;
 

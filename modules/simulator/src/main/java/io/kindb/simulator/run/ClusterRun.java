@@ -8,7 +8,6 @@ import io.kindb.control.AdminResponse;
 import io.kindb.control.NodeStatus;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
-import io.kindb.runtime.ClusterFeature;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -63,8 +62,8 @@ public final class ClusterRun {
   private final AppliedChangeChecker changeChecker;
 
   /**
-   * Is present in a third of the seeds, and in all of {@link Scenario#BACKUP}
-   * and {@link Scenario#COMBINED}.
+   * Is present in a third of the seeds, and in all of {@link Scenario#BACKUP} and {@link
+   * Scenario#COMBINED}.
    */
   private final @Nullable StreamChecker streamChecker;
 
@@ -98,15 +97,10 @@ public final class ClusterRun {
     new RarePathCounter(cluster, partitionCount, replicaCount, statistics).start();
     changeChecker = new AppliedChangeChecker(cluster);
     boolean hasAllConsumers = scenario == Scenario.COMBINED || scenario == Scenario.BACKUP;
-    streamChecker =
-        hasAllConsumers || seed % 3 == 1
-            ? new StreamChecker(cluster)
-            : null;
+    streamChecker = hasAllConsumers || seed % 3 == 1 ? new StreamChecker(cluster) : null;
     simulation = cluster.getSimulation();
     backup =
-        hasAllConsumers || seed % 2 == 1
-            ? new BackupRun(cluster, changeChecker, statistics)
-            : null;
+        hasAllConsumers || seed % 2 == 1 ? new BackupRun(cluster, changeChecker, statistics) : null;
     simulation.setPacingForced(sizes.nextInt(4) == 0);
     fullDiskCapacityBytes =
         streamChecker != null && (hasAllConsumers || seed % 5 != 0) ? NEARLY_FULL_DISK_BYTES : 0;
@@ -293,8 +287,7 @@ public final class ClusterRun {
     waitUntilCascadesAndMovesEnd();
     waitUntil(
         "every transaction is resolved", () -> hasNoOpenWork(cluster), CASCADE_DEADLINE_MILLIS);
-    checkStream(
-        requireNonNull(streamChecker), connectToStableNode(), changeChecker);
+    checkStream(requireNonNull(streamChecker), connectToStableNode(), changeChecker);
   }
 
   /** It must finish the transactions, cascades and schema change of its cut. */
