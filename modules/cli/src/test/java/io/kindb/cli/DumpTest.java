@@ -154,6 +154,27 @@ class DumpTest {
   }
 
   @Test
+  void omitsOnlyPendingDeleteRowsOfATableWithAGeneratedColumn() throws Exception {
+    runSql(
+        """
+        CREATE TABLE roots (id integer PRIMARY KEY);
+        CREATE TABLE links (id integer PRIMARY KEY, priority integer GENERATED ALWAYS AS (1 + 0 * id) STORED,
+          root_id integer REFERENCES roots ON DELETE CASCADE);
+        CREATE TABLE notes (link_id integer REFERENCES links ON DELETE CASCADE)""");
+    String script =
+        """
+        INSERT INTO roots VALUES (1), (99);
+        INSERT INTO links (id, root_id) VALUES (-1, 1);
+        INSERT INTO links (id, root_id) SELECT i, 99 FROM generate_series(1, 30000) i;
+        SET cascade_wait = 0;
+        DELETE FROM roots WHERE id = 99""";
+
+    restoreDump(createDumpAfterScript("DELETE FROM roots;\n" + script, 1));
+
+    assertThat(queryValue("SELECT array_agg(id) FROM links")).isEqualTo("{-1}");
+  }
+
+  @Test
   void restoresGinIndexes() throws Exception {
     runSql(
         """

@@ -1,5 +1,7 @@
 package io.kindb.cli;
 
+import io.kindb.cli.client.SqlSession;
+import io.kindb.cli.client.LockSession;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -97,6 +99,65 @@ class RestoreScriptTest {
     try (Connection connection =
         SqlConnections.connectToPeer(cluster.getAddress(1), constraintName, "")) {
       assertThat(TestQueries.queryLines(connection, "TABLE nodes")).hasSize(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          kept_function | CREATE FUNCTION kept() RETURNS int LANGUAGE sql AS 'SELECT 1' | SELECT kept()
+          kept_view     | CREATE VIEW kept AS SELECT 1                                  | TABLE kept
+          kept_domain   | CREATE DOMAIN kept AS int                                     | SELECT 1::kept
+          """)
+  void failedRestoreKeepsTheDefinitionsOfItsTarget(
+      String databaseName, String definition, String query) throws Exception {
+    cluster.execute("CREATE DATABASE " + databaseName);
+    try (var session =
+        SqlSession.open(
+            SqlConnections.connectToPeer(cluster.getAddress(0), databaseName, ""), definition)) {
+      assertThatThrownBy(() -> restoreDump(databaseName, "1\t1\ta\n1\t1\tb", _ -> {}))
+          .hasMessageContaining("nodes_pkey");
+
+      assertThat(session.queryLong(query)).isEqualTo(1);
+      assertThat(new LockSession(session).isDatabaseEmpty()).isFalse();
+    }
+  }
+
+  /** Release 0.4.0 locked a database with such definitions, for a restore or an import. */
+  @Test
+  void removalOfAnInterruptedLoadKeepsTheDefinitionsBeforeItsLock() throws Exception {
+    cluster.execute("CREATE DATABASE locked");
+    String definitions =
+        """
+        CREATE DOMAIN "%1$s domain" AS int; CREATE VIEW "%1$s view" AS SELECT 1;
+        CREATE FUNCTION "%1$s function"(value bigint, int DEFAULT 1) RETURNS int LANGUAGE sql AS 'SELECT 1'""";
+    try (var session =
+        SqlSession.open(
+            SqlConnections.connectToPeer(cluster.getAddress(0), "locked", ""),
+            definitions.formatted("old"))) {
+      String query =
+          """
+          SELECT relname FROM pg_class WHERE relname ~ '^(old|new)' UNION SELECT typname FROM pg_type WHERE typname ~ '^(old|new)'
+          UNION SELECT proname FROM pg_proc WHERE proname ~ '^(old|new)' UNION SELECT nspname FROM pg_namespace ORDER BY 1""";
+      List<String> expectedNames = session.queryStrings(query);
+      var lock = new LockSession(session);
+      lock.replaceLock("interrupted", /* allowsReads= */ false);
+      session.execute("CREATE SCHEMA kindb_import; " + definitions.formatted("new"));
+      session.execute(
+          """
+          CREATE SCHEMA new_schema; CREATE TYPE new_enum AS ENUM ('a'); CREATE SEQUENCE new_sequence;
+          CREATE TABLE new_table (id serial PRIMARY KEY, a new_enum, b "new domain", c int DEFAULT "new function"(1),
+            d int GENERATED ALWAYS AS IDENTITY);
+          CREATE FUNCTION new_rows(new_enum) RETURNS SETOF new_table LANGUAGE sql AS 'TABLE new_table';
+          CREATE FUNCTION new_trigger() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+          CREATE TRIGGER t BEFORE INSERT ON new_table FOR EACH ROW EXECUTE FUNCTION new_trigger();
+          CREATE TABLE new_schema.child (id int REFERENCES new_table)""");
+
+      lock.discardAndUnlock();
+
+      assertThat(session.queryStrings(query)).contains("old function").isEqualTo(expectedNames);
     }
   }
 

@@ -182,8 +182,11 @@ final class PendingDeletes {
                       CopyFields.formatLiteral(fields[index]) + "::" + columns.get(index).type())
               .collect(Collectors.joining(", ", "(", ")")));
     }
-    return "(SELECT c.* FROM (VALUES %s) p (%s) JOIN %s c ON %s)"
+    return "(SELECT %s FROM (VALUES %s) p (%s) JOIN %s c ON %s)"
         .formatted(
+            reference.child().columns().stream()
+                .map(column -> "c." + column.name())
+                .collect(Collectors.joining(", ")),
             String.join(", ", rows),
             columns.stream().map(DumpTable.DumpColumn::name).collect(Collectors.joining(", ")),
             reference.child().name(),
