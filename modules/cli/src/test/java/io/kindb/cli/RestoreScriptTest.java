@@ -1,13 +1,13 @@
 package io.kindb.cli;
 
-import io.kindb.cli.client.SqlSession;
-import io.kindb.cli.client.LockSession;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.cli.backup.Restore;
+import io.kindb.cli.client.LockSession;
 import io.kindb.cli.client.SqlConnections;
+import io.kindb.cli.client.SqlSession;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;

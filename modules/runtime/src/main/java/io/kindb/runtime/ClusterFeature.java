@@ -9,6 +9,15 @@ public enum ClusterFeature {
   /** Other schema changes run during a long backfill or validation. */
   BACKGROUND_JOBS(5),
 
+  /** A backup measures its age, compares the nodes' clocks, and records their steps. */
+  BACKUP_CLOCK_CHECKS(6),
+
+  /** A backup's retention can be omitted, and its stop can be cancelled or forced. */
+  BACKUP_COMMAND_OPTIONS(6),
+
+  /** A reader of a change log can decline a page that exceeds its size. */
+  BOUNDED_LOG_PAGES(6),
+
   /** A group stores its entries with timestamps while a backup or another reader holds its log. */
   CHANGE_LOG(5),
 

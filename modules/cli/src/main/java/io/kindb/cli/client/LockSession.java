@@ -1,15 +1,15 @@
 package io.kindb.cli.client;
 
-import java.util.stream.Collectors;
-import java.util.StringJoiner;
-import java.util.Locale;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
 import io.kindb.catalog.DatabaseLock;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.parser.SqlFormatter;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
 
 /**
  * The statements that take, pass on and remove the {@link DatabaseLock} of a session's database.
@@ -82,7 +82,8 @@ public record LockSession(SqlSession session) {
                 SchemaObject::kind,
                 LinkedHashMap::new,
                 Collectors.mapping(SchemaObject::name, Collectors.joining(", "))))
-        .forEach((kind, names) -> statements.add("DROP %s IF EXISTS %s CASCADE".formatted(kind, names)));
+        .forEach(
+            (kind, names) -> statements.add("DROP %s IF EXISTS %s CASCADE".formatted(kind, names)));
     removeLock(statements.add("CREATE SCHEMA IF NOT EXISTS public").toString());
   }
 
