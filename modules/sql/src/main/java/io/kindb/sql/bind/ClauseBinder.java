@@ -123,21 +123,38 @@ final class ClauseBinder {
           getContext().updateResolvedNames(names -> names.recordStar(star, scope));
         }
         case Expression.ColumnReference reference ->
-            columns.add(scope.resolveColumn(reference).withName(ColumnNames.deriveName(item)));
-        default ->
-            columns.add(
-                new OutputColumn(
-                    ColumnNames.deriveName(item),
-                    keys.recordItem(item.expression(), binder.bind(item.expression())),
-                    0,
-                    0,
-                    item.expression() instanceof Expression.Cast cast
-                        && findDomain(cast.type()) == null
-                        && ModifiedType.resolve(cast.type(), getContext()::getEnumTypes).modifier()
-                            < 0));
+            columns.add(scope.resolveColumn(reference).withName(deriveName(item)));
+        default -> {
+          BoundExpression value =
+              keys.recordItem(item.expression(), binder.bind(item.expression()));
+          columns.add(
+              new OutputColumn(
+                  deriveName(item),
+                  value,
+                  0,
+                  0,
+                  item.expression() instanceof Expression.Cast cast
+                      && findDomain(cast.type()) == null
+                      && ModifiedType.resolve(cast.type(), getContext()::getEnumTypes).modifier()
+                          < 0));
+        }
       }
     }
     return columns;
+  }
+
+  /** Must follow the binding of {@code item}. */
+  private String deriveName(SelectItem item) {
+    String name = ColumnNames.deriveName(item, keys::getSubqueryName);
+    getContext().updateResolvedNames(names -> names.namesByItem.put(item, name));
+    return name;
+  }
+
+  private BoundExpression bindScalarSubquery(Query query) {
+    var subquery = new SubqueryBinder(this, query);
+    BoundExpression value = subquery.bindScalar();
+    keys.recordSubqueryName(query, subquery.getColumnName());
+    return value;
   }
 
   private @Nullable BoundExpression interceptNode(Expression node) {
@@ -150,13 +167,13 @@ final class ClauseBinder {
       case Expression.FunctionCall call -> callBinder.bindCall(call, binder);
       case Expression.Cast cast -> bindDomainCast(cast);
       case Expression.Exists(Query query) ->
-          keys.bindNode(node, () -> new SubqueryBinder(this, query).bindExists());
+          keys.bindNode(scope, node, () -> new SubqueryBinder(this, query).bindExists());
       case Expression.ScalarSubquery(Query query) ->
-          keys.bindNode(node, () -> new SubqueryBinder(this, query).bindScalar());
+          keys.bindNode(scope, node, () -> bindScalarSubquery(query));
       case Expression.ArraySubquery(Query query) ->
-          keys.bindNode(node, () -> new SubqueryBinder(this, query).bindArray());
+          keys.bindNode(scope, node, () -> new SubqueryBinder(this, query).bindArray());
       case Expression.SubqueryComparison comparison ->
-          keys.bindNode(node, () -> bindSubqueryComparison(comparison));
+          keys.bindNode(scope, node, () -> bindSubqueryComparison(comparison));
       case Expression.BinaryOperation(
               _,
               Expression.RowConstructor _,

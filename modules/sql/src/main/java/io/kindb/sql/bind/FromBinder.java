@@ -69,18 +69,8 @@ final class FromBinder {
   Items bindTarget(TableSchema table, @Nullable String alias, List<FromItem> items) {
     var source = new TableSource(table, true);
     var tree = new JoinTree.Stored(source, allocateRange(source.getColumnCount()));
-    String name = alias != null ? alias : table.getTable().name();
     return addItems(
-        new Items(
-            tree,
-            Scope.createForRelation(
-                environment,
-                new Scope.Relation(
-                    table.getTable().namespace().schemaName(),
-                    name,
-                    OutputColumn.listColumns(table.getTable(), 0),
-                    TableColumn.SYSTEM_COLUMN_NAMES))),
-        items);
+        new Items(tree, Scope.createForTarget(environment, table.getTable(), alias)), items);
   }
 
   boolean readsWorkingTable() {
@@ -165,14 +155,18 @@ final class FromBinder {
       return addDerived(
           planVirtualTable(virtualTable),
           List.of(),
-          null,
+          new Scope.Origin(null, relation.alias() == null ? virtualTable.getName().schema() : null),
           alias,
           PostgresList.RELATIONS.getValues(virtualTable.getName().toString()));
     }
     View view = context.findView(relation.name());
     if (view != null) {
       return addDerived(
-          context.planView(view), List.of(), view.namespace().schemaName(), alias, List.of());
+          context.planView(view),
+          List.of(),
+          Scope.Origin.of(view.namespace(), relation.alias() != null),
+          alias,
+          List.of());
     }
     if (context.findTable(relation.name()) == null) {
       SystemRelations.refuseUnsupportedRelation(relation.name());
@@ -195,7 +189,7 @@ final class FromBinder {
     }
     return createItems(
         tree,
-        table.namespace().schemaName(),
+        Scope.Origin.of(table.namespace(), relation.alias() != null),
         alias,
         columns,
         TableColumn.SYSTEM_COLUMN_NAMES,
@@ -228,7 +222,8 @@ final class FromBinder {
             "functions in FROM",
             calls,
             EnumSet.of(CallBinder.Kind.SET_RETURNING));
-    var outputs = new ArrayList<>(TableFunctionColumns.bindColumns(binder, function.call(), name));
+    TableFunctionColumns result = TableFunctionColumns.bindColumns(binder, function.call(), name);
+    var outputs = new ArrayList<>(result.columns());
     if (function.withOrdinality()) {
       outputs.add(OutputColumn.of("ordinality", calls.addOrdinality()));
     }
@@ -236,17 +231,19 @@ final class FromBinder {
         BoundQuery.project(calls.planSetCalls(ValuesNode.ONE_EMPTY_ROW, 0, List.of()), outputs)
             .resolveUnknownTypes(context);
     Items items = addDerived(plan, nested.getArguments(), alias);
-    return outputs.size() > 1 ? items : new Items(items.tree, items.scope.withScalarRow());
+    return result.isScalar() && !function.withOrdinality()
+        ? new Items(items.tree, items.scope.withScalarRow())
+        : items;
   }
 
   private Items addDerived(BoundQuery plan, List<BoundExpression> arguments, FromItem.Alias alias) {
-    return addDerived(plan, arguments, null, alias, List.of());
+    return addDerived(plan, arguments, Scope.Origin.NONE, alias, List.of());
   }
 
   private Items addDerived(
       BoundQuery plan,
       List<BoundExpression> arguments,
-      @Nullable String schemaName,
+      Scope.Origin origin,
       FromItem.Alias alias,
       List<String> unsupportedNames) {
     if (isLocked(alias)) {
@@ -261,7 +258,7 @@ final class FromBinder {
     return createItems(
         new JoinTree.Derived(
             nullable ? new ProjectNode(plan.root(), values) : plan.root(), arguments, range),
-        schemaName,
+        origin,
         alias,
         IntStream.range(0, columns.size())
             .mapToObj(index -> columns.get(index).moveTo(range.start() + index))
@@ -272,7 +269,7 @@ final class FromBinder {
 
   private Items createItems(
       JoinTree tree,
-      @Nullable String schemaName,
+      Scope.Origin origin,
       FromItem.Alias alias,
       List<OutputColumn> columns,
       List<String> unsupportedNames,
@@ -282,7 +279,7 @@ final class FromBinder {
         Scope.createForRelation(
             environment,
             new Scope.Relation(
-                schemaName,
+                origin,
                 alias.name(),
                 Scope.renameColumns(alias.name(), columns, alias.columnNames()),
                 unsupportedNames,
@@ -306,10 +303,16 @@ final class FromBinder {
             full || join.type() == FromItem.Join.Type.LEFT);
     var using = new UsingClause(join, left.scope, right.scope);
     Scope scope = using.getScope();
+    int effectCount = context.getEffectCount();
     List<BoundExpression> conditions =
         join.condition() == null
             ? using.getConditions()
             : new ClauseBinder(scope, "JOIN conditions").bindConjuncts(join.condition());
+    // FullJoin evaluates the condition twice for each pair of rows.
+    if (full && context.getEffectCount() > effectCount) {
+      throw SqlException.createUnsupported(
+          "a volatile function or a row lock in the condition of a FULL JOIN");
+    }
     JoinTree.Joined tree =
         join.type() == FromItem.Join.Type.RIGHT
             ? new JoinTree.Joined(FromItem.Join.Type.LEFT, right.tree, left.tree, conditions)

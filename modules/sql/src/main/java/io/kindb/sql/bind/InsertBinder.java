@@ -9,7 +9,6 @@ import io.kindb.catalog.Trigger;
 import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Query;
-import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.execution.Upsert;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundColumn;
@@ -27,7 +26,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -57,14 +55,7 @@ final class InsertBinder {
     for (int index = 0; index < columns.size(); index++) {
       valueIndexesByColumnId[columns.get(index).id()] = index;
     }
-    scope =
-        Scope.createForRelation(
-            environment,
-            new Scope.Relation(
-                table.namespace().schemaName(),
-                Objects.requireNonNullElse(insert.alias(), table.name()),
-                OutputColumn.listColumns(table, 0),
-                TableColumn.SYSTEM_COLUMN_NAMES));
+    scope = Scope.createForTarget(environment, table, insert.alias());
   }
 
   BoundWrite planInsert() {

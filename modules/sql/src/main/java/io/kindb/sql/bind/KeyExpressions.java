@@ -1,6 +1,9 @@
 package io.kindb.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.Query;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.parser.SqlFormatter;
 import java.util.ArrayDeque;
@@ -28,9 +31,12 @@ final class KeyExpressions {
   private record Item(Expression expression, BoundExpression value) {}
 
   private final ArrayDeque<Item> unindexedItems = new ArrayDeque<>();
-  private final Map<Identity, BoundExpression> valuesByIdentity = new HashMap<>();
+  private final Map<Identity, Item> itemsByIdentity = new HashMap<>();
   private final Set<Expression> keyNodes = new HashSet<>();
-  private final Map<Expression, BoundExpression> bindings = new HashMap<>();
+  private final Map<Expression, Item> bindings = new HashMap<>();
+
+  /** An equal subquery that reuses a binding finds its name here too. */
+  private final Map<Query, String> namesBySubquery = new HashMap<>();
 
   /** Equal items of the select list are evaluated separately, unless the query has GROUP BY. */
   private boolean reusesBindings;
@@ -51,6 +57,14 @@ final class KeyExpressions {
     return value;
   }
 
+  void recordSubqueryName(Query query, String name) {
+    namesBySubquery.put(query, name);
+  }
+
+  String getSubqueryName(Query query) {
+    return requireNonNull(namesBySubquery.get(query));
+  }
+
   void endSelectList() {
     reusesBindings = true;
   }
@@ -62,9 +76,24 @@ final class KeyExpressions {
     }
     while (!unindexedItems.isEmpty()) {
       Item item = unindexedItems.remove();
-      valuesByIdentity.putIfAbsent(computeIdentity(scope, item.expression), item.value);
+      itemsByIdentity.putIfAbsent(computeIdentity(scope, item.expression), item);
     }
-    return valuesByIdentity.computeIfAbsent(computeIdentity(scope, key), _ -> binder.get());
+    return reuseItem(
+        scope,
+        key,
+        itemsByIdentity.computeIfAbsent(
+            computeIdentity(scope, key), _ -> new Item(key, binder.get())));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Names are resolved by the identity of their nodes.
+  private static BoundExpression reuseItem(Scope scope, Expression node, Item item) {
+    if (node != item.expression) {
+      scope
+          .environment()
+          .context()
+          .updateResolvedNames(names -> names.boundNodesByCopy.put(node, item.expression));
+    }
+    return item.value;
   }
 
   private static Identity computeIdentity(Scope scope, Expression expression) {
@@ -91,15 +120,15 @@ final class KeyExpressions {
   }
 
   /** Binds the subquery {@code node} only once if it is part of a key. */
-  BoundExpression bindNode(Expression node, Supplier<BoundExpression> binder) {
+  BoundExpression bindNode(Scope scope, Expression node, Supplier<BoundExpression> binder) {
     if (keyNodes.isEmpty() || !keyNodes.contains(node)) {
       return binder.get();
     }
-    BoundExpression value = reusesBindings ? bindings.get(node) : null;
-    if (value == null) {
-      value = binder.get();
-      bindings.putIfAbsent(node, value);
+    Item item = reusesBindings ? bindings.get(node) : null;
+    if (item == null) {
+      item = new Item(node, binder.get());
+      bindings.putIfAbsent(node, item);
     }
-    return value;
+    return reuseItem(scope, node, item);
   }
 }

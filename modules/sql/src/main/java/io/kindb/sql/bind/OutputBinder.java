@@ -14,6 +14,7 @@ import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -140,7 +141,9 @@ record OutputBinder(
                 column ->
                     new BoundColumn(offset + column.index(), column.type(), column.typeModifier()))
             .toList();
-    return columns.isEmpty() ? sorted : new DistinctNode(sorted, columns);
+    return columns.isEmpty()
+        ? sorted
+        : new DistinctNode(sorted, columns, Set.copyOf(columns).size() < values.size());
   }
 
   private boolean returnsSet(int index) {

@@ -8,7 +8,6 @@ import io.kindb.catalog.Dependency;
 import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
-import io.kindb.sql.ast.ColumnNames;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.QualifiedName;
@@ -88,6 +87,10 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
 
   @Override
   public Expression mapExpression(Expression node) {
+    Expression boundNode = names.boundNodesByCopy.get(node);
+    if (boundNode != null) {
+      return mapExpression(boundNode);
+    }
     Integer outputIndex = names.outputIndexesByKey.get(node);
     if (outputIndex != null) {
       return new Expression.Literal(
@@ -152,7 +155,7 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
           .map(use -> createItem(createReference(use), use.column().name()))
           .toList();
     }
-    String name = ColumnNames.deriveName(item);
+    String name = requireNonNull(names.namesByItem.get(item));
     return List.of(
         item.expression() instanceof Expression.ColumnReference reference
             ? createItem(mapExpression(reference), name)
@@ -160,8 +163,9 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
   }
 
   private static SelectItem createItem(Expression expression, String name) {
-    var item = new SelectItem(expression, null);
-    return ColumnNames.deriveName(item).equals(name) ? item : new SelectItem(expression, name);
+    boolean hasName =
+        expression instanceof Expression.ColumnReference reference && reference.name().equals(name);
+    return new SelectItem(expression, hasName ? null : name);
   }
 
   @Override
@@ -220,7 +224,7 @@ final class QueryNormalizer implements QueryFormatter.Substitutions {
 
   /** Returns 0 unless {@code item} is a user's table or view. */
   private int findRelationId(FromItem item) {
-    String schemaName = getRelation(item).schemaName();
+    String schemaName = getRelation(item).origin().schemaName();
     if (schemaName == null || !(item instanceof FromItem.Relation relation)) {
       return 0;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.SelectItem;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -26,6 +27,12 @@ final class ResolvedNames {
 
   /** Each column reference has one element, and each expanded star one for each column. */
   final IdentityHashMap<Expression, List<ColumnUse>> usesByNode = new IdentityHashMap<>();
+
+  /** The names of the result columns, except those of a star. */
+  final IdentityHashMap<SelectItem, String> namesByItem = new IdentityHashMap<>();
+
+  /** The expressions that were not bound, each with the equal one whose value it reuses. */
+  final IdentityHashMap<Expression, Expression> boundNodesByCopy = new IdentityHashMap<>();
 
   /** The references to whole rows. */
   final IdentityHashMap<Expression, FromItem> itemsByRowNode = new IdentityHashMap<>();
@@ -80,9 +87,6 @@ final class ResolvedNames {
   }
 
   private static Scope.Relation resolveRelation(QualifiedName name, Scope scope) {
-    Scope.Relation relation = scope.findRelation(name);
-    return relation != null
-        ? relation
-        : resolveRelation(name, requireNonNull(scope.findEnclosingScope()));
+    return requireNonNull(scope.findVisibleRelation(name));
   }
 }

@@ -1,9 +1,12 @@
 package io.kindb.sql.bind;
 
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.expression.BoundCase;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
@@ -22,32 +25,55 @@ import org.jspecify.annotations.Nullable;
  */
 record Scope(Environment environment, List<Relation> relations, List<OutputColumn> columns) {
   /**
-   * A FROM item under its name or alias.
+   * The schema of a FROM item.
    *
    * @param schemaName null if the item is neither a stored table nor a view
+   * @param qualifier the schema that may precede its name: null unless it is a relation without an
+   *     alias
+   */
+  record Origin(@Nullable String schemaName, @Nullable String qualifier) {
+    static final Origin NONE = new Origin(null, null);
+
+    static Origin of(NamespaceKey namespace, boolean hasAlias) {
+      return new Origin(namespace.schemaName(), hasAlias ? null : namespace.schemaName());
+    }
+  }
+
+  /**
+   * A FROM item under its name or alias.
+   *
    * @param unsupportedNames columns that it has in PostgreSQL, even if {@code columns} lacks them
    * @param isScalar whether it is a function whose one column is also its whole row
    * @param presence a value that is NULL exactly where an outer join has found no row of the item;
    *     null if no outer join can
    */
   record Relation(
-      @Nullable String schemaName,
+      Origin origin,
       String name,
       List<OutputColumn> columns,
       List<String> unsupportedNames,
       boolean isScalar,
       @Nullable BoundExpression presence) {
     Relation(
-        @Nullable String schemaName,
-        String name,
-        List<OutputColumn> columns,
-        List<String> unsupportedNames) {
-      this(schemaName, name, columns, unsupportedNames, false, null);
+        Origin origin, String name, List<OutputColumn> columns, List<String> unsupportedNames) {
+      this(origin, name, columns, unsupportedNames, false, null);
     }
 
     boolean hasName(QualifiedName other) {
       return name.equals(other.name())
-          && (schemaName == null || other.schema() == null || schemaName.equals(other.schema()));
+          && (other.schema() == null || other.schema().equals(origin.qualifier));
+    }
+
+    /** Only relations of different schemas, both without an alias, may share a name. */
+    boolean conflictsWith(Relation other) {
+      return name.equals(other.name)
+          && (origin.qualifier == null
+              || other.origin.qualifier == null
+              || origin.qualifier.equals(other.origin.qualifier));
+    }
+
+    boolean hasColumn(String columnName) {
+      return unsupportedNames.contains(columnName) || findUniqueColumn(columns, columnName) != null;
     }
 
     OutputColumn bindRow() {
@@ -81,7 +107,18 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   }
 
   static Scope createForRelation(Environment environment, String name, List<OutputColumn> columns) {
-    return createForRelation(environment, new Relation(null, name, columns, List.of()));
+    return createForRelation(environment, new Relation(Origin.NONE, name, columns, List.of()));
+  }
+
+  /** Returns the scope of the {@code table} that a statement writes, which starts each row. */
+  static Scope createForTarget(Environment environment, Table table, @Nullable String alias) {
+    return createForRelation(
+        environment,
+        new Relation(
+            Origin.of(table.namespace(), alias != null),
+            alias != null ? alias : table.name(),
+            OutputColumn.listColumns(table, 0),
+            TableColumn.SYSTEM_COLUMN_NAMES));
   }
 
   static Scope createForRelation(Environment environment, Relation relation) {
@@ -109,7 +146,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   /** Returns the scope that has the items of this one, followed by those of {@code other}. */
   Scope combine(Scope other) {
     for (Relation relation : other.relations) {
-      if (findRelation(new QualifiedName(relation.schemaName, relation.name)) != null) {
+      if (relations.stream().anyMatch(relation::conflictsWith)) {
         throw new SqlException(
             SqlState.DUPLICATE_ALIAS,
             "table name \"" + relation.name + "\" specified more than once");
@@ -132,7 +169,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
     return createForRelation(
         environment,
         new Relation(
-            null,
+            relation.origin,
             relation.name,
             relation.columns,
             relation.unsupportedNames,
@@ -154,20 +191,38 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
     VariableBinder variables = environment.variables();
     OutputColumn column =
         variables == null
-            ? findColumn(reference)
-            : variables.resolveReference(reference, () -> findColumn(reference));
+            ? findColumnOrRow(reference)
+            : variables.resolveReference(reference, () -> findColumnOrRow(reference));
     if (column != null) {
       return column;
     }
+    if (reference.table() == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN, "column \"" + reference.name() + "\" does not exist");
+    }
+    Relation relation = findVisibleRelation(reference.table());
+    throw relation == null
+        ? createMissingRelationError(reference.table())
+        : createMissingColumnError(relation, reference);
+  }
+
+  /** Returns what {@code reference} means if no variable has its name, or null. */
+  private @Nullable OutputColumn findColumnOrRow(Expression.ColumnReference reference) {
     if (reference.table() != null) {
-      throw createMissingRelationError(reference.table());
+      Relation relation = findVisibleRelation(reference.table());
+      return relation != null && relation.hasColumn(reference.name())
+          ? findColumn(reference)
+          : null;
     }
-    OutputColumn row = findRow(QualifiedName.of(reference.name()));
-    if (row != null) {
-      return row;
-    }
-    throw new SqlException(
-        SqlState.UNDEFINED_COLUMN, "column \"" + reference.name() + "\" does not exist");
+    OutputColumn column = findColumn(reference);
+    return column != null ? column : findRow(QualifiedName.of(reference.name()));
+  }
+
+  /** Returns the item {@code name} of the innermost query that has one, or null. */
+  @Nullable Relation findVisibleRelation(QualifiedName name) {
+    Relation relation = findRelation(name);
+    Scope enclosing = findEnclosingScope();
+    return relation != null || enclosing == null ? relation : enclosing.findVisibleRelation(name);
   }
 
   /** Resolves {@code reference} here or in an enclosing query, or returns null. */
@@ -194,9 +249,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
       OutputColumn column = findUniqueColumn(relation.columns, reference.name());
       if (column == null) {
         relation.refuseUnsupportedColumn(reference.name());
-        throw new SqlException(
-            SqlState.UNDEFINED_COLUMN,
-            "column " + relation.name + "." + reference.name() + " does not exist");
+        throw createMissingColumnError(relation, reference);
       }
       return column;
     }
@@ -205,6 +258,10 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
 
   /** Resolves {@code table.*} as one value. */
   OutputColumn resolveRow(Expression.Star star, QualifiedName table) {
+    BoundExpression variable = findRowVariable(table);
+    if (variable != null) {
+      return OutputColumn.of(table.name(), variable);
+    }
     OutputColumn row = findRow(table);
     if (row == null) {
       throw createMissingRelationError(table);
@@ -220,15 +277,14 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
       recordUses(relation.columns);
       return relation.bindRow();
     }
-    if (environment.correlation() != null) {
-      return environment.correlation().findRow(name);
-    }
-    BoundExpression variable = findRowVariable(name);
-    return variable == null ? null : OutputColumn.of(name.name(), variable);
+    return environment.correlation() == null ? null : environment.correlation().findRow(name);
   }
 
+  /** Returns the variable that {@code name.*} means, or null if it means a FROM item or nothing. */
   private @Nullable BoundExpression findRowVariable(QualifiedName name) {
-    return environment.variables() == null ? null : environment.variables().findRow(name);
+    return environment.variables() == null
+        ? null
+        : environment.variables().resolveStar(name, findVisibleRelation(name) != null);
   }
 
   List<OutputColumn> expandStar(Expression.Star star) {
@@ -239,18 +295,18 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
       }
       return recordUses(columns);
     }
+    BoundExpression variable = findRowVariable(star.table());
+    if (variable != null) {
+      return VariableBinder.listFields(variable);
+    }
     Relation relation = findRelation(star.table());
     if (relation != null) {
       return recordUses(relation.columns);
     }
-    if (environment.correlation() != null) {
-      return environment.correlation().expandStar(star);
-    }
-    BoundExpression variable = findRowVariable(star.table());
-    if (variable == null) {
+    if (environment.correlation() == null) {
       throw createMissingRelationError(star.table());
     }
-    return VariableBinder.listFields(variable);
+    return environment.correlation().expandStar(star);
   }
 
   private List<OutputColumn> recordUses(List<OutputColumn> usedColumns) {
@@ -275,6 +331,13 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
           SqlState.AMBIGUOUS_ALIAS, "table reference \"" + name + "\" is ambiguous");
     }
     return matches.isEmpty() ? null : matches.getFirst();
+  }
+
+  private static SqlException createMissingColumnError(
+      Relation relation, Expression.ColumnReference reference) {
+    return new SqlException(
+        SqlState.UNDEFINED_COLUMN,
+        "column " + relation.name + "." + reference.name() + " does not exist");
   }
 
   private static SqlException createMissingRelationError(QualifiedName name) {

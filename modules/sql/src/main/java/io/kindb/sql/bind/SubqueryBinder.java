@@ -81,6 +81,11 @@ final class SubqueryBinder {
         : item instanceof FromItem.Relation;
   }
 
+  /** Must follow {@link #bindScalar}. */
+  String getColumnName() {
+    return plan.columns().getFirst().name();
+  }
+
   BoundExpression bindScalar() {
     BoundExpression column = getOnlyColumn();
     return addSubquerySlot(Subquery.Kind.SCALAR, plan.root(), column.type(), column.typeModifier());

@@ -1,14 +1,18 @@
 package io.kindb.sql.bind;
 
+import io.kindb.catalog.Routine;
 import io.kindb.sql.ast.Expression.FunctionCall;
+import io.kindb.sql.execution.RoutineCall;
+import io.kindb.sql.execution.Slot;
 import io.kindb.sql.expression.BoundExpression;
-import io.kindb.sql.expression.RowValues;
-import io.kindb.sql.type.SqlType;
 import java.util.List;
-import java.util.stream.IntStream;
 
-/** Binds a function call in FROM to the columns that it provides. */
-final class TableFunctionColumns {
+/**
+ * The columns that a function call in FROM provides.
+ *
+ * @param isScalar whether the function returns a value, rather than a row of one or more columns
+ */
+record TableFunctionColumns(List<OutputColumn> columns, boolean isScalar) {
   private static final String UNNEST = "unnest";
   private static final List<String> FUNCTIONS_WITH_VALUE_COLUMN =
       List.of(
@@ -17,28 +21,41 @@ final class TableFunctionColumns {
           "jsonb_array_elements",
           "jsonb_array_elements_text");
 
-  private TableFunctionColumns() {}
-
   /** {@code relationName} names the only column of a function that has no name for its result. */
-  static List<OutputColumn> bindColumns(
+  static TableFunctionColumns bindColumns(
       ClauseBinder binder, FunctionCall call, String relationName) {
     if (call.arguments().size() > 1 && call.equals(FunctionCall.of(UNNEST, call.arguments()))) {
       // Set-returning calls advance together, so this is one call for each array.
-      return call.arguments().stream()
-          .flatMap(
-              array ->
-                  bindColumns(binder, FunctionCall.of(UNNEST, List.of(array)), UNNEST).stream())
-          .toList();
+      return new TableFunctionColumns(
+          call.arguments().stream()
+              .flatMap(
+                  array ->
+                      bindColumns(binder, FunctionCall.of(UNNEST, List.of(array)), UNNEST)
+                          .columns
+                          .stream())
+              .toList(),
+          /* isScalar= */ false);
     }
     BoundExpression value = binder.bindExpression(call);
     if (!value.type().isRow()) {
-      boolean hasNamedResult = FUNCTIONS_WITH_VALUE_COLUMN.contains(call.name().name());
-      return List.of(OutputColumn.of(hasNamedResult ? "value" : relationName, value));
+      String name = getResultName(binder.getContext(), call.name().name());
+      return new TableFunctionColumns(
+          List.of(OutputColumn.of(name.isEmpty() ? relationName : name, value)),
+          /* isScalar= */ true);
     }
-    List<SqlType.Field> fields = value.type().getFields();
-    return IntStream.range(0, fields.size())
-        .mapToObj(
-            index -> OutputColumn.of(fields.get(index).name(), RowValues.selectField(value, index)))
-        .toList();
+    return new TableFunctionColumns(VariableBinder.listFields(value), /* isScalar= */ false);
+  }
+
+  /** Returns the name of the only output parameter of the call that was bound last, or "". */
+  private static String getResultName(BindContext context, String functionName) {
+    // A call's slot follows those of its arguments, and no stored function has a built-in's name.
+    List<Slot> slots = context.getSlots().listSlots();
+    if (!slots.isEmpty()
+        && slots.getLast() instanceof RoutineCall call
+        && call.routine().name().equals(functionName)) {
+      List<Routine.Parameter> outputs = call.routine().listOutputs();
+      return outputs.isEmpty() ? "" : outputs.getFirst().name();
+    }
+    return FUNCTIONS_WITH_VALUE_COLUMN.contains(functionName) ? "value" : "";
   }
 }

@@ -18,24 +18,42 @@ record VariableBinder(Variables variables) {
   /** Returns what {@code reference} means, given the result of {@code columnFinder}, or null. */
   @Nullable OutputColumn resolveReference(
       Expression.ColumnReference reference, Supplier<@Nullable OutputColumn> columnFinder) {
-    OutputColumn column =
-        variables.getConflict() == Procedure.Conflict.USE_VARIABLE ? null : columnFinder.get();
-    if (column != null && variables.getConflict() == Procedure.Conflict.USE_COLUMN) {
+    if (variables.getConflict() == Procedure.Conflict.USE_VARIABLE) {
+      BoundExpression variable = findValue(reference, /* requiresField= */ true);
+      if (variable != null) {
+        return OutputColumn.of(reference.name(), variable);
+      }
+    }
+    OutputColumn column = columnFinder.get();
+    if (column != null && variables.getConflict() != Procedure.Conflict.ERROR) {
       return column;
     }
     BoundExpression variable = findValue(reference, /* requiresField= */ column == null);
-    if (variable == null) {
-      return column != null ? column : columnFinder.get();
+    if (variable != null && column != null) {
+      throw createAmbiguityError(reference.name());
     }
-    if (column != null) {
-      throw new SqlException(
-              SqlState.AMBIGUOUS_COLUMN,
-              "column reference \"%s\" is ambiguous".formatted(reference.name()))
-          .withField(
-              SqlException.Field.DETAIL,
-              "It could refer to either a PL/pgSQL variable or a table column.");
+    return variable == null ? column : OutputColumn.of(reference.name(), variable);
+  }
+
+  /** Returns the variable that {@code name.*} means, or null. A FROM item may have the name too. */
+  @Nullable BoundExpression resolveStar(QualifiedName name, boolean hasRelation) {
+    BoundExpression variable = findRow(name);
+    if (variable == null || !hasRelation) {
+      return variable;
     }
-    return OutputColumn.of(reference.name(), variable);
+    return switch (variables.getConflict()) {
+      case USE_VARIABLE -> variable;
+      case USE_COLUMN -> null;
+      case ERROR -> throw createAmbiguityError(name.name() + ".*");
+    };
+  }
+
+  private static SqlException createAmbiguityError(String name) {
+    return new SqlException(
+            SqlState.AMBIGUOUS_COLUMN, "column reference \"%s\" is ambiguous".formatted(name))
+        .withField(
+            SqlException.Field.DETAIL,
+            "It could refer to either a PL/pgSQL variable or a table column.");
   }
 
   private @Nullable BoundExpression findValue(
@@ -60,7 +78,7 @@ record VariableBinder(Variables variables) {
   }
 
   /** Returns the variable {@code name} if it holds a row. */
-  @Nullable BoundExpression findRow(QualifiedName name) {
+  private @Nullable BoundExpression findRow(QualifiedName name) {
     BoundExpression variable = variables.findVariable(name.schema(), name.name());
     return variable != null && variable.type().isRow() ? variable : null;
   }

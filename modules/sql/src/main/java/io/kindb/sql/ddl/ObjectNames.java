@@ -41,7 +41,9 @@ public final class ObjectNames {
   public static List<String> deriveKeyNames(List<Expression> parts) {
     var names = new LinkedHashSet<String>();
     for (Expression part : parts) {
-      String name = ColumnNames.deriveName(new SelectItem(part, null)).replace("?column?", "expr");
+      String name =
+          ColumnNames.deriveName(new SelectItem(part, null), _ -> ColumnNames.UNNAMED)
+              .replace(ColumnNames.UNNAMED, "expr");
       for (int suffix = 0; !names.add(suffix == 0 ? name : name + suffix); ) {
         suffix++;
       }

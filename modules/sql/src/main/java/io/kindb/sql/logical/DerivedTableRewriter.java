@@ -107,7 +107,10 @@ public record DerivedTableRewriter(SlotTable slots, JoinTree.Derived table) {
                 .filter(predicate -> slots.readsOnly(predicate, keyColumns))
                 .toList();
         yield FilterNode.of(
-            new DistinctNode(pushFilter(distinct.input(), pushed), distinct.columns()),
+            new DistinctNode(
+                pushFilter(distinct.input(), pushed),
+                distinct.columns(),
+                distinct.hasOtherColumns()),
             predicates.stream().filter(predicate -> !pushed.contains(predicate)).toList());
       }
       case ProjectNode project -> pushThroughProjection(project, predicates);
@@ -137,13 +140,47 @@ public record DerivedTableRewriter(SlotTable slots, JoinTree.Derived table) {
       if (slots.collectColumns(List.of(predicate)).stream()
           .mapToObj(project.expressions()::get)
           .allMatch(value -> value instanceof BoundColumn || value instanceof BoundConstant)) {
-        pushed.add(replaceColumns(predicate, column -> project.expressions().get(column.index())));
+        pushed.add(replaceColumns(predicate, column -> findSource(project, column)));
       } else {
         kept.add(predicate);
       }
     }
     return FilterNode.of(
         new ProjectNode(pushFilter(project.input(), pushed), project.expressions()), kept);
+  }
+
+  /** A projection can copy a column without knowing its type, which its reader does know. */
+  private static BoundExpression findSource(ProjectNode project, BoundColumn column) {
+    BoundExpression source = project.expressions().get(column.index());
+    return source instanceof BoundColumn copied && copied.type() != column.type()
+        ? new BoundColumn(copied.index(), column.type(), column.typeModifier())
+        : source;
+  }
+
+  /**
+   * Returns whether a filter that moves into {@code plan} can change which of several equal rows
+   * its DISTINCT ON keeps, since the filter can change the access path.
+   */
+  static boolean resolvesTies(LogicalPlan plan) {
+    return switch (plan) {
+      case DistinctNode node -> node.hasOtherColumns() || resolvesTies(node.input());
+      case JoinBlock block -> resolvesTies(block.tree());
+      case AppendNode node -> node.inputs().stream().anyMatch(DerivedTableRewriter::resolvesTies);
+      case SortNode node -> resolvesTies(node.input());
+      case ProjectNode node -> resolvesTies(node.input());
+      case FilterNode node -> resolvesTies(node.input());
+      case AggregateNode node -> resolvesTies(node.input());
+      case LockRowsNode node -> resolvesTies(node.input());
+      default -> false;
+    };
+  }
+
+  private static boolean resolvesTies(JoinTree tree) {
+    return switch (tree) {
+      case JoinTree.Stored _ -> false;
+      case JoinTree.Derived derived -> resolvesTies(derived.plan());
+      case JoinTree.Joined join -> resolvesTies(join.left()) || resolvesTies(join.right());
+    };
   }
 
   /**

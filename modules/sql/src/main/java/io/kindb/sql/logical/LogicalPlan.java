@@ -95,7 +95,13 @@ public sealed interface LogicalPlan {
   record LimitNode(LogicalPlan input, BoundExpression count, BoundExpression offset)
       implements LogicalPlan {}
 
-  record DistinctNode(LogicalPlan input, List<BoundColumn> columns) implements LogicalPlan {}
+  /** With {@code hasOtherColumns}, as for DISTINCT ON, it matters which of equal rows is first. */
+  record DistinctNode(LogicalPlan input, List<BoundColumn> columns, boolean hasOtherColumns)
+      implements LogicalPlan {
+    public DistinctNode(LogicalPlan input, List<BoundColumn> columns) {
+      this(input, columns, /* hasOtherColumns= */ false);
+    }
+  }
 
   record AggregateNode(
       LogicalPlan input,

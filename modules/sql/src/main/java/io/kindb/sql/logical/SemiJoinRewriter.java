@@ -29,7 +29,8 @@ import java.util.stream.Stream;
  * Converts between the two forms of a semi-join. The <em>set form</em>, {@code x IN (query)}, runs
  * its query once, and an index on {@code x} can look up the values. The <em>probe form</em>, {@code
  * EXISTS (query)}, runs it for each row, with {@code x} as a key. The forms are true for the same
- * rows, but one may be NULL where the other is false.
+ * rows, but one may be NULL where the other is false. One statement can use both, so a query whose
+ * rows depend on its access path keeps its written form.
  */
 public final class SemiJoinRewriter {
   private final SlotTable slots;
@@ -103,7 +104,9 @@ public final class SemiJoinRewriter {
 
   private List<BoundExpression> createForms(BoundSlot slot) {
     return switch (slots.getSlot(slot)) {
-      case SetMembership membership -> List.of(createProbeForm(membership));
+      case SetMembership membership
+          when !DerivedTableRewriter.resolvesTies(slots.getSubplan(membership.query())) ->
+          List.of(createProbeForm(membership));
       case Subquery query when query.kind() == Subquery.Kind.EXISTS ->
           createSetForms(slot, query, slots.getSubplan(query), /* isExact= */ true);
       default -> List.of();
@@ -152,7 +155,7 @@ public final class SemiJoinRewriter {
    */
   private List<BoundExpression> decorrelateBlock(
       BoundSlot exists, Subquery query, JoinBlock block, boolean isExact) {
-    if (!block.tree().isSelfContained(slots)) {
+    if (!block.tree().isSelfContained(slots) || DerivedTableRewriter.resolvesTies(block)) {
       return List.of();
     }
     List<BoundExpression> filters =

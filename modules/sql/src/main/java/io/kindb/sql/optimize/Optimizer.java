@@ -240,7 +240,8 @@ public final class Optimizer {
             node.locker(),
             node.constraints(),
             node.newValues());
-    return !node.returnsRows() && node.source().tree() instanceof JoinTree.Stored table
+    return allowsWriteByKey(node.returnsRows())
+            && node.source().tree() instanceof JoinTree.Stored table
         ? new PatchPlanner(context, table).planPatch(update)
         : update;
   }
@@ -248,11 +249,15 @@ public final class Optimizer {
   /** A delete of one key needs no read, unless it returns the row. */
   private Operator planDelete(DeleteNode node) {
     Operator targets = planTargets(node.source(), node.locker());
-    return !node.returnsRows()
+    return allowsWriteByKey(node.returnsRows())
             && targets instanceof KeyLookup lookup
             && !lookup.key().hasMultipleValues()
         ? new DeleteByKey(lookup)
         : new Delete(targets, node.locker(), node.locker().tables().getFirst().table());
+  }
+
+  private boolean allowsWriteByKey(boolean returnsRows) {
+    return !returnsRows && context.isEnabled(OptimizerOptions.Rewrite.WRITES_BY_KEY);
   }
 
   /** Returns one row of {@code source} for each row of the table that {@code locker} locks. */

@@ -20,6 +20,7 @@ public record OptimizerOptions(
     INDEX_UNIONS,
     PREFIX_RANGES,
     MIXED_DIRECTIONS,
-    RUN_LIMITS
+    RUN_LIMITS,
+    WRITES_BY_KEY
   }
 }

@@ -1,6 +1,5 @@
 package io.kindb.sql.optimize;
 
-import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.TableSchema;
@@ -8,6 +7,7 @@ import io.kindb.sql.execution.Filter;
 import io.kindb.sql.execution.IndexScan;
 import io.kindb.sql.execution.KeyLookup;
 import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.RowConstraints;
 import io.kindb.sql.execution.Update;
 import io.kindb.sql.execution.UpdateByKey;
 import io.kindb.sql.expression.BoundAnd;
@@ -15,6 +15,7 @@ import io.kindb.sql.expression.BoundCall;
 import io.kindb.sql.expression.BoundCast;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.ImmutableExpressions;
 import io.kindb.sql.logical.JoinTree;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
@@ -49,9 +50,9 @@ final class PatchPlanner {
       return update;
     }
     List<IndexScan.Bound> conditions =
-        new Restrictions(context, node, conjuncts, new BitSet()).listComparisons(List.of());
-    if (conditions.size() != conjuncts.size()
-        || !table.getTable().checks().stream().allMatch(PatchPlanner::holdsForAllRows)) {
+        new Restrictions(context, node, conjuncts, new BitSet()).translateConjuncts();
+    if (conditions == null
+        || !update.constraints().checks().stream().allMatch(PatchPlanner::holdsForAllRows)) {
       return update;
     }
     var assignments = new ArrayList<UpdateByKey.Assignment>();
@@ -70,8 +71,10 @@ final class PatchPlanner {
   }
 
   /** Any other check can refuse even an update that assigns none of its columns. */
-  private static boolean holdsForAllRows(CheckConstraint check) {
-    return check.validated() && check.state() == ElementState.PUBLIC;
+  private static boolean holdsForAllRows(RowConstraints.Check check) {
+    return check.constraint().validated()
+        && check.constraint().state() == ElementState.PUBLIC
+        && ImmutableExpressions.isImmutable(check.condition());
   }
 
   private boolean isUnconstrained(Column column) {

@@ -117,6 +117,28 @@ final class Restrictions {
         .toList();
   }
 
+  /**
+   * Returns the comparisons that are equivalent to the conjuncts, or null if one conjunct is no
+   * comparison of a column with a value.
+   */
+  @Nullable List<IndexScan.Bound> translateConjuncts() {
+    var bounds = new ArrayList<IndexScan.Bound>();
+    for (BoundExpression conjunct : conjuncts) {
+      Range range =
+          comparisons.stream()
+              .filter(
+                  candidate ->
+                      conjunct instanceof BoundComparison && candidate.conjunct.equals(conjunct))
+              .findFirst()
+              .orElse(null);
+      if (range == null) {
+        return null;
+      }
+      bounds.add(range.bound);
+    }
+    return bounds;
+  }
+
   /** Returns whether all matching rows have the same value in the column. */
   boolean isFixed(int columnId) {
     Equality equality = equalities.get(columnId);
