@@ -97,18 +97,20 @@ public final class ActionTriggers {
     }
     return (key.onUpdate() == ReferentialAction.CASCADE
                 || key.onUpdate() == ReferentialAction.SET_NULL)
-            && !Collections.disjoint(key.parentColumnIds(), cause.columnIds)
+            && !cause.columnIds.isEmpty()
+            && !Collections.disjoint(
+                key.parentColumnIds(),
+                Trigger.listUpdatedColumnIds(cause.table.getTable(), cause.columnIds))
         ? new Change(edge.getChild(), false, Set.copyOf(key.childColumnIds()))
         : null;
   }
 
   private static Stream<Trigger> streamTriggers(Change change) {
-    return change.table.getTable().triggers().stream()
-        .filter(
-            trigger ->
-                trigger.firesOn(
-                    change.isDelete ? Trigger.Event.DELETE : Trigger.Event.UPDATE,
-                    change.columnIds::contains));
+    return Trigger.selectTriggers(
+        change.table.getTable(),
+        change.isDelete ? Trigger.Event.DELETE : Trigger.Event.UPDATE,
+        change.columnIds)
+        .stream();
   }
 
   /** Returns whether {@code trigger} is a timestamp trigger. */

@@ -1,8 +1,10 @@
 package io.kindb.catalog;
 
 import io.kindb.runtime.Tag;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,13 +58,46 @@ public record Trigger(
     return timing == Timing.INITIALLY_IMMEDIATE || timing == Timing.INITIALLY_DEFERRED;
   }
 
-  /** {@code isAssigned} tests whether an update names a column. */
-  public boolean firesOn(Event event, IntPredicate isAssigned) {
-    return isEnabled
-        && events.contains(event)
-        && (event != Event.UPDATE
-            || columnIds.isEmpty()
-            || columnIds.stream().anyMatch(isAssigned::test));
+  /**
+   * Returns the triggers of {@code table} that a change fires if their WHEN holds, in their order.
+   *
+   * @param assignedColumnIds the columns that an update or a referential action assigns
+   */
+  public static List<Trigger> selectTriggers(
+      Table table, Event event, Set<Integer> assignedColumnIds) {
+    if (table.triggers().isEmpty()) {
+      return List.of();
+    }
+    Set<Integer> updatedIds =
+        event == Event.UPDATE ? listUpdatedColumnIds(table, assignedColumnIds) : Set.of();
+    return table.triggers().stream()
+        .filter(
+            trigger ->
+                trigger.isEnabled
+                    && trigger.events.contains(event)
+                    && (event != Event.UPDATE
+                        || trigger.columnIds.isEmpty()
+                        || !Collections.disjoint(trigger.columnIds, updatedIds)))
+        .toList();
+  }
+
+  /**
+   * Adds the generated columns that an update computes again. As in PostgreSQL, those are all of
+   * them if the table has a BEFORE UPDATE trigger, which may assign any input.
+   */
+  static Set<Integer> listUpdatedColumnIds(Table table, Set<Integer> assignedColumnIds) {
+    boolean updatesAll =
+        table.triggers().stream()
+            .anyMatch(trigger -> trigger.isBefore() && trigger.events.contains(Event.UPDATE));
+    var columnIds = new HashSet<>(assignedColumnIds);
+    for (Column column : table.columns()) {
+      if (column.generation() != null
+          && (updatesAll
+              || !Collections.disjoint(column.generation().listInputIds(), assignedColumnIds))) {
+        columnIds.add(column.id());
+      }
+    }
+    return columnIds;
   }
 
   public Trigger withState(String newName, boolean enabled) {

@@ -126,7 +126,9 @@ final class SessionEndpoint implements SessionClient {
     if (channel.isWritable()) {
       return Promise.done();
     }
-    writability = new Promise<>();
+    if (writability == null) {
+      writability = new Promise<>();
+    }
     return writability;
   }
 

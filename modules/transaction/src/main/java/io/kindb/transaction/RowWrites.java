@@ -36,6 +36,9 @@ public interface RowWrites {
   /** Returns whether this statement has inserted, updated or deleted the row at this row's key. */
   boolean isWrittenByStatement(Row row);
 
+  /** As {@link #isWrittenByStatement}, and includes the writes of nested statements. */
+  boolean isWrittenSinceStart(Row row);
+
   default void insertRow(TableSchema table, @Nullable Object[] values) {
     insertRow(table, values, /* limitsRowSize= */ true);
   }

@@ -42,13 +42,19 @@ public final class RowValues {
         IntStream.range(0, names.size())
             .mapToObj(index -> new SqlType.Field(names.get(index), values.get(index).type()))
             .toList();
+    return new BoundCall(CONSTRUCTOR, values, createRowType(fields));
+  }
+
+  /** Returns the type of rows with {@code fields}, or throws 54001 if they nest too deeply. */
+  public static SqlType createRowType(List<SqlType.Field> fields) {
     if (countNestedFields(fields, 1) > MAX_FIELD_COUNT) {
+
       throw new SqlException(
           SqlState.STATEMENT_TOO_COMPLEX,
           "a row value can have at most %d fields in %d levels"
               .formatted(MAX_FIELD_COUNT, MAX_DEPTH));
     }
-    return new BoundCall(CONSTRUCTOR, values, SqlType.ofRow(fields));
+    return SqlType.ofRow(fields);
   }
 
   public static BoundExpression selectField(BoundExpression row, int index) {

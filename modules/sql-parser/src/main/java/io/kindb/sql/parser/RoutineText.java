@@ -16,9 +16,18 @@ import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
  *
  * @param readsTables whether it may have a FROM clause
  * @param hasEffects whether it may write or lock rows, take an advisory lock, or run dynamic SQL
+ * @param usesSessionState whether it may change a setting, or use a sequence
  * @param calledNames the names that precede a parenthesis
+ * @param words includes all its names
  */
-public record RoutineText(boolean readsTables, boolean hasEffects, SortedSet<String> calledNames) {
+public record RoutineText(
+    boolean readsTables,
+    boolean hasEffects,
+    boolean usesSessionState,
+    SortedSet<String> calledNames,
+    SortedSet<String> words) {
+  private static final Set<String> SESSION_WORDS =
+      Set.of("set", "set_config", "nextval", "currval", "lastval", "setval");
   private static final Set<String> EFFECT_WORDS =
       Set.of("insert", "update", "delete", "share", "execute");
 
@@ -38,6 +47,7 @@ public record RoutineText(boolean readsTables, boolean hasEffects, SortedSet<Str
     boolean readsTables = false;
     boolean hasEffects = false;
     var calledNames = new TreeSet<String>();
+    var words = new TreeSet<String>();
     var openCalls = new ArrayDeque<>(List.of(""));
     String previous = "";
     for (SqlToken token : ClauseReader.scanTokens(text)) {
@@ -54,10 +64,16 @@ public record RoutineText(boolean readsTables, boolean hasEffects, SortedSet<Str
                   && !previous.equals("distinct")
                   && !KEYWORD_FUNCTIONS.contains(openCalls.getFirst()));
       hasEffects |= EFFECT_WORDS.contains(word) || word.contains("advisory");
+      words.add(word);
       previous = word;
     }
     calledNames.removeIf(name -> name.chars().noneMatch(Character::isLetter));
-    return new RoutineText(readsTables, hasEffects, calledNames);
+    return new RoutineText(
+        readsTables,
+        hasEffects,
+        SESSION_WORDS.stream().anyMatch(words::contains),
+        calledNames,
+        words);
   }
 
   /**

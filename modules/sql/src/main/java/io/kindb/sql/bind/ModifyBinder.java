@@ -1,5 +1,7 @@
 package io.kindb.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Trigger;
@@ -16,6 +18,8 @@ import io.kindb.sql.logical.LogicalPlan.DeleteNode;
 import io.kindb.sql.logical.LogicalPlan.JoinBlock;
 import io.kindb.sql.logical.LogicalPlan.UpdateNode;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Plans UPDATE and DELETE. */
@@ -50,13 +54,22 @@ final class ModifyBinder {
 
     List<BoundExpression> conjuncts = new ClauseBinder(scope, "WHERE").bindConjuncts(where);
 
+    Map<Boolean, List<BoundExpression>> conjunctsByLateness =
+        conjuncts.stream()
+            .collect(
+                Collectors.partitioningBy(environment.context().getRoutines()::observesWrites));
     matchingRows =
-        new JoinBlock(from.tree(), conjuncts, from.tree().getColumns(), DesiredOrder.NONE);
+        new JoinBlock(
+            from.tree(),
+            requireNonNull(conjunctsByLateness.get(false)),
+            from.tree().getColumns(),
+            DesiredOrder.NONE);
     var source = new TableSource(target.getSchema(), true);
     var targetNode = new JoinTree.Stored(source, new ColumnRange(0, source.getColumnCount()));
     locker =
         new LockBinder(environment.context(), from.tree(), List.of(targetNode), conjuncts)
-            .getLocker();
+            .getLocker()
+            .withLateConjuncts(requireNonNull(conjunctsByLateness.get(true)));
   }
 
   Scope getScope() {

@@ -10,7 +10,9 @@ import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ddl.RoutineResolver;
 import io.kindb.sql.ddl.RoutineTypes;
+import io.kindb.sql.execution.Effects;
 import io.kindb.sql.execution.RoutineCall;
+import io.kindb.sql.execution.RoutineEffects;
 import io.kindb.sql.execution.RoutineUse;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSetCall;
@@ -21,7 +23,9 @@ import io.kindb.sql.expression.Signature;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +39,9 @@ public final class RoutineBindings {
   private @Nullable Variables variables;
   private boolean isUsed;
   private boolean firesLateTriggers;
-  private Routine.Access access = Routine.Access.NONE;
-
-  /** The access of the volatile functions, whose statements have snapshots of their own. */
-  private Routine.Access volatileAccess = Routine.Access.NONE;
+  private boolean ordersRows;
+  private RoutineEffects effects = RoutineEffects.NONE;
+  private final Map<Integer, RoutineEffects> effectsByRoutineId = new HashMap<>(0);
 
   RoutineBindings(BindContext context) {
     this.context = context;
@@ -56,10 +59,11 @@ public final class RoutineBindings {
   public @Nullable RoutineUse findUse(boolean isWrite) {
     return isUsed
         ? new RoutineUse(
-            access,
+            effects.access(),
             firesLateTriggers
-                || volatileAccess == Routine.Access.EFFECTS
-                || (isWrite && volatileAccess == Routine.Access.READS))
+                || effects.volatileAccess() == Routine.Access.EFFECTS
+                || (isWrite && effects.volatileAccess() == Routine.Access.READS),
+            ordersRows)
         : null;
   }
 
@@ -95,9 +99,10 @@ public final class RoutineBindings {
                   RoutineTypes.getType(parameter.typeOid(), context::getCatalog),
                   CastContext.ASSIGNMENT));
     }
-    recordRoutine(routine);
+    RoutineEffects callEffects = recordRoutine(routine);
+    ordersRows |= callEffects.dependsOnOrder();
     SqlType type = match.resultType();
-    var slot = new RoutineCall(routine, arguments, type);
+    var slot = new RoutineCall(routine, callEffects, arguments, type);
     if (!routine.returnsSet()) {
       return context.addSlot(slot, type, -1);
     }
@@ -117,12 +122,12 @@ public final class RoutineBindings {
     if (!table.belongsToSchemaWithTriggers()) {
       return false;
     }
-    List<Trigger> triggers =
-        table.getTable().triggers().stream()
-            .filter(trigger -> trigger.firesOn(event, assignedColumnIds::contains))
-            .toList();
+    List<Trigger> triggers = Trigger.selectTriggers(table.getTable(), event, assignedColumnIds);
     for (Trigger trigger : triggers) {
-      recordRoutine(Routine.getRoutine(context.getCatalog(), trigger.routineId()));
+      Routine routine = Routine.getRoutine(context.getCatalog(), trigger.routineId());
+      // The other triggers follow all rows.
+      ordersRows |= recordRoutine(routine).dependsOnOrder() && trigger.isBefore();
+
       firesLateTriggers |= !trigger.isBefore();
     }
     Set<Integer> columnIds = event == Trigger.Event.DELETE ? null : assignedColumnIds;
@@ -137,14 +142,31 @@ public final class RoutineBindings {
     return hasActions || !triggers.isEmpty();
   }
 
-  private void recordRoutine(Routine routine) {
-    Routine.Access routineAccess = routine.computeAccess(context.getCatalog());
+  /**
+   * Returns whether {@code condition} calls a function that sees its statement's earlier writes. As
+   * in PostgreSQL, one that is declared to be the same for all rows precedes them.
+   */
+  boolean observesWrites(BoundExpression condition) {
+    boolean readsRow = !context.getSlots().collectColumns(List.of(condition)).isEmpty();
+    return Effects.collectEffects(context.getSlots().listSlots(), List.of(condition))
+        .calls()
+        .stream()
+        .anyMatch(
+            slot ->
+                slot instanceof RoutineCall call
+                    && (readsRow || call.routine().isVolatile())
+                    && call.effects().volatileAccess() != Routine.Access.NONE);
+  }
+
+  private RoutineEffects recordRoutine(Routine routine) {
+    RoutineEffects routineEffects =
+        effectsByRoutineId.computeIfAbsent(
+            routine.id(), _ -> RoutineAnalyzer.computeEffects(routine, context.getCatalog()));
     isUsed = true;
-    access = access.combine(routineAccess);
-    if (routine.isVolatile()) {
-      volatileAccess = volatileAccess.combine(routineAccess);
-    } else if (routineAccess != Routine.Access.NONE) {
+    effects = effects.combine(routineEffects);
+    if (!routine.isVolatile() && routineEffects.access() != Routine.Access.NONE) {
       context.recordUnlockedRead(List.of());
     }
+    return routineEffects;
   }
 }

@@ -24,6 +24,7 @@ import io.kindb.sql.parser.RoutineText;
 import io.kindb.sql.parser.SqlParser;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +80,7 @@ record TriggerCommands(CatalogDraft draft, FunctionRegistry functions, RoutineRe
         .anyMatch(
             key ->
                 key.childTableId() == table.id()
-                    && movesActionIntoTransaction(key, table, trigger))) {
+                    && movesActionIntoTransaction(key, draft.getTable(table.id()), trigger))) {
       draft.addNotice(
           new SqlException(
               SqlState.SUCCESSFUL_COMPLETION,
@@ -90,9 +91,11 @@ record TriggerCommands(CatalogDraft draft, FunctionRegistry functions, RoutineRe
 
   private static boolean movesActionIntoTransaction(ForeignKey key, Table table, Trigger trigger) {
     return key.onDelete() == ReferentialAction.CASCADE
-        ? trigger.firesOn(Trigger.Event.DELETE, _ -> true)
+        ? Trigger.selectTriggers(table, Trigger.Event.DELETE, Set.of()).contains(trigger)
         : key.onDelete() == ReferentialAction.SET_NULL
-            && trigger.firesOn(Trigger.Event.UPDATE, key.nulledColumnIds()::contains)
+            && Trigger.selectTriggers(
+                    table, Trigger.Event.UPDATE, Set.copyOf(key.nulledColumnIds()))
+                .contains(trigger)
             && !ActionTriggers.canRunInStep(table, trigger, /* usesUtc= */ true);
   }
 

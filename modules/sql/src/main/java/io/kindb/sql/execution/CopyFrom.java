@@ -131,28 +131,30 @@ public record CopyFrom(
             limitsRowSize || format.binary()
                 ? fieldValues
                 : IntStream.range(0, columns.size()).mapToObj(this::bindDumpedField).toList());
-    return lines.mapBatches(
-        batch ->
-            capacityWait
-                .get()
-                .then(
-                    _ ->
-                        triggers == null
-                            ? frame.evaluateRows(
-                                batch,
-                                line -> insertLine(frame, decoder, line, sink, limitsRowSize))
-                            : RowTriggers.writeRows(
-                                batch,
-                                line ->
-                                    insertWithTriggers(frame, triggers, line)
-                                        .recover(
-                                            failure ->
-                                                Promise.failed(
-                                                    failure instanceof SqlException error
-                                                        ? decoder.addLineContext(
-                                                            error,
-                                                            (RowDecoder.Line) line[columns.size()])
-                                                        : failure)))));
+    return RowWindow.splitForWrites(frame, lines)
+        .mapBatches(
+            batch ->
+                capacityWait
+                    .get()
+                    .then(
+                        _ ->
+                            triggers == null
+                                ? frame.evaluateRows(
+                                    batch,
+                                    line -> insertLine(frame, decoder, line, sink, limitsRowSize))
+                                : RowTriggers.writeRows(
+                                    batch,
+                                    line ->
+                                        insertWithTriggers(frame, triggers, line)
+                                            .recover(
+                                                failure ->
+                                                    Promise.failed(
+                                                        failure instanceof SqlException error
+                                                            ? decoder.addLineContext(
+                                                                error,
+                                                                (RowDecoder.Line)
+                                                                    line[columns.size()])
+                                                            : failure)))));
   }
 
   private Promise<Optional<@Nullable Object[]>> insertWithTriggers(

@@ -24,7 +24,7 @@ public record Delete(Operator input, RowLocker locker, TableSchema table) implem
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     int handleIndex = table.getTable().columns().size();
-    RowSource source =
+    RowSource targets =
         frame.getRowAccess().locksWrites()
             ? TargetRows.open(
                 frame,
@@ -35,6 +35,7 @@ public record Delete(Operator input, RowLocker locker, TableSchema table) implem
                     RowSource.ofBatch(
                         locker.lockRows(frame, rows, RowLockMode.DELETE, WaitPolicy.WAIT)))
             : input.openMeasured(frame, NO_LIMIT);
+    RowSource source = RowWindow.splitForWrites(frame, targets);
     RowTriggers triggers = RowTriggers.findForDeletes(frame, table);
     if (triggers != null) {
       return source.mapBatches(

@@ -8,6 +8,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.control.BlockRequiredException;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.expression.BoundCall;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.CandidateCache;
@@ -41,6 +42,7 @@ public final class Frame extends FrameMemory {
   static final @Nullable Object[] EMPTY_ROW = {};
 
   private static final long NO_ROW = -1;
+  private static final Set<String> SETTING_FUNCTION_NAMES = Set.of("current_setting", "set_config");
 
   /** An evaluation cannot yield in the middle of a row, so its work, in characters, is limited. */
   private static final long MAX_ROW_WORK = 1 << 29;
@@ -183,7 +185,7 @@ public final class Frame extends FrameMemory {
   }
 
   /** Returns {@code value}, unless the attempt that asked for it has ended. */
-  <T> T checkRunning(T value) {
+  public <T> T checkRunning(T value) {
     execution.checkRunning();
     return value;
   }
@@ -236,7 +238,7 @@ public final class Frame extends FrameMemory {
 
   private <T> boolean tryEvaluateRow(
       @Nullable Object[] row, RowFunction<T> function, VolatileResults calls, List<T> results) {
-    if (execution.isIterationExhausted()) {
+    if (execution.isIterationExhausted() || execution.hasExclusiveCall()) {
       return false;
     }
     try {
@@ -276,6 +278,9 @@ public final class Frame extends FrameMemory {
     // Rows that wait for nothing but sequences reach their calls in order by themselves.
     boolean ordersEffects = !execution.callsOnlyNextValue();
     var evaluations = new ArrayList<RowEvaluation>(rows.size());
+    if (rows.size() > 1) {
+      execution.recordConcurrentRows();
+    }
     RowEvaluation previous = null;
     for (@Nullable Object[] row : rows) {
       var current = new RowEvaluation(this, row, new VolatileResults());
@@ -348,8 +353,16 @@ public final class Frame extends FrameMemory {
   boolean requiresSingleRows(List<BoundExpression> expressions) {
     Effects effects = Effects.collectEffects(execution.getSlots(), expressions);
     return effects.requiresSingleRows(execution)
-        || (callsOnDemand && !effects.calls().isEmpty())
+        || ((callsOnDemand || execution.ordersRows()) && !effects.calls().isEmpty())
+        || (execution.ordersRows() && expressions.stream().anyMatch(Frame::usesSettings))
         || (changesSettingsOnDemand && expressions.stream().anyMatch(Frame::mayChangeSettings));
+  }
+
+  private static boolean usesSettings(BoundExpression expression) {
+    return expression.containsMatch(
+        node ->
+            node instanceof BoundCall call
+                && SETTING_FUNCTION_NAMES.contains(call.function().signature().name()));
   }
 
   /** A slot can be a subquery that calls {@code set_config}. */
@@ -369,7 +382,8 @@ public final class Frame extends FrameMemory {
 
   /** Splits {@code items} into chunks whose reads may be in progress together. */
   <T> List<List<T>> splitForConcurrency(List<T> items) {
-    return Batches.splitIntoChunks(items, getConcurrentRowCount());
+    return Batches.splitIntoChunks(
+        items, execution.allowsConcurrentRows() ? getConcurrentRowCount() : 1);
   }
 
   int getConcurrentRowCount() {

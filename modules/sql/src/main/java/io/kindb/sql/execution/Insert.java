@@ -6,14 +6,13 @@ public record Insert(Operator input, RowConstraints constraints) implements Oper
   public RowSource open(Frame frame, long rowLimit) {
 
     RowTriggers triggers = RowTriggers.findForWrites(frame, constraints);
+    RowSource source = RowWindow.splitForWrites(frame, input.openMeasured(frame, NO_LIMIT));
     if (triggers != null) {
-      return input
-          .openMeasured(frame, NO_LIMIT)
-          .mapBatches(
-              batch -> RowTriggers.writeRows(batch, row -> triggers.insertRow(constraints, row)));
+      return source.mapBatches(
+          batch -> RowTriggers.writeRows(batch, row -> triggers.insertRow(constraints, row)));
     }
     return constraints
-        .validateRows(frame, input.openMeasured(frame, NO_LIMIT))
+        .validateRows(frame, source)
         .mapRows(
             row -> {
               frame.getRowWrites().insertRow(constraints.table(), row);

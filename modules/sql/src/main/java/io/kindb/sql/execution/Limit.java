@@ -31,12 +31,17 @@ public record Limit(Operator input, BoundExpression count, BoundExpression offse
       return RowSource.EMPTY;
     }
     long end = skipCount + Math.min(Math.min(rowCount, rowLimit), NO_LIMIT - skipCount);
+    RowSource source = openFirstRows(frame, input, end);
+    return skipCount == 0 ? source : skipRows(source, skipCount);
+  }
+
+  /** Opens {@code input} so that it locks and calls nothing beyond its first {@code end} rows. */
+  public static RowSource openFirstRows(Frame frame, Operator input, long end) {
     LockRows locking = end == NO_LIMIT ? null : LockRows.findOutermost(input);
     if (locking != null) {
       locking.recordPartialRead(frame, input, end);
     }
-    RowSource source = truncateSource(input.openMeasured(frame, end), end);
-    return skipCount == 0 ? source : skipRows(source, skipCount);
+    return truncateSource(input.openMeasured(frame, end), end);
   }
 
   /** Returns the first {@code rowCount} rows of {@code source}, and reads no further. */

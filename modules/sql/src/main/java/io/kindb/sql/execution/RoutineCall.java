@@ -16,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param resultType that of the function's value, or of each of its rows
  */
-public record RoutineCall(Routine routine, List<BoundExpression> operands, SqlType resultType)
+public record RoutineCall(
+    Routine routine, RoutineEffects effects, List<BoundExpression> operands, SqlType resultType)
     implements Slot.Deferred {
   @Override
   public boolean hasSideEffects() {
-    return routine.isVolatile() || !routine.settings().isEmpty();
+    return routine.isVolatile() || effects.dependsOnOrder();
   }
 
   @Override

@@ -103,8 +103,9 @@ final class RowEvaluation {
     }
   }
 
+  /** A stored function counts as one, since its result can be as large. */
   private static boolean isCorrelatedSubquery(Slot slot) {
-    return slot instanceof Subquery && !slot.operands().isEmpty();
+    return slot instanceof RoutineCall || (slot instanceof Subquery && !slot.operands().isEmpty());
   }
 
   /** A refusal takes effect in a later turn, when the other rows of the batch have started. */
@@ -135,16 +136,18 @@ final class RowEvaluation {
   private <T> Promise<Optional<T>> applyUntilComplete(Frame.RowFunction<T> function) {
     StatementExecution execution = frame.getExecution();
     // Long calls run one at a time, and one that waits in their queue would retain its arguments.
-    if (execution.isIterationExhausted() || execution.hasLongCall()) {
+    // A stored function may have changed the session's settings for the time of its call.
+    if (execution.isIterationExhausted() || execution.hasExclusiveCall()) {
       return Promise.repeatWhile(
               () ->
                   execution
-                      .awaitLongCalls()
+                      .awaitExclusiveCall()
                       .then(_ -> execution.awaitNextIteration())
                       .map(
                           _ ->
                               frame.checkRunning(
-                                  execution.isIterationExhausted() || execution.hasLongCall())))
+                                  execution.isIterationExhausted()
+                                      || execution.hasExclusiveCall())))
           .then(_ -> applyUntilComplete(function));
     }
     longCallIndex = 0;

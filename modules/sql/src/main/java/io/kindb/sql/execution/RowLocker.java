@@ -36,12 +36,15 @@ import org.jspecify.annotations.Nullable;
  * @param condition the WHERE clause, with the conditions of the inner joins above the locked tables
  * @param semiJoinKeys the values that an IN or EXISTS conjunct equates with those of a subquery's
  *     row. That row stays as it was too, so a change of such a value fails the condition.
+ * @param lateConjuncts those of {@code condition} that observe the statement's writes. The input of
+ *     an UPDATE or DELETE omits them, and each row is tested once the one before it is written.
  */
 public record RowLocker(
     List<LockedTable> tables,
     List<OuterJoin> outerJoins,
     BoundExpression condition,
-    List<BoundExpression> semiJoinKeys) {
+    List<BoundExpression> semiJoinKeys,
+    List<BoundExpression> lateConjuncts) {
   /** Larger inputs are locked in several ordered runs, so that memory stays bounded. */
   private static final int MAX_ORDERED_ROW_COUNT = 16_384;
 
@@ -54,11 +57,24 @@ public record RowLocker(
   /** A join that pads {@code nullableRange} with NULL unless {@code condition} holds. */
   public record OuterJoin(BoundExpression condition, ColumnRange nullableRange) {}
 
+  public RowLocker(
+      List<LockedTable> tables,
+      List<OuterJoin> outerJoins,
+      BoundExpression condition,
+      List<BoundExpression> semiJoinKeys) {
+    this(tables, outerJoins, condition, semiJoinKeys, List.of());
+  }
+
+  public RowLocker withLateConjuncts(List<BoundExpression> conjuncts) {
+    return new RowLocker(tables, outerJoins, condition, semiJoinKeys, conjuncts);
+  }
+
   /** Returns a locker that also evaluates {@code predicates} on a changed row. */
   public RowLocker addConditions(List<BoundExpression> predicates) {
     var conjuncts = new ArrayList<>(BoundAnd.splitConjuncts(condition));
     conjuncts.addAll(predicates);
-    return new RowLocker(tables, outerJoins, BoundAnd.combine(conjuncts), semiJoinKeys);
+    return new RowLocker(
+        tables, outerJoins, BoundAnd.combine(conjuncts), semiJoinKeys, lateConjuncts);
   }
 
   /**

@@ -9,6 +9,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.Trigger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.execution.RoutineRunner.Firing;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -38,10 +39,7 @@ final class RowTriggers {
     routines = frame.getExecution().getRoutines();
     for (Trigger.Event event : Trigger.Event.values()) {
       triggersByEvent.put(
-          event,
-          table.getTable().triggers().stream()
-              .filter(trigger -> trigger.firesOn(event, assignedColumnIds::contains))
-              .toList());
+          event, Trigger.selectTriggers(table.getTable(), event, assignedColumnIds));
     }
   }
 
@@ -100,65 +98,66 @@ final class RowTriggers {
     return requireNonNull(triggersByEvent.get(event));
   }
 
+  private Firing createFiring(
+      Trigger.Event event,
+      @Nullable Object @Nullable [] oldValues,
+      @Nullable Object @Nullable [] newValues) {
+    return new Firing(table, getTriggers(event), event, oldValues, newValues);
+  }
+
   /** Yields the validated row to insert, unless a trigger skips it. */
   Promise<Optional<@Nullable Object[]>> prepareInsert(
       RowConstraints constraints, @Nullable Object[] values) {
     return routines
-        .fireBefore(table, getTriggers(Trigger.Event.INSERT), Trigger.Event.INSERT, null, values)
+        .fireBefore(createFiring(Trigger.Event.INSERT, null, values))
         .then(row -> validateRow(constraints, values, row));
   }
 
   /** Must follow the insert of a result of {@link #prepareInsert}. */
-  @Nullable Object[] recordInsert(@Nullable Object[] values) {
-    routines.queueAfter(
-        table, getTriggers(Trigger.Event.INSERT), Trigger.Event.INSERT, null, values);
-    return values;
+  Promise<Unit> recordInsert(@Nullable Object[] values) {
+    return routines.queueAfter(createFiring(Trigger.Event.INSERT, null, values));
   }
 
   Promise<Optional<@Nullable Object[]>> insertRow(
       RowConstraints constraints, @Nullable Object[] values) {
-    return prepareInsert(constraints, values)
-        .map(
-            result ->
-                result.map(
-                    row -> {
-                      frame.getRowWrites().insertRow(table, row);
-                      return recordInsert(row);
-                    }));
+    return writeIfPresent(
+        prepareInsert(constraints, values),
+        row -> {
+          frame.getRowWrites().insertRow(table, row);
+          return recordInsert(row);
+        });
   }
 
   /** Yields the new values, unless a trigger skips the row. */
   Promise<Optional<@Nullable Object[]>> updateRow(
       RowConstraints constraints, Row row, @Nullable Object[] values) {
-    List<Trigger> triggers = getTriggers(Trigger.Event.UPDATE);
-    return routines
-        .fireBefore(table, triggers, Trigger.Event.UPDATE, row.values(), values)
-        .then(result -> validateRow(constraints, values, result))
-        .map(
-            result ->
-                result.map(
-                    newValues -> {
-                      watchKeyChanges(row.values(), newValues);
-                      frame.getRowWrites().updateRow(table, row, newValues);
-                      routines.queueAfter(
-                          table, triggers, Trigger.Event.UPDATE, row.values(), newValues);
-                      return newValues;
-                    }));
+    Firing firing = createFiring(Trigger.Event.UPDATE, row.values(), values);
+    return writeIfPresent(
+        routines.fireBefore(firing).then(result -> validateRow(constraints, values, result)),
+        newValues -> {
+          watchKeyChanges(row.values(), newValues);
+          frame.getRowWrites().updateRow(table, row, newValues);
+          return routines.queueAfter(firing.withResult(newValues));
+        });
   }
 
   /** Yields whether the row was deleted. */
   Promise<Boolean> deleteRow(Row row) {
-    List<Trigger> triggers = getTriggers(Trigger.Event.DELETE);
-    return routines
-        .fireBefore(table, triggers, Trigger.Event.DELETE, row.values(), null)
-        .map(
-            result -> {
-              if (result.isPresent()) {
-                frame.getRowWrites().deleteRow(table, row);
-                routines.queueAfter(table, triggers, Trigger.Event.DELETE, row.values(), null);
-              }
-              return result.isPresent();
-            });
+    Firing firing = createFiring(Trigger.Event.DELETE, row.values(), null);
+    return writeIfPresent(
+            routines.fireBefore(firing),
+            _ -> {
+              frame.getRowWrites().deleteRow(table, row);
+              return routines.queueAfter(firing);
+            })
+        .map(Optional::isPresent);
+  }
+
+  private static Promise<Optional<@Nullable Object[]>> writeIfPresent(
+      Promise<Optional<@Nullable Object[]>> result,
+      Function<@Nullable Object[], Promise<Unit>> writer) {
+    return result.then(
+        row -> row.isEmpty() ? Promise.of(row) : writer.apply(row.orElseThrow()).map(_ -> row));
   }
 
   private Promise<Optional<@Nullable Object[]>> validateRow(

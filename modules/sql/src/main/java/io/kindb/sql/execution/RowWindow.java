@@ -52,6 +52,13 @@ final class RowWindow {
     return frame.requiresSingleRows(expressions) ? splitBatches(source, 1) : source;
   }
 
+  /**
+   * Returns the input of a write, in batches of one row if the plan {@link RoutineUse#ordersRows}.
+   */
+  static RowSource splitForWrites(Frame frame, RowSource source) {
+    return frame.getExecution().ordersRows() ? splitBatches(source, 1) : source;
+  }
+
   /** Returns {@code source} in batches of at most {@code maxRowCount} rows. */
   static RowSource splitBatches(RowSource source, int maxRowCount) {
     var window = new RowWindow(maxRowCount, false);

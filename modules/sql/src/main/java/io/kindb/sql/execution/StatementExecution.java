@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** One run of a plan: the state that all its frames share. A retry starts a new one. */
 public final class StatementExecution {
   /** The work, in characters, after which a statement lets other work on the event loop run. */
-  private static final int WORK_PER_ITERATION = 1 << 22;
+  public static final int WORK_PER_ITERATION = 1 << 22;
 
   private static final int WORK_PER_ROW = WORK_PER_ITERATION / 2048;
 
@@ -41,7 +41,8 @@ public final class StatementExecution {
   private @Nullable MemoryAccount expressionMemory;
   private @Nullable CandidateCache candidateCache;
   private @Nullable BulkInsert bulkInsert;
-  private Promise<Unit> lastLongCall = Promise.done();
+  private Promise<Unit> exclusiveCall = Promise.done();
+  private boolean hasConcurrentRows;
   private @Nullable OperatorProfile profile;
   private @Nullable LockRows demandedOperator;
   private @Nullable RowDemand demand;
@@ -196,27 +197,51 @@ public final class StatementExecution {
   }
 
   Promise<Optional<Object>> submitLongCall(LongCall call) {
-    Promise<Optional<Object>> result = services.longCalls().submitCall(call, this);
+    return runExclusively(services.longCalls().submitCall(call, this));
+  }
+
+  /** Follows {@code call}, and lets no evaluation of a row begin or resume until it has ended. */
+  <T> Promise<T> runExclusively(Promise<T> call) {
+    if (call.isDone()) {
+      return call;
+    }
     var ended = new Promise<Unit>();
-    lastLongCall = ended;
-    var delivered = new Promise<Optional<Object>>();
-    result.onComplete(
+    exclusiveCall = ended;
+    var delivered = new Promise<T>();
+    call.onComplete(
         (_, _) -> {
           // The caller continues before the rows that have waited for its call.
-          lastLongCall = Promise.done();
-          result.forwardTo(delivered);
+          exclusiveCall = Promise.done();
+          call.forwardTo(delivered);
           services.loop().execute(() -> ended.complete(Unit.VALUE));
         });
     return delivered;
   }
 
-  boolean hasLongCall() {
-    return !lastLongCall.isDone();
+  boolean hasExclusiveCall() {
+    return !exclusiveCall.isDone();
   }
 
-  /** Completes when the long calls so far have ended. */
-  Promise<Unit> awaitLongCalls() {
-    return lastLongCall;
+  Promise<Unit> awaitExclusiveCall() {
+    return exclusiveCall;
+  }
+
+  /** See {@link RoutineUse#ordersRows}. */
+  boolean ordersRows() {
+    return invocation.routines() != null && invocation.routines().ordersRows();
+  }
+
+  boolean allowsConcurrentRows() {
+    return invocation.routines() == null || invocation.routines().allowsConcurrentCalls();
+  }
+
+  void recordConcurrentRows() {
+    hasConcurrentRows = true;
+  }
+
+  /** Returns whether several rows have been evaluated together, so that their calls may overlap. */
+  public boolean hasConcurrentRows() {
+    return hasConcurrentRows;
   }
 
   OperatorProfile startProfile() {
@@ -271,8 +296,13 @@ public final class StatementExecution {
     return isIterationExhausted() ? awaitNextIteration() : Promise.done();
   }
 
-  void recordWork(long characterCount) {
+  public void recordWork(long characterCount) {
     iterationWork += characterCount;
+  }
+
+  /** Returns the work, in characters, since the statement last let other work run. */
+  public long getIterationWork() {
+    return iterationWork;
   }
 
   boolean isIterationExhausted() {

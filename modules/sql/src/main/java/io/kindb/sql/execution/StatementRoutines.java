@@ -24,6 +24,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,53 +49,75 @@ final class StatementRoutines {
 
   /** Starts {@code call} when the earlier ones have ended. */
   <T> Promise<T> runSerially(Supplier<Promise<T>> call) {
-    Promise<T> result = lastCall.then(_ -> frame.checkRunning(call).get());
+    Promise<T> result =
+        lastCall.then(_ -> frame.getExecution().runExclusively(frame.checkRunning(call).get()));
     lastCall = result.handle(_ -> Promise.done(), _ -> Promise.done());
     return result;
   }
 
-  /** Fires the BEFORE triggers among {@code triggers}, and yields the row to write, if any. */
-  Promise<Optional<@Nullable Object[]>> fireBefore(
-      TableSchema table,
-      List<Trigger> triggers,
-      Trigger.Event event,
-      @Nullable Object @Nullable [] oldValues,
-      @Nullable Object @Nullable [] newValues) {
-    Promise<Optional<@Nullable Object[]>> result =
-        Promise.of(Optional.of(requireNonNull(newValues != null ? newValues : oldValues)));
-    for (Trigger trigger : triggers) {
+  /** Fires the BEFORE triggers of {@code firing}, and yields the row to write, if any. */
+  Promise<Optional<@Nullable Object[]>> fireBefore(Firing firing) {
+    Promise<Optional<@Nullable Object[]>> result = Promise.of(Optional.of(firing.getValues()));
+    for (Trigger trigger : firing.triggers()) {
       if (trigger.isBefore()) {
         result =
             result.then(
                 row ->
                     row.isEmpty()
                         ? Promise.of(row)
-                        : runSerially(
-                            () ->
-                                runner.fireTrigger(
-                                    frame,
-                                    new Firing(
-                                        table,
-                                        trigger,
-                                        event,
-                                        oldValues,
-                                        newValues == null ? null : row.orElseThrow()))));
+                        : fireIfSelected(firing.withResult(row.orElseThrow()), trigger));
       }
     }
     return result;
   }
 
-  void queueAfter(
-      TableSchema table,
-      List<Trigger> triggers,
-      Trigger.Event event,
-      @Nullable Object @Nullable [] oldValues,
-      @Nullable Object @Nullable [] newValues) {
-    for (Trigger trigger : triggers) {
-      if (!trigger.isBefore()) {
-        afterFirings.add(new Firing(table, trigger, event, oldValues, newValues));
-      }
+  private Promise<Optional<@Nullable Object[]>> fireIfSelected(Firing firing, Trigger trigger) {
+    return testCondition(firing, trigger)
+        .then(
+            holds ->
+                holds
+                    ? runSerially(() -> runner.fireTrigger(frame, firing, trigger))
+                    : Promise.of(Optional.of(firing.getValues())));
+  }
+
+  private Promise<Boolean> testCondition(Firing firing, Trigger trigger) {
+    return trigger.condition() == null
+        ? Promise.of(true)
+        : runner.testCondition(frame, firing, trigger);
+  }
+
+  /**
+   * Queues the other triggers of a row that has just been written, if their conditions hold now.
+   */
+  Promise<Unit> queueAfter(Firing firing) {
+    var selected = new ArrayList<Trigger>(0);
+    return Batches.forEachSerially(
+            firing.triggers(),
+            trigger ->
+                (trigger.isBefore() ? Promise.of(false) : testCondition(firing, trigger))
+                    .map(
+                        holds -> {
+                          if (holds) {
+                            selected.add(trigger);
+                          }
+                          return Unit.VALUE;
+                        }))
+        .map(
+            unit -> {
+              if (!selected.isEmpty()) {
+                afterFirings.add(firing.withTriggers(shareTriggerList(selected)));
+              }
+              return unit;
+            });
+  }
+
+  /** The rows count in the transaction's size, so a queued firing adds only its list. */
+  private List<Trigger> shareTriggerList(List<Trigger> triggers) {
+    if (!afterFirings.isEmpty() && afterFirings.getLast().triggers().equals(triggers)) {
+      return afterFirings.getLast().triggers();
     }
+    frame.reserveMemory((long) Integer.BYTES * triggers.size());
+    return List.copyOf(triggers);
   }
 
   /**
@@ -124,9 +148,10 @@ final class StatementRoutines {
                 Batches.forEachSerially(
                     afterFirings,
                     firing ->
-                        runner.deferTrigger(frame, firing)
-                            ? Promise.done()
-                            : runner.fireTrigger(frame, firing).map(_ -> Unit.VALUE)));
+                        Batches.forEachSerially(
+                            runner.deferTriggers(frame, firing),
+                            trigger ->
+                                runner.fireTrigger(frame, firing, trigger).map(_ -> Unit.VALUE))));
   }
 
   /** The action has happened, so its BEFORE triggers fire late. What would show that is refused. */
@@ -135,16 +160,15 @@ final class StatementRoutines {
     Row newRow = change.newRow();
     @Nullable Object[] oldValues = change.oldRow().values();
     Trigger.Event event = newRow == null ? Trigger.Event.DELETE : Trigger.Event.UPDATE;
-    List<Trigger> triggers =
-        table.getTable().triggers().stream()
-            .filter(
-                trigger ->
-                    trigger.firesOn(
-                        event,
-                        columnId ->
-                            !Objects.deepEquals(
-                                oldValues[columnId], requireNonNull(newRow).values()[columnId])))
-            .toList();
+    Set<Integer> changedColumnIds =
+        newRow == null
+            ? Set.of()
+            : IntStream.range(0, oldValues.length)
+                .filter(id -> !Objects.deepEquals(oldValues[id], newRow.values()[id]))
+                .boxed()
+                .collect(Collectors.toSet());
+    List<Trigger> triggers = Trigger.selectTriggers(table.getTable(), event, changedColumnIds);
+
     for (Trigger trigger : triggers) {
       if (newRow == null
           && trigger.isBefore()
@@ -160,21 +184,20 @@ final class StatementRoutines {
                     .formatted(table.getTable().name()));
       }
     }
-    return fireBefore(table, triggers, event, oldValues, newRow == null ? null : newRow.values())
-        .map(
+    var firing =
+        new Firing(table, triggers, event, oldValues, newRow == null ? null : newRow.values());
+    return fireBefore(firing)
+        .then(
             result -> {
               @Nullable Object[] values =
                   result.orElseThrow(() -> createRefusal(table, "skips a row"));
               if (newRow != null && !Arrays.deepEquals(values, newRow.values())) {
                 corrections.add(new Correction(table, newRow, values));
               }
-              queueAfter(
-                  table,
-                  triggers,
-                  event,
-                  oldValues,
-                  newRow == null ? null : table.getGeneratedValues().recomputeValues(values));
-              return Unit.VALUE;
+              return queueAfter(
+                  newRow == null
+                      ? firing
+                      : firing.withResult(table.getGeneratedValues().recomputeValues(values)));
             });
   }
 

@@ -2,6 +2,8 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.Row;
 import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.sql.expression.BoundAnd;
+import io.kindb.sql.expression.BoundExpression;
 import io.kindb.transaction.WaitPolicy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -41,12 +43,21 @@ final class TargetRows {
   static RowSource open(
       Frame frame, Operator input, RowLocker locker, RowLockMode mode, Writer writer) {
     return input instanceof Distinct join
-        ? locker
-            .openInKeyOrder(frame, join.input(), mode, /* hasJoin= */ true)
+        ? openTargets(frame, join.input(), locker, mode, /* hasJoin= */ true)
             .flatMapBatches(new TargetRows(frame, locker, mode, writer)::writeJoinRows)
-        : locker
-            .openInKeyOrder(frame, input, mode, /* hasJoin= */ false)
+        : openTargets(frame, input, locker, mode, /* hasJoin= */ false)
             .flatMapBatches(writer::writeRows);
+  }
+
+  private static RowSource openTargets(
+      Frame frame, Operator input, RowLocker locker, RowLockMode mode, boolean hasJoin) {
+    RowSource rows = locker.openInKeyOrder(frame, input, mode, hasJoin);
+    if (locker.lateConjuncts().isEmpty()) {
+      return rows;
+    }
+    BoundExpression predicate = BoundAnd.combine(locker.lateConjuncts());
+    return RowWindow.splitBatches(rows, 1)
+        .mapBatches(row -> Filter.filterBatch(frame, row, predicate));
   }
 
   private RowSource writeJoinRows(List<@Nullable Object[]> rows) {

@@ -45,12 +45,14 @@ public record Update(
           RowLockMode.UPDATE,
           rows ->
               RowWindow.splitForCalls(frame, newValues, RowSource.ofBatch(refreshRows(frame, rows)))
-                  .mapBatches(batch -> lockAndUpdate(frame, triggers, batch)));
+                  .flatMapBatches(batch -> lockAndUpdate(frame, triggers, batch)));
     }
     RowSource source =
         RowWindow.splitForCalls(frame, newValues, input.openMeasured(frame, NO_LIMIT));
-    return source.mapBatches(
-        batch -> updateRows(frame, triggers, batch, row -> computeValues(frame, triggers, row)));
+    return RowWindow.splitForWrites(frame, source)
+        .mapBatches(
+            batch ->
+                updateRows(frame, triggers, batch, row -> computeValues(frame, triggers, row)));
   }
 
   private Promise<List<@Nullable Object[]>> updateRows(
@@ -93,19 +95,21 @@ public record Update(
    * The new values decide the lock's mode, so they are computed first, and again if the row
    * changes.
    */
-  private Promise<List<@Nullable Object[]>> lockAndUpdate(
+  private RowSource lockAndUpdate(
       Frame frame, @Nullable RowTriggers triggers, List<@Nullable Object[]> batch) {
     var valuesByRow = new IdentityHashMap<@Nullable Object[], @Nullable Object[]>();
-    return frame
-        .evaluateRows(
-            batch,
-            row -> {
-              @Nullable Object[] values = computeValues(frame, triggers, row);
-              valuesByRow.put(row, values);
-              return RowToLock.forUpdate(constraints.table(), (Row) row[values.length], values);
-            })
-        .then(targets -> locker.lockTargets(frame, batch, targets, WaitPolicy.WAIT))
-        .then(
+    Promise<List<@Nullable Object[]>> lockedRows =
+        frame
+            .evaluateRows(
+                batch,
+                row -> {
+                  @Nullable Object[] values = computeValues(frame, triggers, row);
+                  valuesByRow.put(row, values);
+                  return RowToLock.forUpdate(constraints.table(), (Row) row[values.length], values);
+                })
+            .then(targets -> locker.lockTargets(frame, batch, targets, WaitPolicy.WAIT));
+    return RowWindow.splitForWrites(frame, RowSource.ofBatch(lockedRows))
+        .mapBatches(
             rows ->
                 updateRows(
                     frame,
@@ -145,11 +149,8 @@ public record Update(
       return Promise.of(output);
     }
     return lockAndUpdate(frame, null, declined.stream().mapToObj(batch::get).toList())
-        .map(
-            updated -> {
-              output.addAll(updated);
-              return output;
-            });
+        .forEachRow(output::add)
+        .map(_ -> output);
   }
 
   /** With {@code triggers}, the values are validated only after those have changed them. */

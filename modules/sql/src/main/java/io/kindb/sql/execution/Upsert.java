@@ -47,28 +47,27 @@ public record Upsert(
 
     var freeKeys = new ArrayList<ConflictToLock.FreeKey>();
     RowTriggers triggers = RowTriggers.findForWrites(frame, constraints);
+    RowSource proposedRows = RowWindow.splitForWrites(frame, input.openMeasured(frame, NO_LIMIT));
     if (triggers != null) {
-      return input
-          .openMeasured(frame, NO_LIMIT)
-          .mapBatches(
-              batch ->
-                  RowTriggers.writeRows(
-                      batch,
-                      row ->
-                          triggers
-                              .prepareInsert(constraints, row)
-                              .then(
-                                  proposed ->
-                                      proposed.isEmpty()
-                                          ? Promise.of(proposed)
-                                          : applyBatch(
-                                                  frame,
-                                                  triggers,
-                                                  Collections.singletonList(proposed.orElseThrow()),
-                                                  freeKeys)
-                                              .map(written -> written.stream().findFirst()))));
+      return proposedRows.mapBatches(
+          batch ->
+              RowTriggers.writeRows(
+                  batch,
+                  row ->
+                      triggers
+                          .prepareInsert(constraints, row)
+                          .then(
+                              proposed ->
+                                  proposed.isEmpty()
+                                      ? Promise.of(proposed)
+                                      : applyBatch(
+                                              frame,
+                                              triggers,
+                                              Collections.singletonList(proposed.orElseThrow()),
+                                              freeKeys)
+                                          .map(written -> written.stream().findFirst()))));
     }
-    RowSource source = constraints.validateRows(frame, input.openMeasured(frame, NO_LIMIT));
+    RowSource source = constraints.validateRows(frame, proposedRows);
     return RowWindow.splitForCalls(
             frame, action == null ? List.of() : action.listExpressions(), source)
         .mapBatches(batch -> applyBatch(frame, null, batch, freeKeys));
@@ -129,7 +128,7 @@ public record Upsert(
       if (existing == null) {
         arbiters.forEach(
             arbiter -> freeKeys.add(new ConflictToLock.FreeKey(arbiter.orElse(null), proposed)));
-      } else if (!frame.getRowWrites().isWrittenByStatement(existing)) {
+      } else if (!frame.getRowWrites().isWrittenSinceStart(existing)) {
         targets.add(
             new ConflictToLock(
                 List.copyOf(freeKeys), new RowToLock(constraints.table(), existing, mode)));
@@ -173,8 +172,8 @@ public record Upsert(
                     : updateRow(frame, triggers, action, existing, proposed, written);
               }
               frame.getRowWrites().insertRow(constraints.table(), proposed);
-              written.add(triggers == null ? proposed : triggers.recordInsert(proposed));
-              return Promise.done();
+              written.add(proposed);
+              return triggers == null ? Promise.done() : triggers.recordInsert(proposed);
             });
   }
 
@@ -185,7 +184,7 @@ public record Upsert(
       Row existing,
       @Nullable Object[] proposed,
       List<@Nullable Object[]> written) {
-    if (frame.getRowWrites().isWrittenByStatement(existing)) {
+    if (frame.getRowWrites().isWrittenSinceStart(existing)) {
       throw new SqlException(
               SqlState.CARDINALITY_VIOLATION,
               "ON CONFLICT DO UPDATE command cannot affect row a second time")

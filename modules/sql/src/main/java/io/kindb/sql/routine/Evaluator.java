@@ -14,6 +14,7 @@ import io.kindb.sql.bind.OutputColumn;
 import io.kindb.sql.ddl.RoutineTypes;
 import io.kindb.sql.execution.Batches;
 import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.expression.RowValues;
 import io.kindb.sql.expression.TypeCoercer;
 import io.kindb.sql.routine.StatementHost.Result;
 import io.kindb.sql.type.ModifiedType;
@@ -41,20 +42,20 @@ final class Evaluator {
     converter = new ValueConverter(coercer, host.getContext());
   }
 
-  Promise<Result> runSource(Procedure.Source source, VariableScope scope, long maxRowCount) {
+  Promise<Result> runSource(Procedure.Source source, VariableScope scope, RowRequest request) {
     return switch (source) {
-      case Procedure.Sql sql -> host.runStatement(program.getStatement(sql), scope, maxRowCount);
+      case Procedure.Sql sql -> host.runStatement(program.getStatement(sql), scope, request);
       case Procedure.Dynamic dynamic ->
           evaluateAs(dynamic.command(), scope, SqlType.TEXT)
               .then(
                   command ->
                       evaluateAll(dynamic.arguments(), scope)
-                          .then(arguments -> runText(command, arguments, maxRowCount)));
+                          .then(arguments -> runText(command, arguments, request)));
     };
   }
 
   private Promise<Result> runText(
-      Optional<Object> command, List<Value> arguments, long maxRowCount) {
+      Optional<Object> command, List<Value> arguments, RowRequest request) {
     String text =
         (String)
             command.orElseThrow(
@@ -68,23 +69,23 @@ final class Evaluator {
           Variable.create(
               "$" + (index + 1), arguments.get(index).type, arguments.get(index).value));
     }
-    return runAll(EmbeddedStatement.parseStatements(text), parameters, maxRowCount);
+    return runAll(EmbeddedStatement.parseStatements(text), parameters, request);
   }
 
   /** Yields the result of the last of {@code statements}. */
   Promise<Result> runAll(
-      List<EmbeddedStatement> statements, VariableScope scope, long maxRowCount) {
+      List<EmbeddedStatement> statements, VariableScope scope, RowRequest request) {
     if (statements.isEmpty()) {
       return Promise.of(Result.EMPTY);
     }
     return Batches.forEachSerially(
             statements.subList(0, statements.size() - 1),
-            statement -> host.runStatement(statement, scope, 0).map(_ -> Unit.VALUE))
-        .then(_ -> host.runStatement(statements.getLast(), scope, maxRowCount));
+            statement -> host.runStatement(statement, scope, RowRequest.NONE).map(_ -> Unit.VALUE))
+        .then(_ -> host.runStatement(statements.getLast(), scope, request));
   }
 
   Promise<Value> evaluate(Procedure.Sql expression, VariableScope scope) {
-    return runSource(expression, scope, 2)
+    return runSource(expression, scope, RowRequest.FIRST_TWO)
         .map(
             result -> {
               List<OutputColumn> columns = requireNonNull(result.columns());
@@ -176,7 +177,7 @@ final class Evaluator {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, construct + " used with a command that cannot return data");
     }
-    return SqlType.ofRow(
+    return RowValues.createRowType(
         columns.stream().map(column -> new SqlType.Field(column.name(), column.type())).toList());
   }
 

@@ -100,7 +100,7 @@ final class Interpreter {
                   });
       case Procedure.ReturnQuery(Procedure.Source source) ->
           evaluator
-              .runSource(source, scope, Long.MAX_VALUE)
+              .runSource(source, scope, RowRequest.ALL)
               .map(
                   result -> {
                     sink.acceptRows(result);
@@ -113,7 +113,7 @@ final class Interpreter {
               .map(_ -> Flow.NORMAL);
       case Procedure.Run run ->
           evaluator
-              .runSource(run.source(), scope, run.targets().isEmpty() ? 0 : 2)
+              .runSource(run.source(), scope, selectRequest(run))
               .map(result -> acceptResult(run, scope, result));
       case Procedure.Raise raise -> reports.raiseReport(raise, scope).map(_ -> Flow.NORMAL);
       case Procedure.Diagnostic diagnostic -> {
@@ -121,6 +121,16 @@ final class Interpreter {
         yield Promise.of(Flow.NORMAL);
       }
     };
+  }
+
+  private static RowRequest selectRequest(Procedure.Run run) {
+    if (run.targets().isEmpty()) {
+      return RowRequest.NONE;
+    }
+    if (run.source() instanceof Procedure.Dynamic) {
+      return RowRequest.FIRST_OF_ALL;
+    }
+    return run.isStrict() ? RowRequest.FIRST_TWO : RowRequest.FIRST;
   }
 
   private Flow acceptResult(Procedure.Run run, VariableScope scope, Result result) {
@@ -137,7 +147,7 @@ final class Interpreter {
     SqlType rowType = Evaluator.getRowType(result, "INTO");
     if (result.rows().isEmpty()
         ? run.isStrict()
-        : result.rows().size() > 1 && (run.isStrict() || (isStatic && result.isModification()))) {
+        : result.rowCount() > 1 && (run.isStrict() || (isStatic && result.isModification()))) {
       throw new RaisedException(
           RaisedException.resolveCode(result.rows().isEmpty() ? "no_data_found" : "too_many_rows"),
           result.rows().isEmpty() ? "query returned no rows" : "query returned more than one row");
@@ -269,7 +279,7 @@ final class Interpreter {
       }
       case Iteration.Rows(List<Procedure.Target> targets, Procedure.Source source) ->
           evaluator
-              .runSource(source, scope, Long.MAX_VALUE)
+              .runSource(source, scope, RowRequest.ALL)
               .then(
                   result -> {
                     SqlType rowType = Evaluator.getRowType(result, "FOR");

@@ -1,7 +1,5 @@
 package io.kindb.sql.routine;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlState;
@@ -9,6 +7,7 @@ import io.kindb.catalog.Table;
 import io.kindb.catalog.Trigger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.ast.Procedure;
 import io.kindb.sql.ddl.RoutineTypes;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.RoutineRunner;
@@ -77,7 +76,9 @@ public final class Programs {
         .runAll(
             program.getBody().statements().stream().map(program::getStatement).toList(),
             scope,
-            holder == null ? 0 : routine.returnsSet() ? Long.MAX_VALUE : 1)
+            holder == null
+                ? RowRequest.NONE
+                : routine.returnsSet() ? RowRequest.ALL : RowRequest.FIRST)
         .map(
             rows -> {
               result.addRows(rows, SqlState.INVALID_FUNCTION_DEFINITION);
@@ -87,47 +88,46 @@ public final class Programs {
 
   /** See {@link RoutineRunner#fireTrigger}. */
   public Promise<Optional<@Nullable Object[]>> fireTrigger(
-      RoutineRunner.Firing firing, Routine routine, StatementHost host) {
-    Table table = firing.table().getTable();
-    Trigger trigger = firing.trigger();
+      RoutineRunner.Firing firing, Trigger trigger, Routine routine, StatementHost host) {
     Program program = cache.getProgram(routine);
     var scope = new VariableScope(routine.name(), program.getBody().conflict());
-    scope.addVariable(Variable.createRow("old", table, firing.oldValues()));
-    Variable holder =
-        scope.addVariable(Variable.createRow("new", table, firing.newValues())).copyType("result");
-    @Nullable Object[] values =
-        requireNonNull(firing.newValues() != null ? firing.newValues() : firing.oldValues());
-    return testCondition(trigger, scope, host)
-        .then(
-            holds -> {
-              if (!holds) {
-                return Promise.of(Optional.of(values));
-              }
-              addTriggerVariables(firing, scope);
-              Evaluator evaluator = createEvaluator(program, host);
-              var result = new FunctionResult(evaluator, holder, false, List.of());
-              return new Interpreter(evaluator, result)
-                  .runProgram(program.getBody().block(), scope)
-                  .map(
-                      hasReturned ->
-                          result
-                              .finishProgram(hasReturned)
-                              .map(fields -> mergeFields(table, values, (Object[]) fields)));
-            });
+    Variable holder = addRowVariables(firing, scope).copyType("result");
+    addTriggerVariables(firing, trigger, scope);
+    Evaluator evaluator = createEvaluator(program, host);
+    var result = new FunctionResult(evaluator, holder, false, List.of());
+    return new Interpreter(evaluator, result)
+        .runProgram(program.getBody().block(), scope)
+        .map(
+            hasReturned ->
+                result
+                    .finishProgram(hasReturned)
+                    .map(
+                        fields ->
+                            mergeFields(
+                                firing.table().getTable(), firing.getValues(), (Object[]) fields)));
   }
 
-  private Promise<Boolean> testCondition(Trigger trigger, VariableScope scope, StatementHost host) {
-    if (trigger.condition() == null) {
-      return Promise.of(true);
-    }
+  /** See {@link RoutineRunner#testCondition}. */
+  public Promise<Boolean> testCondition(
+      RoutineRunner.Firing firing, Trigger trigger, StatementHost host) {
     Program condition = cache.getCondition(trigger);
+    var scope = new VariableScope(null, Procedure.Conflict.ERROR);
+    addRowVariables(firing, scope);
     return createEvaluator(condition, host)
         .testCondition(condition.getBody().statements().getFirst(), scope);
   }
 
-  private static void addTriggerVariables(RoutineRunner.Firing firing, VariableScope scope) {
+  /** Adds OLD and NEW, and returns NEW. */
+  private static Variable addRowVariables(RoutineRunner.Firing firing, VariableScope scope) {
     Table table = firing.table().getTable();
-    Trigger trigger = firing.trigger();
+    scope.addVariable(Variable.createRow("old", table, firing.oldValues()));
+    return scope.addVariable(Variable.createRow("new", table, firing.newValues()));
+  }
+
+  private static void addTriggerVariables(
+      RoutineRunner.Firing firing, Trigger trigger, VariableScope scope) {
+    Table table = firing.table().getTable();
+
     scope.addVariable(Variable.create("tg_name", SqlType.NAME, trigger.name()));
     scope.addVariable(
         Variable.create("tg_when", SqlType.TEXT, trigger.isBefore() ? "BEFORE" : "AFTER"));

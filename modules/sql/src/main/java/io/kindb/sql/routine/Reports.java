@@ -57,16 +57,16 @@ final class Reports {
             arguments ->
                 evaluator
                     .evaluateAll(List.copyOf(raise.options().values()), scope)
-                    .map(
+                    .then(
                         options -> {
                           SqlException report = createReport(raise, arguments, options);
-                          switch (raise.level()) {
+                          return switch (raise.level()) {
                             case "exception" -> throw report;
                             case "info", "notice", "warning" ->
                                 evaluator.host.sendNotice(raise.level().equals("warning"), report);
-                            default -> {} // The levels of the server's log are not sent to clients.
-                          }
-                          return Unit.VALUE;
+                            // The levels of the server's log are not sent to clients.
+                            default -> Promise.done();
+                          };
                         }));
   }
 

@@ -15,7 +15,9 @@ public interface StatementHost {
    * The result of a statement.
    *
    * @param columns null if it returns no rows
-   * @param rows at most as many as were asked for
+   * @param rows at most as many as were asked for, each with a value for each column
+   * @param isModification whether it is an INSERT, UPDATE or DELETE, and not a query with one in
+   *     WITH
    */
   record Result(
       @Nullable List<OutputColumn> columns,
@@ -29,12 +31,8 @@ public interface StatementHost {
     }
   }
 
-  /**
-   * Runs {@code statement}. With a {@code maxRowCount} above 0, a query may end after that many
-   * rows.
-   */
   Promise<Result> runStatement(
-      EmbeddedStatement statement, VariableScope variables, long maxRowCount);
+      EmbeddedStatement statement, VariableScope variables, RowRequest request);
 
   Promise<NestedStatements.Savepoint> createSavepoint();
 
@@ -44,7 +42,8 @@ public interface StatementHost {
   /** Removes from {@code error} what the session may not read. */
   void hideRowValues(SqlException error);
 
-  void sendNotice(boolean isWarning, SqlException notice);
+  /** Waits while the client has unread output. */
+  Promise<Unit> sendNotice(boolean isWarning, SqlException notice);
 
   /** Fails if the statement is cancelled, and now and then lets other work run. */
   Promise<Unit> recordProgress();

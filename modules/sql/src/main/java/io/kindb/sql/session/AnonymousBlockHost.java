@@ -12,8 +12,11 @@ import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.execution.SessionEvaluation;
+import io.kindb.sql.execution.StatementExecution;
 import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.plan.Plan;
 import io.kindb.sql.routine.EmbeddedStatement;
+import io.kindb.sql.routine.RowRequest;
 import io.kindb.sql.routine.VariableScope;
 import io.kindb.transaction.NestedStatements;
 import io.kindb.transaction.RowAccess;
@@ -26,20 +29,20 @@ import java.util.function.Function;
  * be DDL.
  */
 final class AnonymousBlockHost extends RoutineHost {
-  private static final int STATEMENTS_PER_TURN = 256;
+  private static final int WORK_PER_STATEMENT = StatementExecution.WORK_PER_ITERATION / 256;
 
   private final SessionState state;
   private final SessionBlock block;
   private final Interruption interruption;
   private final Function<Statement, Promise<StatementResult>> dispatcher;
-  private long statementCount;
+  private long turnWork;
 
   /** {@code dispatcher} runs a statement that has no plan. */
   AnonymousBlockHost(
       SessionRoutines session,
       Interruption interruption,
       Function<Statement, Promise<StatementResult>> dispatcher) {
-    super(session);
+    super(session, interruption.getCancellation());
     state = session.state;
     block = state.getBlock();
     this.interruption = interruption;
@@ -48,7 +51,7 @@ final class AnonymousBlockHost extends RoutineHost {
 
   @Override
   public Promise<Result> runStatement(
-      EmbeddedStatement embedded, VariableScope variables, long maxRowCount) {
+      EmbeddedStatement embedded, VariableScope variables, RowRequest request) {
     Statement statement = embedded.getStatement();
     String command = StatementProperties.of(statement).nontransactionalCommand();
     if (command != null) {
@@ -62,8 +65,7 @@ final class AnonymousBlockHost extends RoutineHost {
       return dispatcher.apply(statement).map(_ -> Result.EMPTY);
     }
     var checkpoint = new SessionCheckpoint(state);
-    StatementBody<Result> body =
-        session.createBody(embedded, variables, maxRowCount, interruption.getCancellation(), 0);
+    StatementBody<Result> body = createBody(embedded, variables, request);
     return block
         .executeStatement(
             state.createStatementSettings(interruption.getCancellation()),
@@ -117,20 +119,36 @@ final class AnonymousBlockHost extends RoutineHost {
   }
 
   @Override
-  public void sendNotice(boolean isWarning, SqlException notice) {
+  void acceptNotice(boolean isWarning, SqlException notice) {
     session.holdNotice(isWarning, notice);
     session.sendNotices();
   }
 
   @Override
+  Promise<Unit> interruptOnCancel(Promise<Unit> wait) {
+    return interruption.interruptOnCancel(() -> wait);
+  }
+
+  @Override
+  RoutineCalls createCalls(Plan plan) {
+    return new RoutineCalls(session, cancellation, requireNonNull(plan.routines()));
+  }
+
+  @Override
+  void recordWork(long characterCount) {
+    turnWork += characterCount;
+  }
+
+  @Override
   public Promise<Unit> recordProgress() {
-    interruption.getCancellation().throwIfCancelled();
-    if (++statementCount % STATEMENTS_PER_TURN != 0) {
+    cancellation.throwIfCancelled();
+    turnWork += WORK_PER_STATEMENT;
+    if (turnWork < StatementExecution.WORK_PER_ITERATION) {
       return Promise.done();
     }
+    turnWork = 0;
     var resumed = new Promise<Unit>();
     session.engine.getServices().loop().executeNextIteration(() -> resumed.complete(Unit.VALUE));
-    return resumed.then(
-        _ -> interruption.interruptOnCancel(() -> state.getClient().awaitWritable()));
+    return resumed;
   }
 }

@@ -25,15 +25,13 @@ final class DeferredTriggers {
   private List<Entry> entries = List.of();
   private State state = State.INITIAL;
 
-  /** Returns false if the trigger of {@code firing} is immediate. */
-  boolean tryDefer(RoutineRunner.Firing firing, BooleanSupplier isCurrent) {
-    Trigger trigger = firing.trigger();
-    if (!trigger.isDeferrable()
-        || !(state.defersAll != null
-            ? state.defersAll
-            : trigger.timing() == Trigger.Timing.INITIALLY_DEFERRED)) {
-      return false;
+  /** Queues the triggers of {@code firing} that are deferred now, and returns the others. */
+  List<Trigger> deferTriggers(RoutineRunner.Firing firing, BooleanSupplier isCurrent) {
+    List<Trigger> deferred = firing.triggers().stream().filter(this::isDeferred).toList();
+    if (deferred.isEmpty()) {
+      return firing.triggers();
     }
+
     if (entries.isEmpty()) {
       entries = new ArrayList<>();
     }
@@ -41,7 +39,18 @@ final class DeferredTriggers {
     while (entries.size() > state.takenCount && !entries.getLast().isCurrent.getAsBoolean()) {
       entries.removeLast();
     }
-    return entries.add(new Entry(firing, isCurrent));
+    entries.add(
+        new Entry(
+            deferred.size() == firing.triggers().size() ? firing : firing.withTriggers(deferred),
+            isCurrent));
+    return firing.triggers().stream().filter(trigger -> !isDeferred(trigger)).toList();
+  }
+
+  private boolean isDeferred(Trigger trigger) {
+    return trigger.isDeferrable()
+        && (state.defersAll != null
+            ? state.defersAll
+            : trigger.timing() == Trigger.Timing.INITIALLY_DEFERRED);
   }
 
   boolean hasPending() {

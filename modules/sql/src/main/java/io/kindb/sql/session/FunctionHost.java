@@ -1,5 +1,7 @@
 package io.kindb.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -7,9 +9,11 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.execution.Frame;
+import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.routine.EmbeddedStatement;
+import io.kindb.sql.routine.RowRequest;
 import io.kindb.sql.routine.VariableScope;
 import io.kindb.transaction.NestedStatements;
 import io.kindb.transaction.RowAccess;
@@ -31,58 +35,77 @@ final class FunctionHost extends RoutineHost {
   private final Frame frame;
   private final boolean isVolatile;
 
-  FunctionHost(RoutineCalls caller, Frame frame, boolean isVolatile) {
-    super(caller.session);
+  /** Whether no other call of the statement overlaps this one. Only such a call can write. */
+  private final boolean isSerial;
+
+  FunctionHost(RoutineCalls caller, Frame frame, boolean isVolatile, boolean isSerial) {
+    super(caller.session, caller.cancellation);
     this.caller = caller;
     this.frame = frame;
     this.isVolatile = isVolatile;
+    this.isSerial = isSerial;
+  }
+
+  @Override
+  RoutineCalls createCalls(Plan plan) {
+    return new RoutineCalls(caller, frame, requireNonNull(plan.routines()));
+  }
+
+  @Override
+  void recordWork(long characterCount) {
+    frame.getExecution().recordWork(characterCount);
   }
 
   @Override
   public Promise<Result> runStatement(
-      EmbeddedStatement statement, VariableScope variables, long maxRowCount) {
+      EmbeddedStatement statement, VariableScope variables, RowRequest request) {
     RowAccess rows = frame.getRowAccess();
     if (statement.getStatement() instanceof SessionStatement.SetParameter set) {
       SessionCommands.setParameter(session.state, set);
       return Promise.of(Result.EMPTY);
     }
-    EmbeddedStatement.BoundPlan bound = session.bindPlan(statement, variables, rows::getSchema);
+    EmbeddedStatement.BoundPlan bound = bindPlan(statement, variables, rows::getSchema);
     Plan plan = bound.plan();
     if (plan.command().isWrite() && !isVolatile) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           plan.command().getOperationName() + " is not allowed in a non-volatile function");
     }
-    if (!needsOwnSnapshot(plan, rows)) {
-      session.state.checkAccess(plan);
-      return session.runPlan(bound, rows, maxRowCount, caller.cancellation, caller.depth + 1);
+    if (plan.command().isWrite() && !caller.needsBlock) {
+      throw SqlException.createUnsupported(
+          "a write that a non-volatile function reaches through EXECUTE");
     }
+    if (!needsOwnSnapshot(plan)) {
+      session.state.checkAccess(plan);
+      return runPlan(bound, rows, request);
+    }
+
     NestedStatements nested = frame.getNestedStatements();
     TableAccess access =
         plan.routines() == null || plan.routines().access() == Routine.Access.NONE
             ? plan.describeAccess()
             : new TableAccess(List.copyOf(rows.getSchema().getTables()), null);
     return (plan.hasIrreversibleEffects() ? rows.disableRetry() : Promise.done())
-        .then(
-            _ ->
-                nested.executeStatement(
-                    session.createBody(
-                        statement, variables, maxRowCount, caller.cancellation, caller.depth + 1),
-                    access));
+        .then(_ -> nested.executeStatement(createBody(statement, variables, request), access));
   }
 
-  private boolean needsOwnSnapshot(Plan plan, RowAccess rows) {
-    if (plan.command().isWrite() || plan.needsBlock()) {
-      return true;
-    }
-    boolean readsTables =
-        !plan.tables().isEmpty()
-            || (plan.routines() != null && plan.routines().access() != Routine.Access.NONE);
-    NestedStatements nested = rows.findNestedStatements();
+  private boolean needsOwnSnapshot(Plan plan) {
     // In a block that changes the schema, each access to a table may have to lock it first.
-    return readsTables
-        && ((isVolatile && (caller.needsBlock || (nested != null && nested.hasRunStatement())))
-            || (isVolatile && session.state.getBlock().findStagedSchema() != null));
+    return plan.command().isWrite()
+        || (isVolatile
+            && readsSnapshot(plan)
+            && (caller.needsBlock || session.state.getBlock().findStagedSchema() != null));
+  }
+
+  /** The volatile functions that {@code plan} calls have snapshots of their own. */
+  private static boolean readsSnapshot(Plan plan) {
+    return !plan.tables().isEmpty()
+        || plan.slots().stream()
+            .anyMatch(
+                slot ->
+                    slot instanceof RoutineCall call
+                        && !call.routine().isVolatile()
+                        && call.effects().access() != Routine.Access.NONE);
   }
 
   /** Without a block, nothing has been written that a rollback could undo. */
@@ -90,7 +113,7 @@ final class FunctionHost extends RoutineHost {
   public Promise<NestedStatements.Savepoint> createSavepoint() {
     SessionSettings.State settings = session.state.getSettings().getState();
     Promise<Optional<NestedStatements.Savepoint>> created =
-        caller.needsBlock && isVolatile
+        caller.needsBlock && isSerial
             ? frame.getNestedStatements().createSavepoint().map(Optional::of)
             : Promise.of(Optional.empty());
     return created.map(
@@ -115,8 +138,13 @@ final class FunctionHost extends RoutineHost {
   }
 
   @Override
-  public void sendNotice(boolean isWarning, SqlException notice) {
+  void acceptNotice(boolean isWarning, SqlException notice) {
     session.holdNotice(isWarning, notice);
+  }
+
+  @Override
+  Promise<Unit> interruptOnCancel(Promise<Unit> wait) {
+    return frame.getRowAccess().interruptOnCancel(wait).map(frame::checkRunning);
   }
 
   @Override

@@ -203,7 +203,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
             plan.routines() == null
                 ? null
                 : new RoutineCalls(
-                    state.getRoutines(), interruption.getCancellation(), 0, plan.needsBlock()));
+                    state.getRoutines(), interruption.getCancellation(), plan.routines()));
     return plan.hasIrreversibleEffects()
         ? begun.then(_ -> executePlan(plan, invocation))
         : executePlan(plan, invocation);
@@ -240,10 +240,16 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
         .then(_ -> rows.confirmCatalog());
   }
 
-  private Promise<Unit> executePlan(Plan plan, Invocation invocation) {
+  static StatementExecution createExecution(
+      ExecutionServices services, Plan plan, Invocation invocation) {
     var execution = new StatementExecution(services, invocation, plan.slots());
     execution.setSoleReader(plan.soleReader());
     execution.setSubplans(plan.subplans());
+    return execution;
+  }
+
+  private Promise<Unit> executePlan(Plan plan, Invocation invocation) {
+    StatementExecution execution = createExecution(services, plan, invocation);
     boolean hasRowLimit =
         getResolver().getRequestedRowCount() != Operator.NO_LIMIT
             && !state.getBlock().isAutocommit()

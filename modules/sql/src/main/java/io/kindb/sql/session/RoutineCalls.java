@@ -1,16 +1,19 @@
 package io.kindb.sql.session;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.Trigger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ddl.RoutineTypes;
 import io.kindb.sql.execution.Frame;
 import io.kindb.sql.execution.RoutineCall;
 import io.kindb.sql.execution.RoutineRunner;
+import io.kindb.sql.execution.RoutineUse;
 import io.kindb.sql.execution.RowConstraints;
 import io.kindb.transaction.Cancellation;
 import java.util.List;
@@ -23,42 +26,95 @@ import org.jspecify.annotations.Nullable;
 final class RoutineCalls implements RoutineRunner {
   static final int MAX_DEPTH = 200;
 
+  /** Estimates the heap of a call in progress, with its interpreter and its running statement. */
+  private static final long CALL_BYTES = 8 << 10;
+
   final SessionRoutines session;
   final Cancellation cancellation;
 
   /** The number of calls that enclose the plan. */
   final int depth;
 
+  /** That of the outermost plan. Without it, no nested statement may write or lock. */
   final boolean needsBlock;
 
-  RoutineCalls(SessionRoutines session, Cancellation cancellation, int depth, boolean needsBlock) {
+  private final boolean ordersRows;
+  private final boolean allowsConcurrentCalls;
+
+  /** Creates the runner of an outermost plan. */
+  RoutineCalls(SessionRoutines session, Cancellation cancellation, RoutineUse use) {
     this.session = session;
     this.cancellation = cancellation;
-    this.depth = depth;
-    this.needsBlock = needsBlock;
+    depth = 0;
+    needsBlock = use.needsBlock();
+    ordersRows = use.ordersRows();
+    allowsConcurrentCalls = true;
+  }
+
+  /** Creates the runner of a plan in a function that {@code caller} runs for {@code frame}. */
+  RoutineCalls(RoutineCalls caller, Frame frame, RoutineUse use) {
+    session = caller.session;
+    cancellation = caller.cancellation;
+    depth = caller.depth + 1;
+    needsBlock = caller.needsBlock;
+    ordersRows = use.ordersRows();
+    allowsConcurrentCalls =
+        caller.allowsConcurrentCalls && !frame.getExecution().hasConcurrentRows();
+  }
+
+  @Override
+  public boolean ordersRows() {
+    return ordersRows;
+  }
+
+  @Override
+  public boolean allowsConcurrentCalls() {
+    return allowsConcurrentCalls;
   }
 
   @Override
   public Promise<Optional<Object>> callFunction(
       Frame frame, RoutineCall call, @Nullable Object[] arguments) {
     return runCall(
-        frame, call.routine(), host -> session.getPrograms().callFunction(call, arguments, host));
+        frame,
+        call.routine(),
+        call.hasSideEffects(),
+        host -> {
+          for (int index = 0; index < arguments.length; index++) {
+            if (call.operands().get(index).createsValue()) {
+              host.reserveMemory(HeapSizes.estimateValueBytes(arguments[index]));
+            }
+          }
+          return session.getPrograms().callFunction(call, arguments, host);
+        });
   }
 
   @Override
-  public Promise<Optional<@Nullable Object[]>> fireTrigger(Frame frame, Firing firing) {
-    Routine routine = Routine.getRoutine(frame.getCatalog(), firing.trigger().routineId());
+  public Promise<Optional<@Nullable Object[]>> fireTrigger(
+      Frame frame, Firing firing, Trigger trigger) {
+    Routine routine = Routine.getRoutine(frame.getCatalog(), trigger.routineId());
     return runCall(
-        frame, routine, host -> session.getPrograms().fireTrigger(firing, routine, host));
+        frame,
+        routine,
+        /* isSerial= */ true,
+        host -> session.getPrograms().fireTrigger(firing, trigger, routine, host));
   }
 
   @Override
-  public boolean deferTrigger(Frame frame, Firing firing) {
+  public Promise<Boolean> testCondition(Frame frame, Firing firing, Trigger trigger) {
+    var host = new FunctionHost(this, frame, /* isVolatile= */ false, /* isSerial= */ false);
+    return host.recordProgress()
+        .then(_ -> session.getPrograms().testCondition(firing, trigger, host))
+        .andFinally(host::close);
+  }
+
+  @Override
+  public List<Trigger> deferTriggers(Frame frame, Firing firing) {
     return session
         .state
         .getBlock()
         .getDeferredTriggers()
-        .tryDefer(firing, frame.getNestedStatements().createWriteCheck());
+        .deferTriggers(firing, frame.getNestedStatements().createWriteCheck());
   }
 
   @Override
@@ -70,7 +126,7 @@ final class RoutineCalls implements RoutineRunner {
   }
 
   private <T> Promise<T> runCall(
-      Frame frame, Routine routine, Function<FunctionHost, Promise<T>> call) {
+      Frame frame, Routine routine, boolean isSerial, Function<FunctionHost, Promise<T>> call) {
     if (depth == MAX_DEPTH) {
       throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
           .withField(
@@ -78,9 +134,13 @@ final class RoutineCalls implements RoutineRunner {
               "Functions and triggers can nest at most %d levels deep.".formatted(MAX_DEPTH));
     }
     Catalog catalog = frame.getCatalog();
-    var host = new FunctionHost(this, frame, routine.isVolatile());
+    var host = new FunctionHost(this, frame, routine.isVolatile(), isSerial);
     return unwindStack()
-        .then(_ -> runWithSettings(routine.settings(), () -> call.apply(host)))
+        .then(
+            _ -> {
+              host.reserveMemory(CALL_BYTES);
+              return runWithSettings(routine.settings(), () -> call.apply(host));
+            })
         .andFinally(host::close)
         .handle(
             result -> unwindStack().map(_ -> result),

@@ -1,44 +1,43 @@
 package io.kindb.sql.session;
 
-import io.kindb.catalog.Schema;
+import io.kindb.catalog.MemoryRefusals;
+import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Trigger;
+import io.kindb.runtime.MemoryAccount;
+import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.MemoryUse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.sql.ast.DmlStatement;
-import io.kindb.sql.ast.Query;
 import io.kindb.sql.execution.Batches;
 import io.kindb.sql.execution.Invocation;
-import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.RoutineRunner;
-import io.kindb.sql.execution.RowSource;
+import io.kindb.sql.execution.RoutineUse;
 import io.kindb.sql.execution.StatementExecution;
-import io.kindb.sql.logical.Command;
-import io.kindb.sql.plan.Plan;
-import io.kindb.sql.routine.EmbeddedStatement;
 import io.kindb.sql.routine.Programs;
-import io.kindb.sql.routine.StatementHost;
-import io.kindb.sql.routine.VariableScope;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.RowAccess;
-import io.kindb.transaction.StatementBody;
-import io.kindb.transaction.TableAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the functions, triggers and DO blocks of one session share. */
 final class SessionRoutines {
   private static final int MAX_HELD_NOTICE_COUNT = 100;
+  private static final int MAX_HELD_NOTICE_LENGTH = 32 << 10;
 
   final SqlEngine engine;
   final SessionState state;
 
   /** The notices of the current attempt, which a repetition would send again. */
   private final List<Runnable> heldNotices = new ArrayList<>(0);
+
+  private long heldNoticeLength;
+
+  private long callBytes;
+  private @Nullable MemoryAccount callMemory;
 
   SessionRoutines(SqlEngine engine, SessionState state) {
     this.engine = engine;
@@ -49,24 +48,50 @@ final class SessionRoutines {
     return engine.getPrograms();
   }
 
+  /** Counts {@code byteCount}, which may be negative, for the calls in progress. */
+  void reserveMemory(long byteCount) {
+    callBytes += byteCount;
+    if (callMemory == null && callBytes > MemoryReservation.UNRESERVED_BYTES) {
+      callMemory = state.getAccount().openAccount(MemoryUse.SORTS);
+    }
+    if (callMemory == null) {
+      return;
+    }
+    if (callBytes == 0) {
+      callMemory.close();
+      callMemory = null;
+    } else if (byteCount > 0) {
+      MemoryRefusals.resizeOrRefuse(callMemory, callBytes);
+    } else {
+      callMemory.forceResize(Math.min(callBytes, callMemory.getSizeBytes()));
+    }
+  }
+
   void holdNotice(boolean isWarning, SqlException notice) {
     heldNotices.add(
         () ->
             state.sendNotice(
                 isWarning ? SessionClient.Severity.WARNING : SessionClient.Severity.NOTICE,
                 notice));
-    if (heldNotices.size() == MAX_HELD_NOTICE_COUNT) {
+    heldNoticeLength += measureNotice(notice);
+    if (heldNotices.size() == MAX_HELD_NOTICE_COUNT || heldNoticeLength >= MAX_HELD_NOTICE_LENGTH) {
       sendNotices();
     }
   }
 
+  static long measureNotice(SqlException notice) {
+    return String.valueOf(notice.getMessage()).length()
+        + notice.getFields().values().stream().mapToLong(String::length).sum();
+  }
+
   void sendNotices() {
     heldNotices.forEach(Runnable::run);
-    heldNotices.clear();
+    discardNotices();
   }
 
   void discardNotices() {
     heldNotices.clear();
+    heldNoticeLength = 0;
   }
 
   /** Fires the block's deferred triggers, and those that they cause. */
@@ -95,7 +120,11 @@ final class SessionRoutines {
   /** As in PostgreSQL, a trigger that has been dropped meanwhile does not fire. */
   private Promise<Unit> fireTriggers(
       List<RoutineRunner.Firing> firings, RowAccess rows, Cancellation cancellation) {
-    var calls = new RoutineCalls(this, cancellation, 0, /* needsBlock= */ true);
+    var calls =
+        new RoutineCalls(
+            this,
+            cancellation,
+            new RoutineUse(Routine.Access.EFFECTS, /* needsBlock= */ true, /* ordersRows= */ true));
     var execution =
         new StatementExecution(
             engine.getServices(),
@@ -109,97 +138,14 @@ final class SessionRoutines {
     return Batches.forEachSerially(
             firings,
             firing ->
-                triggerIds.contains(firing.trigger().id())
-                    ? calls.fireTrigger(execution.getRootFrame(), firing).map(_ -> Unit.VALUE)
-                    : Promise.done())
+                Batches.forEachSerially(
+                    firing.triggers(),
+                    trigger ->
+                        triggerIds.contains(trigger.id())
+                            ? calls
+                                .fireTrigger(execution.getRootFrame(), firing, trigger)
+                                .map(_ -> Unit.VALUE)
+                            : Promise.done()))
         .andFinally(execution::close);
-  }
-
-  /**
-   * Returns the body of a statement of its own for {@code statement}, which is at {@code depth}.
-   */
-  StatementBody<StatementHost.Result> createBody(
-      EmbeddedStatement statement,
-      VariableScope variables,
-      long maxRowCount,
-      Cancellation cancellation,
-      int depth) {
-    return new StatementBody<>() {
-      @Override
-      public TableAccess describeAccess(Schema schema) {
-        return bindPlan(statement, variables, () -> schema).plan().describeNestedAccess();
-      }
-
-      @Override
-      public Promise<StatementHost.Result> run(RowAccess rows) {
-        EmbeddedStatement.BoundPlan bound = bindPlan(statement, variables, rows::getSchema);
-        return PlanRun.beginPlan(state, bound.plan(), rows)
-            .then(_ -> runPlan(bound, rows, maxRowCount, cancellation, depth));
-      }
-    };
-  }
-
-  EmbeddedStatement.BoundPlan bindPlan(
-      EmbeddedStatement statement, VariableScope variables, Supplier<Schema> schemaSupplier) {
-    if (!(statement.getStatement() instanceof Query
-        || statement.getStatement() instanceof DmlStatement)) {
-      throw SqlException.createUnsupported("this utility statement in a function or DO");
-    }
-    return statement.bindPlan(engine.getPlanner(), state.getNameScope(), schemaSupplier, variables);
-  }
-
-  /** See {@link StatementHost#runStatement}. */
-  Promise<StatementHost.Result> runPlan(
-      EmbeddedStatement.BoundPlan bound,
-      RowAccess rows,
-      long maxRowCount,
-      Cancellation cancellation,
-      int depth) {
-    Plan plan = bound.plan();
-    var execution =
-        new StatementExecution(
-            engine.getServices(),
-            new Invocation(
-                state,
-                rows,
-                null,
-                bound.parameters(),
-                cancellation,
-                null,
-                new RoutineCalls(this, cancellation, depth, plan.needsBlock())),
-            plan.slots());
-    execution.setSoleReader(plan.soleReader());
-    execution.setSubplans(plan.subplans());
-    boolean isQuery =
-        plan.command() == Command.SELECT || plan.command() == Command.SELECT_FOR_UPDATE;
-    var keptRows = new ArrayList<@Nullable Object[]>(1);
-    long[] rowCount = {0};
-    return Promise.start(
-            () -> {
-              RowSource source = plan.root().open(execution.getRootFrame(), Operator.NO_LIMIT);
-              return Promise.repeatWhile(
-                  () ->
-                      source
-                          .readBatch()
-                          .map(
-                              batch -> {
-                                rowCount[0] += batch.size();
-                                for (int index = 0;
-                                    index < batch.size()
-                                        && keptRows.size() < maxRowCount
-                                        && plan.columns() != null;
-                                    index++) {
-                                  keptRows.add(
-                                      execution.getRootFrame().reserveRow(batch.get(index)));
-                                }
-                                return !batch.isEmpty()
-                                    && !(isQuery
-                                        && keptRows.size() == maxRowCount
-                                        && maxRowCount > 0);
-                              }));
-            })
-        .then(_ -> execution.finishWrites())
-        .andFinally(execution::close)
-        .map(_ -> new StatementHost.Result(plan.columns(), keptRows, rowCount[0], !isQuery));
   }
 }

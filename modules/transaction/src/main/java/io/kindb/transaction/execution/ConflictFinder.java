@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * The key lookups of ON CONFLICT in one run of a statement's body. A pending-delete row is no
  * conflict: the statement waits for its cascade and runs again (I10).
  *
+ * <p>The lookups see the writes of the statement's functions and triggers.
+ *
  * <p>Under REPEATABLE READ the lookups see the newest keys, and a conflict with a row that is newer
  * than the snapshot is a serialization failure.
  */
@@ -39,6 +41,11 @@ final class ConflictFinder {
 
   /** The holder of each key that has been read, or null if the key was free. */
   private final Map<byte[], @Nullable Row> holdersByKey = new TreeMap<>(Bytes.ORDER);
+
+  /** The keys that were free before the last {@link #discardLookups}. */
+  private final Set<byte[]> earlierAbsentKeys = new TreeSet<>(Bytes.ORDER);
+
+  private int statementCount;
 
   ConflictFinder(
       RowReader reader,
@@ -53,7 +60,17 @@ final class ConflictFinder {
 
   /** Returns whether a lookup found {@code key} free. */
   boolean wasAbsent(byte[] key) {
-    return holdersByKey.containsKey(key) && holdersByKey.get(key) == null;
+    return (holdersByKey.containsKey(key) && holdersByKey.get(key) == null)
+        || earlierAbsentKeys.contains(key);
+  }
+
+  /** Discards the cached lookups if a nested statement has written since the last call. */
+  void discardLookups(int newStatementCount) {
+    if (newStatementCount != statementCount) {
+      statementCount = newStatementCount;
+      holdersByKey.keySet().stream().filter(this::wasAbsent).forEach(earlierAbsentKeys::add);
+      holdersByKey.clear();
+    }
   }
 
   /**
@@ -159,7 +176,7 @@ final class ConflictFinder {
       return newRow;
     }
     Row earlierRow = holdersByKey.get(key);
-    return earlierRow == null || writes.isWritten(earlierRow.key()) ? null : earlierRow;
+    return earlierRow == null || writes.hasUnbufferedWrite(earlierRow.key()) ? null : earlierRow;
   }
 
   private Promise<Unit> readRowKeys(TableSchema table, List<byte[]> keys) {

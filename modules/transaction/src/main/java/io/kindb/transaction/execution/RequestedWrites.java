@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +30,13 @@ final class RequestedWrites {
   private final WriteBuffer buffer;
   private final InsertPlanner planner;
   private final List<RowWrite> writes = new ArrayList<>();
-  private Set<byte[]> writtenKeys = Set.of();
+
+  /** The index of the last write of each row key. */
+  private Map<byte[], Integer> writeIndexesByKey = Map.of();
+
+  /** Has only the unbuffered rows, since a nested statement may have changed the others. */
   private Map<byte[], Row> newRowsByUniqueKey = Map.of();
+
   private @Nullable InsertPlan insertPlan;
   private int writeCount;
   private int indexedWriteCount;
@@ -81,6 +85,7 @@ final class RequestedWrites {
   /** Keeps the writes so far only for lookups. */
   void markBuffered() {
     bufferedCount = classifiedCount = getWrites().size();
+    newRowsByUniqueKey = Map.of();
     unbufferedTables = Set.of();
     byteCount = 0;
     decodedBytes = 0;
@@ -132,10 +137,18 @@ final class RequestedWrites {
 
   boolean isWritten(byte[] rowKey) {
     indexWrites();
-    return writtenKeys.contains(rowKey);
+    return writeIndexesByKey.containsKey(rowKey);
   }
 
-  /** Returns the row that this statement has given a row key or a prefix in a UNIQUE index. */
+  boolean hasUnbufferedWrite(byte[] rowKey) {
+    indexWrites();
+    return writeIndexesByKey.getOrDefault(rowKey, -1) >= bufferedCount;
+  }
+
+  /**
+   * Returns the unbuffered row that this statement has given a row key or a prefix in a UNIQUE
+   * index.
+   */
   @Nullable Row findNewRow(byte[] uniqueKey) {
     indexWrites();
     return newRowsByUniqueKey.get(uniqueKey);
@@ -167,20 +180,25 @@ final class RequestedWrites {
   private void indexWrites() {
     discardInsertPlan();
     if (indexedWriteCount == 0 && !writes.isEmpty()) {
-      writtenKeys = new TreeSet<>(Bytes.ORDER);
-      newRowsByUniqueKey = new TreeMap<>(Bytes.ORDER);
+      writeIndexesByKey = new TreeMap<>(Bytes.ORDER);
     }
     for (; indexedWriteCount < writes.size(); indexedWriteCount++) {
       RowWrite write = writes.get(indexedWriteCount);
-      writtenKeys.add(write.getKey());
+      writeIndexesByKey.put(write.getKey(), indexedWriteCount);
       if (write instanceof RowWrite.Put put) {
-        indexNewRow(put.table(), put.row());
+        writeIndexesByKey.put(put.row().key(), indexedWriteCount);
+        if (indexedWriteCount >= bufferedCount) {
+          indexNewRow(put.table(), put.row());
+        }
       }
     }
   }
 
   private void indexNewRow(TableSchema table, Row row) {
-    writtenKeys.add(row.key());
+    if (newRowsByUniqueKey.isEmpty()) {
+      newRowsByUniqueKey = new TreeMap<>(Bytes.ORDER);
+    }
+
     newRowsByUniqueKey.put(row.key(), row);
     for (IndexSchema index : table.getIndexes()) {
       byte[] prefix =

@@ -90,6 +90,10 @@ final class StatementAttempt implements RowAccess {
     return nesting;
   }
 
+  boolean hasNestedChange(Row row) {
+    return nesting != null && nesting.hasChange(row);
+  }
+
   /** See {@link StatementNesting#checkUnchanged}. */
   void checkUnchanged(Row row) {
     if (nesting != null) {

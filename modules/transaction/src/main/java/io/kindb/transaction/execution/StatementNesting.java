@@ -127,9 +127,8 @@ final class StatementNesting implements NestedStatements {
    * outdated.
    */
   void checkUnchanged(Row row) {
-    RowChange change = undo == null ? null : state.getBuffer().findChange(row.key());
-    if (change != null
-        && change.statementNumber() > attempt.getReads().getEarlierStatementCount()) {
+    if (hasChange(row)) {
+
       throw new SqlException(
               SqlState.TRIGGERED_DATA_CHANGE_VIOLATION,
               "tuple to be updated or deleted was already modified by an operation triggered by the current command")
@@ -137,6 +136,13 @@ final class StatementNesting implements NestedStatements {
               SqlException.Field.HINT,
               "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.");
     }
+  }
+
+  /** Returns whether the buffer has a change of {@code row} that the attempt's reads do not see. */
+  boolean hasChange(Row row) {
+    RowChange change = undo == null ? null : state.getBuffer().findChange(row.key());
+    return change != null
+        && change.statementNumber() > attempt.getReads().getEarlierStatementCount();
   }
 
   /** Undoes the buffered changes, and returns whether there may have been any. */

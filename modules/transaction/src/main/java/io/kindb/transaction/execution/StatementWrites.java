@@ -17,6 +17,7 @@ import io.kindb.transaction.RowLocks;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.RowWrites;
 import io.kindb.transaction.WaitPolicy;
+import io.kindb.transaction.buffer.RowReader;
 import io.kindb.transaction.buffer.RowWrite;
 import io.kindb.transaction.constraint.DeletedAncestorCheck;
 import io.kindb.transaction.constraint.Edges;
@@ -151,7 +152,7 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
       conflictFinder =
           new ConflictFinder(
               state.getRepeatableSnapshot() == null
-                  ? attempt.getReads().getRowReader()
+                  ? new RowReader(attempt.getKeyReader(), state.getBuffer())
                   : scope.createRowReader(),
               writes,
               new DeletedAncestorCheck(scope),
@@ -159,6 +160,7 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
       state.recordConflictLookup();
     }
     ConflictFinder finder = conflictFinder;
+    finder.discardLookups(state.getBuffer().getStatementCount());
     return attempt
         .getReads()
         .prepareRead(table)
@@ -168,6 +170,11 @@ final class StatementWrites implements RowWrites, RequestedWrites.InsertPlanner 
   @Override
   public boolean isWrittenByStatement(Row row) {
     return writes.isWritten(row.key());
+  }
+
+  @Override
+  public boolean isWrittenSinceStart(Row row) {
+    return isWrittenByStatement(row) || attempt.hasNestedChange(row);
   }
 
   @Override
