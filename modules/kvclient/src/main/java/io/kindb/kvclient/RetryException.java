@@ -115,7 +115,7 @@ public final class RetryException extends RuntimeException implements Operationa
           case DELETE_TOO_LARGE ->
               throw new SqlException(
                       SqlState.PROGRAM_LIMIT_EXCEEDED,
-                      "transaction deletes too many rows with children or index entries for the memory of one node")
+                      "transaction deletes or replaces too much data for the memory of one node")
                   .withField(
                       SqlException.Field.HINT,
                       "Split the work into smaller transactions, or delete the rows through their parent.");

@@ -3,6 +3,7 @@ package io.kindb.partition;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.partition.leader.ClockHistory;
 import io.kindb.partition.leader.LoopContext;
+import io.kindb.partition.leader.TransactionShares;
 import io.kindb.partition.leader.admission.DescendantCounter;
 import io.kindb.partition.leader.cascade.CascadeContext;
 import io.kindb.partition.leader.cascade.CascadeExecutor;
@@ -66,6 +67,7 @@ public final class PartitionHost implements StateMachine.Factory {
    *
    * @param catalogRefresher asks the node to fetch the given catalog version
    * @param followedTerms tells the node's gateways which leaders they can confirm
+   * @param commitShares the memory of large commits, for all event loops of the node
    */
   public record Services(
       LongConsumer catalogRefresher,
@@ -73,6 +75,7 @@ public final class PartitionHost implements StateMachine.Factory {
       CascadeExecutor cascadeExecutor,
       FollowedTerms followedTerms,
       DeleteBudget deleteBudget,
+      TransactionShares commitShares,
       ChangeLogSizes changeLogSizes) {}
 
   /**
@@ -143,6 +146,7 @@ public final class PartitionHost implements StateMachine.Factory {
         new CommitContext(
             services.resolver,
             new PreparedBudget(runtime.getMemoryBudget(), loopCount),
+            services.commitShares,
             new OutcomeHorizon(),
             new DescendantCounter(loop));
     startTimestamp = runtime.getClock().nextTimestamp();

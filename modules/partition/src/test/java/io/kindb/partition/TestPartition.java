@@ -11,6 +11,7 @@ import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
+import io.kindb.partition.leader.TransactionShares;
 import io.kindb.partition.leader.cascade.CascadeExecutor;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.partition.leader.cascade.DeleteBudget;
@@ -80,6 +81,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
                 this,
                 new FollowedTerms(),
                 new DeleteBudget(process.getMemoryBudget()),
+                new TransactionShares(),
                 new ChangeLogSizes(process.getEventLoops().size())),
             CascadeThresholds.DEFAULT);
     machine = host.createStateMachine(this, null);

@@ -32,6 +32,10 @@ public enum MemoryClass {
    * hold while it waits for memory.
    */
   CASCADE_WRITES(0.0625, true),
+  /** The rows of subtrees, from their read until their pages in the delete log are applied. */
+  SUBTREE_COPIES(0.0625, true),
+  /** The searches of tree deletes, and their commits. Without memory, a delete takes steps. */
+  TREE_DELETES(0.125, false),
   /** Log entries, requests and responses that a peer's socket has not accepted yet. */
   PEER_OUTPUT(0.25, true);
 
@@ -49,8 +53,8 @@ public enum MemoryClass {
   }
 
   /**
-   * Returns whether one reservation of any size is granted whatever other classes hold. Such work
-   * ends without a client's help, and its size is bounded by a row or a transaction.
+   * Returns whether one reservation is granted whatever other classes hold. Such work ends without
+   * a client's help, and its size is bounded by a row, a share, or the limit on one commit.
    */
   boolean isGuaranteed() {
     return guaranteed;

@@ -17,6 +17,7 @@ import io.kindb.kvclient.recovery.ParticipantRecovery;
 import io.kindb.partition.ChangeLogSizes;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
+import io.kindb.partition.leader.TransactionShares;
 import io.kindb.partition.leader.cascade.DeleteBudget;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.NodePhase;
@@ -98,6 +99,7 @@ public final class Node implements AutoCloseable {
     var followedTerms = new FollowedTerms();
     var changeLogSizes = new ChangeLogSizes(runtime.getEventLoops().size());
     var deleteBudget = new DeleteBudget(runtime.getMemoryBudget());
+    var commitShares = new TransactionShares();
     for (EventLoop loop : runtime.getEventLoops()) {
       Gateway gateway = Gateway.create(loop, runtime, control.getClusterView(), followedTerms);
       var services =
@@ -107,6 +109,7 @@ public final class Node implements AutoCloseable {
               new CascadeDriver(gateway),
               followedTerms,
               deleteBudget,
+              commitShares,
               changeLogSizes);
       gateways.add(gateway);
       partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));

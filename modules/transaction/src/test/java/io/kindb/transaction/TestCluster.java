@@ -10,6 +10,7 @@ import io.kindb.kvclient.recovery.ParticipantRecovery;
 import io.kindb.partition.ChangeLogSizes;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
+import io.kindb.partition.leader.TransactionShares;
 import io.kindb.partition.leader.cascade.CascadeExecutor;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.partition.leader.cascade.DeleteBudget;
@@ -98,6 +99,7 @@ final class TestCluster {
             createDriver(gateway),
             followedTerms,
             new DeleteBudget(process.getMemoryBudget()),
+            new TransactionShares(),
             new ChangeLogSizes(process.getEventLoops().size()));
     var host = new PartitionHost(process, loop, schemas, services, CascadeThresholds.DEFAULT);
 

@@ -18,6 +18,7 @@ import io.kindb.kvclient.recovery.ParticipantRecovery;
 import io.kindb.partition.ChangeLogSizes;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
+import io.kindb.partition.leader.TransactionShares;
 import io.kindb.partition.leader.cascade.CascadeThresholds;
 import io.kindb.partition.leader.cascade.DeleteBudget;
 import io.kindb.replication.GroupStatus;
@@ -103,6 +104,7 @@ final class TestNode {
     control = new ControlNode(process, new ControlOptions(joinAddresses, zone), schemas);
     var followedTerms = new FollowedTerms();
     var deleteBudget = new DeleteBudget(process.getMemoryBudget());
+    var commitShares = new TransactionShares();
     for (EventLoop loop : process.getEventLoops()) {
       Gateway loopGateway = Gateway.create(loop, process, control.getClusterView(), followedTerms);
       var services =
@@ -112,6 +114,7 @@ final class TestNode {
               new CascadeDriver(loopGateway),
               followedTerms,
               deleteBudget,
+              commitShares,
               new ChangeLogSizes(process.getEventLoops().size()));
       gateways.add(loopGateway);
       partitionHosts.add(

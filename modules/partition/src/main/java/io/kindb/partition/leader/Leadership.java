@@ -190,13 +190,17 @@ public final class Leadership {
   }
 
   /** Returns an empty reservation, which lasts at most as long as this leadership. */
-  MemoryReservation openReservation(MemoryClass memoryClass) {
+  public MemoryReservation openReservation(MemoryClass memoryClass) {
     MemoryReservation reservation = context.loop().getMemoryBudget().createReservation(memoryClass);
-    reservations.add(reservation);
+    if (active) {
+      reservations.add(reservation);
+    } else {
+      reservation.close();
+    }
     return reservation;
   }
 
-  void closeReservation(MemoryReservation reservation) {
+  public void closeReservation(MemoryReservation reservation) {
     reservations.remove(reservation);
     reservation.close();
   }
@@ -244,6 +248,11 @@ public final class Leadership {
   /** The change log has the pages of every delete, so that a backup's archive can undo it. */
   public boolean needsDeletePages() {
     return isDeleteLogEnabled || stampsEntries;
+  }
+
+  /** Returns how often a log entry contains the old value of a row that it deletes or updates. */
+  public int countLoggedCopies(boolean deletesRow) {
+    return (deletesRow && needsDeletePages() ? 1 : 0) + (state.getChangeLog().needsRows() ? 1 : 0);
   }
 
   /** Must precede the proposal of a hold on the change log. */

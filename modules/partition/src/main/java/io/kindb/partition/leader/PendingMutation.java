@@ -31,14 +31,20 @@ public final class PendingMutation {
   /** The most that one call reads from storage, apart from its last row. */
   public static final int MAX_READ_BYTES = 1 << 20;
 
-  /** A written row is held as a payload, a log entry, and a frame for each of two followers. */
-  private static final int HEAP_BYTES_PER_WRITTEN_BYTE = 4;
+  /** The content of a log entry is held as objects, in a buffer that encodes it, and as bytes. */
+  private static final int ENTRY_COPY_COUNT = 3;
+
+  /** The keys of a full batch of rows with a few short entries need no reservation. */
+  public static final int UNRESERVED_KEY_BYTES = 48 << 10;
 
   private static final Codec<Write> WRITE_CODEC = RecordCodec.create(Write.class);
   private static final byte[] NO_PAYLOAD = {};
 
   /** Whether the mutation may have a share of the {@code DeleteBudget}. */
   public boolean usesDeleteBudget;
+
+  /** Whether the mutation may have a share of the {@code CommitMemory}. */
+  public boolean hasCommitShare;
 
   /** The child ranges that all its evaluations have read. */
   public int rangeReadCount;
@@ -100,8 +106,7 @@ public final class PendingMutation {
    * Discards the evaluation, and completes when it can be repeated with the data that it missed.
    */
   public Promise<Unit> loadMisses() {
-    mutation = Mutation.createEmpty();
-    discardRows();
+    discardEvaluation();
     return reader.loadMisses();
   }
 
@@ -158,31 +163,64 @@ public final class PendingMutation {
     rowBytes -= getLength(rowsByKey.remove(key));
   }
 
+  /** Returns the size of the before-image of {@code key}, or 0 if it has none. */
+  public int getRowLength(byte[] key) {
+    return getLength(rowsByKey.get(key));
+  }
+
   /** Returns the size of the before-images. */
   public long getRowBytes() {
     return rowBytes;
   }
 
-  /** Counts a row that the mutation is about to write. A negative size takes one back. */
+  /**
+   * Counts what the log entry will contain, so that its memory is reserved before it is built. A
+   * negative size takes bytes back.
+   */
   public void addWrittenBytes(long byteCount) {
     writtenBytes += byteCount;
   }
 
-  /**
-   * Reserves memory for the rows so far, until {@link #release}. Returns false if there is none.
-   */
-  public boolean tryReserveMemory() {
-    long byteCount = computeHeapBytes();
-    return byteCount <= MemoryReservation.UNRESERVED_BYTES || getReservation().tryResize(byteCount);
+  public long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  /** Returns the heap of the before-images and of the log entry. */
+  public long computeHeapBytes() {
+    return rowBytes + ENTRY_COPY_COUNT * writtenBytes;
+  }
+
+  public int getRowCount() {
+    return rowsByKey.size();
   }
 
   /**
-   * Discards the rows, and completes when their memory is reserved, so that they can be read again.
+   * Ends the evaluation: adds what the change log needs, and counts the real size of the log entry.
+   * Its memory must be reserved again before it is proposed.
+   */
+  public void completeMutation(long catalogVersion) {
+    addDetails(catalogVersion);
+    writtenBytes = Math.max(writtenBytes, mutation.estimateEncodedBytes() - UNRESERVED_KEY_BYTES);
+  }
+
+  /**
+   * Reserves memory for the rows so far, until {@link #release}. Returns false if there is none.
+   * The reservation does not shrink, so an evaluation that is repeated after a wait can finish.
+   */
+  public boolean tryReserveMemory() {
+    long byteCount = computeHeapBytes();
+    return byteCount <= MemoryReservation.UNRESERVED_BYTES
+        || byteCount <= getReservation().getSizeBytes()
+        || getReservation().tryResize(byteCount);
+  }
+
+  /**
+   * Discards the evaluation, and completes when its memory is reserved, so that it can be repeated.
    * It also completes when the mutation is released or the leadership ends.
    */
   public Promise<Unit> awaitMemory() {
     long byteCount = computeHeapBytes();
-    discardRows();
+    discardEvaluation();
     // A waiter that holds nothing cannot be part of a deadlock.
     getReservation().forceResize(0);
     return getReservation().awaitSize(leadership.context.loop(), byteCount, null);
@@ -232,7 +270,7 @@ public final class PendingMutation {
   }
 
   /** Adds the before-images to the evaluated mutation, if a holder of the change log needs them. */
-  public void addDetails(long catalogVersion) {
+  private void addDetails(long catalogVersion) {
     if (!leadership.state.getChangeLog().needsRows()) {
       return;
     }
@@ -334,14 +372,12 @@ public final class PendingMutation {
     }
   }
 
-  private void discardRows() {
+  /** Drops the rows and the mutation, which must not be published. */
+  public void discardEvaluation() {
+    mutation = Mutation.createEmpty();
     rowsByKey.clear();
     rowBytes = 0;
     writtenBytes = 0;
-  }
-
-  private long computeHeapBytes() {
-    return rowBytes + HEAP_BYTES_PER_WRITTEN_BYTE * writtenBytes;
   }
 
   private MemoryReservation getReservation() {

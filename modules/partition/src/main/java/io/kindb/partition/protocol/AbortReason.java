@@ -37,7 +37,7 @@ public enum AbortReason {
   @Tag(21)
   @Since(4)
   CASCADE_PERMIT_REQUIRED,
-  /** The tombstones and entry removals of the deleted rows exceed the memory of a node. */
+  /** The deleted or replaced rows, or what the leader derives from them, exceed its memory. */
   @Tag(22)
   @Since(4)
   DELETE_TOO_LARGE,

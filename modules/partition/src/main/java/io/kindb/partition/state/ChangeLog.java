@@ -118,7 +118,7 @@ public final class ChangeLog {
     }
     LogBlocks.writeEntry(openBlock, timestamp, oldestVoteTimestamp, command);
     endOffset += command.length;
-    if (openBlock.getSize() >= BLOCK_BYTES) {
+    if (command.length >= BLOCK_BYTES || openBlock.getSize() >= BLOCK_BYTES) {
       storeOpenBlock();
     }
   }

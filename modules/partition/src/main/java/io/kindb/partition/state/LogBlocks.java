@@ -46,6 +46,7 @@ public final class LogBlocks {
 
   static ByteWriter startBlock(long offset) {
     var block = new ByteWriter();
+    block.referenceLargeArrays();
     block.writeVarLong(offset);
     return block;
   }

@@ -20,6 +20,12 @@ public record Mutation(
     @Since(4) List<ExclusiveWrite> exclusiveWrites,
     @Since(5) @Nullable Details details,
     @Since(5) List<DeleteLog.EncodedPage> deletePages) {
+  /** A tag or a flag, and the lengths of a key and a value. */
+  static final int ENCODING_BYTES_PER_KEY = 8;
+
+  /** The ids, numbers and lengths of a mutation, a tombstone or a page. */
+  private static final int ENCODING_BYTES_PER_RECORD = 64;
+
   /**
    * What a reader needs to decode the writes.
    *
@@ -59,6 +65,36 @@ public record Mutation(
 
   public static Mutation createEmpty() {
     return new Mutation(new ArrayList<>(), new ArrayList<>(0), new ArrayList<>(0), null, List.of());
+  }
+
+  /** Returns an upper bound of the encoded size. It must count every component. */
+  public long estimateEncodedBytes() {
+    long byteCount = ENCODING_BYTES_PER_RECORD;
+    for (int index = 0; index < writes.size(); index++) {
+      Write write = writes.get(index);
+      int payloadLength = write instanceof Write.PutRow put ? put.payload().length : 0;
+      byteCount += ENCODING_BYTES_PER_KEY + write.key().length + payloadLength;
+    }
+    for (int index = 0; index < tombstones.size(); index++) {
+      Tombstone tombstone = tombstones.get(index);
+      int keyCount = tombstone.childRanges().size() + tombstone.keptEntryKeys().size();
+      byteCount +=
+          ENCODING_BYTES_PER_RECORD
+              + (long) ENCODING_BYTES_PER_KEY * keyCount
+              + tombstone.computeKeyBytes()
+              + tombstone.primaryKeyValues().length;
+    }
+    for (int index = 0; index < exclusiveWrites.size(); index++) {
+      byteCount += ENCODING_BYTES_PER_KEY + exclusiveWrites.get(index).key.length;
+    }
+    for (int index = 0; index < deletePages.size(); index++) {
+      byteCount += ENCODING_BYTES_PER_RECORD + deletePages.get(index).content().length;
+    }
+    if (details != null) {
+      byteCount +=
+          details.computeSizeBytes() + (long) ENCODING_BYTES_PER_KEY * details.beforeImages.size();
+    }
+    return byteCount;
   }
 
   public boolean startsCascade() {

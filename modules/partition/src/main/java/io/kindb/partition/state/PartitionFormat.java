@@ -12,21 +12,33 @@ import java.util.function.Consumer;
 public final class PartitionFormat {
   static final int STAMP_TAG = 40;
 
-  private static final int INITIAL_ENTRY_BYTES = 384;
+  private static final int INITIAL_ENTRY_BYTES = 160;
+  private static final int SMALL_EFFECT_BYTES = 32;
   private static final Codec<Effect> EFFECT_CODEC = RecordCodec.create(Effect.class);
 
   private PartitionFormat() {}
 
   public static byte[] encodeEffects(ClusterVersion version, List<Effect> effects) {
-    int contentBytes =
-        effects.getLast() instanceof Effect.Prepare prepare
-            ? prepare.content().estimateEncodedBytes()
-            : 0;
-    ByteWriter writer = version.createWriter(INITIAL_ENTRY_BYTES + contentBytes);
+    // A buffer that doubles would hold a large entry three times.
+    long capacityBytes = INITIAL_ENTRY_BYTES;
+    for (Effect effect : effects) {
+      capacityBytes += estimateContentBytes(effect);
+    }
+    ByteWriter writer = version.createWriter(Math.toIntExact(capacityBytes));
     for (Effect effect : effects) {
       EFFECT_CODEC.write(writer, effect);
     }
     return writer.toByteArray();
+  }
+
+  private static long estimateContentBytes(Effect effect) {
+    return switch (effect) {
+      case Effect.Commit commit -> commit.mutation().estimateEncodedBytes();
+      case Effect.Prepare prepare -> prepare.content().estimateEncodedBytes();
+      case Effect.Mutate mutate -> mutate.mutation().estimateEncodedBytes();
+      case Effect.StageDeletePage stage -> stage.page().content().length;
+      default -> SMALL_EFFECT_BYTES;
+    };
   }
 
   /** Returns the timestamp of the {@link Effect.Stamp} of {@code entry}, or 0 if it has none. */

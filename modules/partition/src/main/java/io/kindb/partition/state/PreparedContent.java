@@ -31,9 +31,6 @@ public final class PreparedContent {
   private static final Codec<Mutation> MUTATION_CODEC = RecordCodec.create(Mutation.class);
   private static final Codec<Decoded> DECODED_CODEC = RecordCodec.create(Decoded.class);
 
-  /** A tag or a lock mode, and the lengths of a key and a payload. */
-  private static final int ENCODING_BYTES_PER_KEY = 4;
-
   public static final Codec<PreparedContent> CODEC =
       new Codec<>() {
         @Override
@@ -132,6 +129,13 @@ public final class PreparedContent {
   }
 
   int estimateEncodedBytes() {
-    return dataBytes + ENCODING_BYTES_PER_KEY * keyCount;
+    if (decoded == null) {
+      return requireNonNull(encoded).length;
+    }
+    long byteCount = decoded.mutation.estimateEncodedBytes();
+    for (RowLock lock : decoded.locks) {
+      byteCount += Mutation.ENCODING_BYTES_PER_KEY + lock.key().length;
+    }
+    return Math.toIntExact(byteCount);
   }
 }

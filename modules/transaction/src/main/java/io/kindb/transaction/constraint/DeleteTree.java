@@ -19,6 +19,8 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.KeyMap;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -45,6 +47,17 @@ public final class DeleteTree {
 
   private static final long TIMEOUT_MILLIS = 1_000;
 
+  /** Bounds the time for which one task of the event loop builds or checks the conditions. */
+  private static final int MAX_RANGES_PER_ENTRY = 8;
+
+  /** With its condition, its write and its share of the lists. Keys count in addition. */
+  private static final int HEAP_BYTES_PER_ENTRY = 300;
+
+  private static final int HEAP_BYTES_PER_RANGE = 150;
+
+  /** A key is held as a row's or an entry's key, as a prefix, and encoded in the commit. */
+  private static final int KEY_COPY_COUNT = 3;
+
   /** The entries under one row, on one edge. */
   private record ChildRange(Edge edge, byte[] prefix, List<byte[]> entryKeys) {}
 
@@ -58,6 +71,8 @@ public final class DeleteTree {
 
   private final IntSet partitionIds = new IntOpenHashSet();
   private final List<ChildRange> ranges = new ArrayList<>();
+  private final MemoryReservation reservation;
+  private long heapBytes;
   private int listedRangeCount;
   private int entryCount;
   private int depth;
@@ -69,7 +84,13 @@ public final class DeleteTree {
     this.maxEntryCount = maxEntryCount;
     this.rootKey = rootKey;
     deadlineMillis = gateway.loop().getMonotonicMillis() + TIMEOUT_MILLIS;
+    reservation = gateway.loop().getMemoryBudget().createReservation(MemoryClass.TREE_DELETES);
     addRow(table, rootKey);
+  }
+
+  /** Releases the memory of the search and of its commit. */
+  public void close() {
+    reservation.close();
   }
 
   /**
@@ -140,7 +161,14 @@ public final class DeleteTree {
       abandoned |= !isSupported(edge);
       byte[] prefix = Keys.replaceRelation(key, edge.getForeignKey().reverseIndexId());
       ranges.add(new ChildRange(edge, prefix, new ArrayList<>(0)));
+      addHeapBytes(HEAP_BYTES_PER_RANGE, prefix);
     }
+    abandoned |= ranges.size() > MAX_RANGES_PER_ENTRY * maxEntryCount;
+  }
+
+  private void addHeapBytes(int overheadBytes, byte[] key) {
+    heapBytes += overheadBytes + (long) KEY_COPY_COUNT * key.length;
+    abandoned = abandoned || !reservation.tryResize(heapBytes);
   }
 
   /** The edge's entries follow from the parent's primary key, and stand for this edge alone. */
@@ -208,7 +236,8 @@ public final class DeleteTree {
       for (byte[] entryKey : response.entryKeysByPrefix().get(index)) {
         entryCount += Math.ceilDiv(entryKey.length, Keys.MAX_SHORT_KEY_LENGTH);
         hasBlockingEntry |= !range.edge.getDeleteBehavior().changesChildren();
-        if (entryCount > maxEntryCount || hasBlockingEntry) {
+        addHeapBytes(HEAP_BYTES_PER_ENTRY, entryKey);
+        if (abandoned || entryCount > maxEntryCount || hasBlockingEntry) {
           return false;
         }
         range.entryKeys.add(entryKey);

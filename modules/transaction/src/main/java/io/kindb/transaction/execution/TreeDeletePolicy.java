@@ -19,7 +19,7 @@ public final class TreeDeletePolicy {
    */
   private static final int LARGE_ENTRY_COUNT = 8_192;
 
-  /** A search beside this many others has the small limit, which bounds the memory of all. */
+  /** A search beside this many others has the small limit. */
   private static final int MAX_LARGE_SEARCH_COUNT = 4;
 
   private static final int SMALL_ENTRY_COUNT = 2_048;
@@ -55,6 +55,7 @@ public final class TreeDeletePolicy {
 
   void finishSearch(TableSchema table, DeleteTree tree, boolean isDeleted) {
     runningCount--;
+    tree.close();
     if (tree.hasBlockingEntry()) {
       return;
     }

@@ -30,6 +30,9 @@ public final class CascadeWrites {
   /** A mutation takes no further step once its keys have this size. */
   private static final int MAX_KEY_BYTES = 512 << 10;
 
+  /** Far below the limit of a commit, so that no delete is refused for its descendants. */
+  private static final long MAX_LOCAL_STEP_HEAP_BYTES = 8 << 20;
+
   private final Leadership leadership;
   private final PendingMutation pending;
   private final ChildRangeReader childRanges;
@@ -92,7 +95,8 @@ public final class CascadeWrites {
    */
   boolean tryReserveRow(byte[] rowKey, int writtenBytes) {
     pending.addWrittenBytes(writtenBytes);
-    boolean reserved = pending.tryReserveMemory();
+    boolean reserved =
+        pending.computeHeapBytes() <= MAX_LOCAL_STEP_HEAP_BYTES && pending.tryReserveMemory();
     if (!reserved) {
       pending.addWrittenBytes(-writtenBytes);
       pending.discardRow(rowKey);

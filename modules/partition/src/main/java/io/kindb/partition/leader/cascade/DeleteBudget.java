@@ -1,12 +1,10 @@
 package io.kindb.partition.leader.cascade;
 
+import io.kindb.partition.leader.TransactionShares;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.MemoryBudget;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +30,7 @@ public final class DeleteBudget {
   private static final int KEY_COPY_COUNT = 3;
 
   private final long limitBytes;
-  private final Map<Integer, Map<TransactionId, Long>> sharesByPartitionId = new HashMap<>();
-  private final Map<TransactionId, Long> bytesById = new HashMap<>();
-  private long usedBytes;
+  private final TransactionShares shares = new TransactionShares();
 
   public DeleteBudget(MemoryBudget budget) {
     // The same heap may hold the delete's transaction, and after a failover a second copy of its
@@ -59,42 +55,20 @@ public final class DeleteBudget {
   }
 
   /** Sets the bytes of the attempt {@code id} in one partition. Returns null, or the refusal. */
-  public synchronized @Nullable AbortReason resizeShare(
-      int partitionId, TransactionId id, long byteCount) {
-    Map<TransactionId, Long> shares =
-        sharesByPartitionId.computeIfAbsent(partitionId, _ -> new HashMap<>());
-    long addedBytes = byteCount - shares.getOrDefault(id, 0L);
-    if (bytesById.getOrDefault(id, 0L) + addedBytes > limitBytes) {
-      return AbortReason.DELETE_TOO_LARGE;
-    }
-    if (usedBytes + addedBytes > limitBytes) {
-      return AbortReason.CASCADE_BACKLOG;
-    }
-    shares.put(id, byteCount);
-    addBytes(id, addedBytes);
-    return null;
+  public @Nullable AbortReason resizeShare(int partitionId, TransactionId id, long byteCount) {
+    return switch (shares.resizeShare(partitionId, id, byteCount, limitBytes, limitBytes)) {
+      case GRANTED -> null;
+      case EXCEEDS_TOTAL_LIMIT -> AbortReason.CASCADE_BACKLOG;
+      case EXCEEDS_TRANSACTION_LIMIT -> AbortReason.DELETE_TOO_LARGE;
+    };
   }
 
-  public synchronized void releaseShare(int partitionId, TransactionId id) {
-    Map<TransactionId, Long> shares = sharesByPartitionId.get(partitionId);
-    Long byteCount = shares == null ? null : shares.remove(id);
-    if (byteCount != null) {
-      addBytes(id, -byteCount);
-    }
+  public void releaseShare(int partitionId, TransactionId id) {
+    shares.releaseShare(partitionId, id);
   }
 
   /** Releases the shares of a partition that this node no longer leads. */
-  public synchronized void releasePartition(int partitionId) {
-    for (TransactionId id :
-        List.copyOf(sharesByPartitionId.getOrDefault(partitionId, Map.of()).keySet())) {
-      releaseShare(partitionId, id);
-    }
-  }
-
-  private void addBytes(TransactionId id, long byteCount) {
-    usedBytes += byteCount;
-    if (bytesById.merge(id, byteCount, Long::sum) == 0) {
-      bytesById.remove(id);
-    }
+  public void releasePartition(int partitionId) {
+    shares.releasePartition(partitionId);
   }
 }

@@ -269,9 +269,7 @@ public final class RowDeleter {
     boolean deletesRow = edge.getDeleteBehavior() == DeleteBehavior.CASCADE;
     int writtenBytes = deletesRow ? 0 : table.getRowCodec().estimateUpdatedLength(storedValue);
     localCost += Math.max(storedValue.length, writtenBytes) / Step.ROW_BYTES_PER_COST;
-    if (deletesRow && leadership.needsDeletePages()) {
-      writtenBytes = storedValue.length;
-    }
+    writtenBytes += leadership.countLoggedCopies(deletesRow) * storedValue.length;
     if (!writes.tryReserveRow(rowKey, writtenBytes)) {
       return false;
     }

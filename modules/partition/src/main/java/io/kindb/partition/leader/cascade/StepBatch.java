@@ -53,9 +53,6 @@ final class StepBatch {
         return order != 0 ? order : Boolean.compare(second.deletesRow(), first.deletesRow());
       };
 
-  /** The keys of a full batch of rows with a few short entries need no reservation. */
-  private static final int UNRESERVED_KEY_BYTES = 48 << 10;
-
   private record Failure(RowStep step, RuntimeException exception) {}
 
   private final Leadership leadership;
@@ -70,11 +67,6 @@ final class StepBatch {
   private final List<byte[]> rowKeys;
   private final Promise<Unit> applied = new Promise<>();
   private int localCost;
-
-  /** The most key bytes that an evaluation has needed to reserve. The next one starts with them. */
-  private long reservedKeyBytes;
-
-  private boolean lacksKeyMemory;
 
   /**
    * {@code steps} is not empty, and has one catalog version. {@code remainderConsumer} receives
@@ -192,13 +184,13 @@ final class StepBatch {
       stepCount++;
       nulledRows.replaceBeforeImage(step.rowKey, pending);
       byte[] storedValue = pending.readRow(step.rowKey);
-      if (storedValue != null && !step.deletesRow()) {
-        writtenBytes += step.estimateWrittenLength(storedValue);
-      } else if (storedValue != null && leadership.needsDeletePages()) {
-        writtenBytes += storedValue.length;
+      if (storedValue != null) {
+        writtenBytes +=
+            (step.deletesRow() ? 0 : step.estimateWrittenLength(storedValue))
+                + (long) leadership.countLoggedCopies(step.deletesRow()) * storedValue.length;
       }
     }
-    pending.addWrittenBytes(writtenBytes + reservedKeyBytes);
+    pending.addWrittenBytes(writtenBytes);
     localCost = (int) (Math.max(pending.getRowBytes(), writtenBytes) / Step.ROW_BYTES_PER_COST);
     if (!pending.tryReserveMemory()) {
       evaluateAfter(pending.awaitMemory(), owner, pending);
@@ -218,9 +210,11 @@ final class StepBatch {
         failure.step.run.setFailure(failure.exception);
       }
     }
-    if (pending.hasMisses() || lacksKeyMemory) {
+    pending.completeMutation(firstRequest.catalogVersion());
+    if (pending.hasMisses() || !pending.tryReserveMemory()) {
       steps.forEach(RowStep::resetResult);
-      evaluateAfter(lacksKeyMemory ? pending.awaitMemory() : pending.loadMisses(), owner, pending);
+      evaluateAfter(
+          pending.hasMisses() ? pending.loadMisses() : pending.awaitMemory(), owner, pending);
       return;
     }
     replicateMutation(owner, pending);
@@ -234,10 +228,7 @@ final class StepBatch {
     remainderConsumer.accept(deferredSteps);
   }
 
-  /**
-   * Fills {@code pending}, unless it {@link #lacksKeyMemory}, and returns null; or leaves it empty
-   * and returns the first failure.
-   */
+  /** Fills {@code pending} and returns null, or leaves it empty and returns the first failure. */
   private @Nullable Failure tryEvaluateSteps(
       List<RowStep> evaluatedSteps, PendingMutation pending, RowDeleter.RangeAccess rangeAccess) {
     var writes = new CascadeWrites(leadership, pending);
@@ -280,25 +271,10 @@ final class StepBatch {
       }
       writer = step.changedRow ? step : null;
     }
-    lacksKeyMemory = !pending.hasMisses() && !tryReserveKeys(writes.getKeyBytes(), pending);
-    if (lacksKeyMemory) {
-      writes.discardWrites();
-    } else {
-      writes.finishMutation(firstRequest.cascade().id(), /* roleId= */ 0);
-    }
-    localCost += deleter.getLocalCost();
+    writes.finishMutation(firstRequest.cascade().id(), /* roleId= */ 0);
+    long longKeyBytes = Math.max(0, writes.getKeyBytes() - PendingMutation.UNRESERVED_KEY_BYTES);
+    localCost += deleter.getLocalCost() + (int) (longKeyBytes / Step.ROW_BYTES_PER_COST);
     return null;
-  }
-
-  private boolean tryReserveKeys(long keyBytes, PendingMutation pending) {
-    long addedBytes = keyBytes - UNRESERVED_KEY_BYTES - reservedKeyBytes;
-    if (addedBytes <= 0) {
-      return true;
-    }
-    reservedKeyBytes += addedBytes;
-    localCost += (int) (addedBytes / Step.ROW_BYTES_PER_COST);
-    pending.addWrittenBytes(addedBytes);
-    return pending.tryReserveMemory();
   }
 
   private void evaluateStep(RowStep step, CascadeWrites writes, RowDeleter deleter) {
@@ -334,7 +310,6 @@ final class StepBatch {
               });
       return;
     }
-    pending.addDetails(firstRequest.catalogVersion());
     long timestamp = leadership.nextTimestamp();
     pending.publish(timestamp);
     pending.recordCommit(timestamp);

@@ -7,6 +7,8 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.DeleteLog;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Parallel;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -18,13 +20,41 @@ import java.util.List;
  * Copies the rows of a subtree into the {@link DeleteLog}, before they are removed as key ranges.
  * The pages are void until the removal adds {@link #createCommitPage}, so an attempt that is
  * abandoned or loses its leader retains no row twice.
+ *
+ * <p>Each read first waits for its memory, and holds it until the pages are applied. So any number
+ * of roots can run together, and they advance in turn.
  */
 final class SubtreeCopier {
-  private static final int BYTES_PER_READ = 4 * DeletePage.MAX_BYTES;
+  /** The rows of one read. */
+  private static final class Batch {
+    final List<DeletePage.DeletedRow> rows = new ArrayList<>();
+    long heapBytes;
+
+    /** The heap of the first row that did not fit, or 0 at the end of the range. */
+    long nextRowHeapBytes;
+
+    boolean tryAdd(DeletePage.DeletedRow row, long maxHeapBytes) {
+      long rowHeapBytes = (long) ROW_COPY_COUNT * row.computeSizeBytes() + OVERHEAD_BYTES_PER_ROW;
+      if (heapBytes + rowHeapBytes > maxHeapBytes) {
+        nextRowHeapBytes = rowHeapBytes;
+        return false;
+      }
+      heapBytes += rowHeapBytes;
+      return rows.add(row);
+    }
+  }
+
+  /** A row is held as it was read, in its page, and in the log entry. */
+  private static final int ROW_COPY_COUNT = 3;
+
+  private static final int OVERHEAD_BYTES_PER_ROW = 48;
+  private static final long BATCH_HEAP_BYTES = ROW_COPY_COUNT * 4 * DeletePage.MAX_BYTES;
 
   private final Leadership leadership;
   private final TransactionId deleteId;
   private final long commitPageId;
+  private byte[] startKey = {};
+  private long reservedBytes = BATCH_HEAP_BYTES;
 
   SubtreeCopier(Leadership leadership, TransactionId deleteId) {
     this.leadership = leadership;
@@ -47,39 +77,51 @@ final class SubtreeCopier {
   }
 
   private Promise<Unit> copyRange(byte[] prefix) {
+    startKey = prefix;
     byte[] endKey = Bytes.computePrefixEnd(prefix);
-    byte[][] startKey = {prefix};
     return Promise.repeatWhile(
         () ->
             leadership
                 .storage
                 .awaitWriteCapacity()
                 .then(
-                    _ -> leadership.readSnapshot(storage -> readRows(storage, startKey[0], endKey)))
-                .then(
-                    rows -> {
-                      if (rows.isEmpty()) {
-                        return Promise.of(false);
-                      }
-                      startKey[0] = Bytes.computeSuccessor(rows.getLast().key());
-                      return stagePages(rows).map(_ -> true);
+                    _ -> {
+                      MemoryReservation reservation =
+                          leadership.openReservation(MemoryClass.SUBTREE_COPIES);
+                      return reservation
+                          .awaitSize(leadership.context.loop(), reservedBytes, null)
+                          .then(_ -> copyBatch(endKey))
+                          .andFinally(() -> leadership.closeReservation(reservation));
                     }));
   }
 
-  private static List<DeletePage.DeletedRow> readRows(
-      StorageReader storage, byte[] startKey, byte[] endKey) {
-    var rows = new ArrayList<DeletePage.DeletedRow>();
-    int[] byteCount = {0};
+  /** Yields whether the range may have further rows. */
+  private Promise<Boolean> copyBatch(byte[] endKey) {
+    byte[] batchStartKey = startKey;
+    long maxHeapBytes = reservedBytes;
+    return leadership
+        .readSnapshot(storage -> readBatch(storage, batchStartKey, endKey, maxHeapBytes))
+        .then(
+            batch -> {
+              reservedBytes = Math.max(BATCH_HEAP_BYTES, batch.nextRowHeapBytes);
+              if (batch.rows.isEmpty()) {
+                return Promise.of(batch.nextRowHeapBytes > 0);
+              }
+              startKey = Bytes.computeSuccessor(batch.rows.getLast().key());
+              return stagePages(batch.rows).map(_ -> batch.nextRowHeapBytes > 0);
+            });
+  }
+
+  private static Batch readBatch(
+      StorageReader storage, byte[] startKey, byte[] endKey, long maxHeapBytes) {
+    var batch = new Batch();
     storage.scan(
         startKey,
         endKey,
         /* descending= */ false,
-        (key, storedValue) -> {
-          rows.add(new DeletePage.DeletedRow(key, storedValue));
-          byteCount[0] += rows.getLast().computeSizeBytes();
-          return byteCount[0] < BYTES_PER_READ;
-        });
-    return rows;
+        (key, storedValue) ->
+            batch.tryAdd(new DeletePage.DeletedRow(key, storedValue), maxHeapBytes));
+    return batch;
   }
 
   private Promise<Unit> stagePages(List<DeletePage.DeletedRow> rows) {

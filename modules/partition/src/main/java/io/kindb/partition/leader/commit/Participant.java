@@ -66,6 +66,7 @@ public final class Participant {
   private final Leadership leadership;
   private final CommitContext context;
   private final SmallDeleteCheck smallDeleteCheck;
+  private final CommitMemory memory;
   private final PrepareEvaluator evaluator;
 
   private final TombstoneTracker tombstones;
@@ -87,7 +88,10 @@ public final class Participant {
     this.leadership = leadership;
     this.context = context;
     smallDeleteCheck = new SmallDeleteCheck(leadership, cascades, context.descendantCounter());
-    this.evaluator = new PrepareEvaluator(leadership, cascades, fence);
+    memory =
+        new CommitMemory(
+            leadership, context.commitShares(), cascades.executor()::getMinBudgetBytes);
+    this.evaluator = new PrepareEvaluator(leadership, cascades, fence, memory);
 
     this.tombstones = tombstones;
     sweeper = new OutcomeSweeper(leadership, context);
@@ -128,6 +132,7 @@ public final class Participant {
 
   public void close() {
     deleteBudget.releasePartition(leadership.getPartitionId());
+    memory.close();
   }
 
   public Promise<Vote> prepare(int gatewayNodeId, PartitionRequest.Prepare request) {
@@ -340,6 +345,7 @@ public final class Participant {
 
   private void castVoteAfter(
       Promise<Unit> wait, Attempt attempt, PartitionRequest.Prepare request, List<RowLock> locks) {
+    memory.releaseShare(attempt.id, attempt.pending);
     wait.onValue(_ -> leadership.context.loop().execute(() -> castVote(attempt, request, locks)));
   }
 
@@ -359,7 +365,6 @@ public final class Participant {
   }
 
   private void voteYes(Attempt attempt, PartitionRequest.Prepare request, List<RowLock> locks) {
-    attempt.pending.addDetails(request.tag().version());
     long timestamp = leadership.nextTimestamp();
     Mutation mutation = attempt.pending.getMutation();
     if (request.hasCascadePermit() && mutation.startsCascade()) {
@@ -435,6 +440,8 @@ public final class Participant {
 
   private void voteNo(Attempt attempt, PartitionResponse.Aborted vote) {
     markDecided(attempt);
+    attempt.pending.discardEvaluation();
+    memory.releaseShare(attempt.id, attempt.pending);
     if (vote.reason() == AbortReason.CASCADE_PERMIT_REQUIRED
         || vote.reason() == AbortReason.DELETE_TOO_LARGE) {
       TransactionId id = attempt.id;
@@ -488,6 +495,7 @@ public final class Participant {
           created, created.size() * ParticipantLists.getParticipantCount(attempt.participantIds));
     }
     attempt.pending.release();
+    memory.releaseShare(attempt.id, attempt.pending);
     if (attempt.pending.usesDeleteBudget) {
       TransactionId id = attempt.id;
       tombstones

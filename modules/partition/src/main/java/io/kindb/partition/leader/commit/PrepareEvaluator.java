@@ -41,9 +41,12 @@ final class PrepareEvaluator {
   private final Leadership leadership;
   private final CascadeContext cascades;
   private final CatalogFence fence;
+  private final CommitMemory memory;
   private final RowPatcher patcher = new RowPatcher();
 
-  PrepareEvaluator(Leadership leadership, CascadeContext cascades, CatalogFence fence) {
+  PrepareEvaluator(
+      Leadership leadership, CascadeContext cascades, CatalogFence fence, CommitMemory memory) {
+    this.memory = memory;
     this.leadership = leadership;
     this.cascades = cascades;
     this.fence = fence;
@@ -75,7 +78,6 @@ final class PrepareEvaluator {
     }
 
     List<Condition> conditions = List.copyOf(request.conditions());
-    boolean commitsAlone = request.participantIds().length == 1;
     for (int index = 0; index < conditions.size(); ) {
       for (byte[] storedValue :
           readConditionRows(conditions.subList(index, conditions.size()), pending.getReader())) {
@@ -89,32 +91,41 @@ final class PrepareEvaluator {
       if (TreeRowDeleter.exceedsRowLimit(request, pending)) {
         return new Refused(AbortReason.OVERLOADED);
       }
+      Evaluation shortage =
+          index < conditions.size() ? memory.reserveMemory(request, pending) : null;
+      if (shortage != null) {
+        return shortage;
+      }
     }
     if (pending.hasMisses()) {
       return new Evaluation.NeedsDiskRead();
     }
-    // The memory of a prepared transaction is the PreparedBudget's, since it may not wait.
-    return commitsAlone && !tryReserveMemory(request, schema, pending)
-        ? new Evaluation.NeedsMemory()
-        : addWrites(request, cascadeSize, schema, pending);
+    countWrittenRows(request, schema, pending);
+    Evaluation shortage = memory.reserveMemory(request, pending);
+    return shortage != null ? shortage : addWrites(request, cascadeSize, schema, pending);
   }
 
-  private boolean tryReserveMemory(
+  /** Counts the new and the old rows of the log entry, before any of them is copied. */
+  private void countWrittenRows(
       PartitionRequest.Prepare request, Schema schema, PendingMutation pending) {
+    int deleteCopyCount = leadership.countLoggedCopies(/* deletesRow= */ true);
+    int updateCopyCount = leadership.countLoggedCopies(/* deletesRow= */ false);
     for (Write write : request.writes()) {
-      if (write instanceof Write.PutRow put) {
-        pending.addWrittenBytes(put.payload().length);
-      } else if (write instanceof Write.PatchRow patch) {
-        RowCodec codec = schema.getTable(Keys.getRelationId(patch.key())).getRowCodec();
-        pending.addWrittenBytes(
-            codec.estimateUpdatedLength(requireNonNull(pending.readRow(patch.key()))));
-      } else if (leadership.needsDeletePages()
-          && (write instanceof Write.DeleteRow || write instanceof Write.RemoveRow)) {
-        byte[] storedValue = pending.readRow(write.key());
-        pending.addWrittenBytes(storedValue == null ? 0 : storedValue.length);
-      }
+      pending.addWrittenBytes(
+          switch (write) {
+            case Write.PutRow(byte[] key, byte[] payload) ->
+                payload.length + (updateCopyCount == 0 ? 0 : pending.getRowLength(key));
+            case Write.PatchRow(byte[] key, _) ->
+                schema
+                        .getTable(Keys.getRelationId(key))
+                        .getRowCodec()
+                        .estimateUpdatedLength(requireNonNull(pending.readRow(key)))
+                    + (long) updateCopyCount * pending.getRowLength(key);
+            case Write.DeleteRow _, Write.RemoveRow _, Write.DeleteTreeRow _ ->
+                (long) deleteCopyCount * pending.getRowLength(write.key());
+            case Write.PutEntry _, Write.RemoveEntry _ -> 0;
+          });
     }
-    return pending.tryReserveMemory();
   }
 
   private boolean isOverloaded(PartitionRequest.Prepare request) {
@@ -224,14 +235,20 @@ final class PrepareEvaluator {
             ? new Evaluation.Accepted()
             : new DeleteEvaluator(leadership, cascades, request, cascadeSize, schema, pending)
                 .addDeletes(deletedKeys);
+    if (!(evaluation instanceof Evaluation.Accepted)) {
+      return evaluation;
+    }
     DeleteIntent intent = request.deleteIntent();
-    if (evaluation instanceof Evaluation.Accepted
-        && intent != null
-        && leadership.needsDeletePages()) {
+    if (intent != null && leadership.needsDeletePages()) {
       new DeleteEvaluator(leadership, cascades, request, cascadeSize, schema, pending)
           .retainMarkedRows(intent);
     }
-    if (evaluation instanceof Evaluation.Accepted && request.participantIds().length == 1) {
+    pending.completeMutation(request.tag().version());
+    Evaluation shortage = memory.reserveMemory(request, pending);
+    if (shortage != null) {
+      return shortage;
+    }
+    if (request.participantIds().length == 1) {
       patchedRows.forEach(put -> patcher.recordProposal(put, pending));
     }
     return evaluation;

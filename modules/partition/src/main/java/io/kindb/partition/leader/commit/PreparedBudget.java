@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * It counts followers as well as leaders, because a node replicates the writes of every gateway.
  *
  * <p>Invariant: only one transaction, the <em>exempt</em> one, is admitted beyond the capacity, and
- * only while the others fit. So a transaction of any size can commit. The exemption goes to the
- * oldest transaction that did not fit and outlasts its retries, so large transactions cannot starve
- * each other. Leaders on other nodes admit concurrently, so usage can reach the capacity times the
- * replication factor.
+ * only while the others fit. So any that {@link CommitMemory} admits can commit. The exemption goes
+ * to the oldest transaction that did not fit and outlasts its retries, so large transactions cannot
+ * starve each other. Leaders on other nodes admit concurrently, so usage can reach the capacity
+ * times the replication factor.
  */
 public final class PreparedBudget {
   private record ShareKey(PartitionState replicaState, TransactionId id) {}
