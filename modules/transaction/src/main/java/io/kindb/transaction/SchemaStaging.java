@@ -111,6 +111,8 @@ public interface SchemaStaging {
 
   SortedSet<Integer> listWrittenTableIds();
 
+  boolean holdsRowLocks();
+
   /**
    * Returns the changed tables that have a deferrable foreign key to a key which the transaction
    * has removed. A deferred reference holds no lock on its parent.

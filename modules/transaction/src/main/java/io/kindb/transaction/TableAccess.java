@@ -18,8 +18,23 @@ import org.jspecify.annotations.Nullable;
  * @param tables the tables that it names
  * @param modification null unless it updates or deletes rows
  */
-public record TableAccess(List<TableSchema> tables, @Nullable Modification modification) {
-  public static final TableAccess NONE = new TableAccess(List.of(), null);
+public record TableAccess(
+    List<TableSchema> tables, @Nullable Modification modification, Reads reads) {
+  public static final TableAccess NONE = new TableAccess(List.of(), null, Reads.NONE);
+
+  /** The rows on which a statement's result or writes may depend. */
+  public enum Reads {
+    /** It inserts values that depend on no stored row. */
+    NONE,
+    /** Those of the tables that it can reach. */
+    NAMED_TABLES,
+    /** It calls a function or fires a trigger that runs statements. */
+    ANY_TABLE
+  }
+
+  public TableAccess(List<TableSchema> tables, @Nullable Modification modification) {
+    this(tables, modification, Reads.NAMED_TABLES);
+  }
 
   /** How a statement changes the existing rows of its target. */
   public enum Kind {
@@ -46,6 +61,14 @@ public record TableAccess(List<TableSchema> tables, @Nullable Modification modif
     }
     tables.forEach(table -> tableIds.add(table.getId()));
     return tableIds;
+  }
+
+  /** Returns whether the statement changes rows of its only table, which has no foreign keys. */
+  public boolean modifiesIsolatedTable() {
+    return modification != null
+        && listReachableTableIds().size() == 1
+        && modification.table.getParentEdges().isEmpty()
+        && modification.table.getChildEdges().isEmpty();
   }
 
   private static void addChildTables(

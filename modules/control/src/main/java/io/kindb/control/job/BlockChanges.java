@@ -290,7 +290,8 @@ final class BlockChanges implements StagedChanges, MigrationJob {
             history.getLast(),
             staging.listWrittenTableIds(),
             staging.listCopySourceIds(),
-            staging.listRepointedTableIds());
+            staging.listRepointedTableIds(),
+            staging.holdsRowLocks());
     return running
         .runBatch(stage.planBatch(), settings)
         .map(

@@ -22,11 +22,11 @@ import java.util.stream.Stream;
  * Plans the commit of a transaction block: the versions before its decision, the catalog under
  * which its rows are committed, and the versions that publish its view.
  *
- * <p>The rows are committed while other sessions still have the shared catalog. They fit that
- * catalog too, except in a table that the block has replaced, or from which it has removed a rule,
- * name or default and which it has written. Such a table is <i>locked</i> from before the decision
- * until the publication: nobody reads or writes it, and its foreign keys are suspended, so its
- * definition can change in one version.
+ * <p>The rows are committed while other sessions still have the shared catalog. A session that sees
+ * them, or that has waited for one of the block's locks, must not act under a definition which the
+ * block has replaced. So each table that the block has made read-only or has redefined is
+ * <i>locked</i> from before the decision until the publication: nobody reads or writes it, and its
+ * foreign keys are suspended, so its definition can change in one version.
  */
 public final class CommitStage {
   private final StagedCatalog staged;
@@ -47,7 +47,8 @@ public final class CommitStage {
       StagedCatalog staged,
       Set<Integer> writtenTableIds,
       Set<Integer> copySourceIds,
-      Set<Integer> repointedTableIds) {
+      Set<Integer> repointedTableIds,
+      boolean holdsRowLocks) {
     this.repointedTableIds = repointedTableIds;
     this.staged = staged;
     this.writtenTableIds = writtenTableIds;
@@ -56,7 +57,10 @@ public final class CommitStage {
     viewKeys = Elements.mapById(staged.view().foreignKeys(), ForeignKey::id);
     this.copySourceIds = copySourceIds;
     lockedTableIds.addAll(repointedTableIds);
-    selectLockedTables();
+    streamReadOnlyTableIds().forEach(lockedTableIds::add);
+    if (holdsRowLocks || !writtenTableIds.isEmpty() || !lockedTableIds.isEmpty()) {
+      lockRedefinedTables();
+    }
   }
 
   /**
@@ -107,56 +111,12 @@ public final class CommitStage {
         .map(Table::id);
   }
 
-  private void selectLockedTables() {
-    streamReadOnlyTableIds().forEach(lockedTableIds::add);
-    for (Table table : staged.base().tables()) {
-      if (writtenTableIds.contains(table.id())
-          && viewTables.containsKey(table.id())
-          && removesRule(table, requireNonNull(viewTables.get(table.id())))) {
-        lockedTableIds.add(table.id());
-      }
-    }
-    List<ForeignKey> droppedKeys =
-        staged.base().foreignKeys().stream()
-            .filter(key -> !viewKeys.containsKey(key.id()))
-            .toList();
-    int previousCount;
-    do {
-      previousCount = lockedTableIds.size();
-      for (ForeignKey key : droppedKeys) {
-        if (writtenTableIds.contains(key.childTableId())
-            || writtenTableIds.contains(key.parentTableId())
-            || lockedTableIds.contains(key.parentTableId())) {
-          lockedTableIds.add(key.childTableId());
-        }
-      }
-    } while (lockedTableIds.size() > previousCount);
-  }
-
-  /**
-   * Returns whether a row of {@code viewed} may be invalid or unindexed in {@code base}, or have
-   * another meaning under its names and defaults.
-   */
-  private static boolean removesRule(Table base, Table viewed) {
-    return !base.name().equals(viewed.name())
-        || !Elements.mapById(viewed.indexes(), Index::id)
-            .keySet()
-            .containsAll(base.indexes().stream().map(Index::id).toList())
-        || !Elements.mapById(viewed.checks(), CheckConstraint::id)
-            .keySet()
-            .containsAll(base.checks().stream().map(CheckConstraint::id).toList())
-        || base.columns().stream()
-            .anyMatch(column -> removesRule(column, viewed.columns().get(column.id())));
-  }
-
-  private static boolean removesRule(Column base, Column viewed) {
-    return base.state() != viewed.state()
-        || !base.name().equals(viewed.name())
-        || !Objects.equals(base.defaultExpression(), viewed.defaultExpression())
-        || !base.type().equals(viewed.type())
-        || !Objects.equals(base.generation(), viewed.generation())
-        || !Objects.equals(base.domain(), viewed.domain())
-        || (base.notNull() && !viewed.notNull());
+  /** A foreign key is also replaced when its parent table is. */
+  private void lockRedefinedTables() {
+    staged.redefinedTableIds().stream().filter(this::isInBase).forEach(lockedTableIds::add);
+    staged.base().foreignKeys().stream()
+        .filter(key -> !viewKeys.containsKey(key.id()))
+        .forEach(key -> lockedTableIds.add(key.childTableId()));
   }
 
   /**

@@ -34,7 +34,9 @@ import org.jspecify.annotations.Nullable;
  * @param alteredTableIds the changed tables that PostgreSQL would have locked. That excludes those
  *     which only use a changed enum.
  * @param copyIdsBySourceId for each rewritten table, the table that has taken over its rows
- * @param additive whether all statements so far are {@link AdditiveChanges}
+ * @param redefinedTableIds the existing tables with a change that is none of the {@link
+ *     AdditiveChanges}
+ * @param additive whether {@link AdditiveChanges#isAdditive} holds for all statements so far
  */
 public record StagedCatalog(
     Catalog base,
@@ -44,10 +46,11 @@ public record StagedCatalog(
     Set<Integer> changedTableIds,
     Set<Integer> alteredTableIds,
     Map<Integer, Integer> copyIdsBySourceId,
+    Set<Integer> redefinedTableIds,
     boolean additive) {
   /** Returns the catalogs of a block that has not changed {@code base}. */
   public static StagedCatalog create(Catalog base) {
-    return new StagedCatalog(base, base, base, Set.of(), Set.of(), Set.of(), Map.of(), true);
+    return new StagedCatalog(base, base, base, Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), true);
   }
 
   /**
@@ -64,6 +67,7 @@ public record StagedCatalog(
         changedTableIds,
         alteredTableIds,
         copyIdsBySourceId,
+        redefinedTableIds,
         additive);
   }
 

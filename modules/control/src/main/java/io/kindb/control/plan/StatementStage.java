@@ -124,8 +124,13 @@ public final class StatementStage {
 
   /** Returns {@link StagedCatalog#additive} after the statement. */
   public boolean isAdditive() {
-    return previous.additive()
-        && AdditiveChanges.isAdditive(previous, schemaChange, listChangedTableIds());
+    return previous.additive() && new AdditiveChanges(previous, schemaChange).isAdditive();
+  }
+
+  private Set<Integer> listRedefinedTableIds() {
+    Set<Integer> tableIds = new AdditiveChanges(previous, schemaChange).listRedefinedTableIds();
+    tableIds.addAll(previous.redefinedTableIds());
+    return tableIds;
   }
 
   /** Returns the deferrable keys that are dropped, or get new ids with a replaced table. */
@@ -173,6 +178,7 @@ public final class StatementStage {
             listChangedTableIds(),
             listAlteredTableIds(),
             copyIdsBySourceId,
+            listRedefinedTableIds(),
             isAdditive());
     List<BatchPlan.Stage> stages =
         List.of(

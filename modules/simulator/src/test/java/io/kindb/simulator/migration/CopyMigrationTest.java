@@ -163,7 +163,9 @@ class CopyMigrationTest {
           ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | ALTER TABLE tasks ALTER points TYPE text USING score
           ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | UPDATE tasks SET points = NULL
           ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points WHERE points > 1 | ALTER TABLE tasks DROP points
-          SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; ALTER TABLE tasks RENAME TO old; SELECT FROM projects | CREATE TABLE new (points int); INSERT INTO new SELECT points FROM old; DROP TABLE old
+          ALTER TABLE tasks ADD score int DEFAULT 0; UPDATE tasks SET score = points | ALTER TABLE tasks ALTER score DROP DEFAULT
+          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | ALTER TABLE tasks DROP CONSTRAINT tasks_project_id_fkey
+          SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT FROM projects; ALTER TABLE tasks RENAME TO old | CREATE TABLE new (points int); INSERT INTO new SELECT points FROM old; DROP TABLE old
           SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; ALTER TABLE tasks RENAME TO old; SELECT 1 | LOCK TABLE old; CREATE TABLE new (points int); INSERT INTO new SELECT points FROM old; DROP TABLE old
           """)
   void updateOfReplacedDataIsNotLost(String copy, String replacement) {
@@ -241,15 +243,13 @@ class CopyMigrationTest {
     assertThat(other.awaitResult("INSERT INTO notes DEFAULT VALUES").error()).isNull();
   }
 
-  /**
-   * Migration tools update their own tables in the block, and Django drops a new column's default.
-   */
+  /** Migration tools update their own tables in the block. */
   @ParameterizedTest
   @ValueSource(
       strings = {
         "UPDATE versions SET number = 2",
-        "ALTER TABLE tasks ALTER score DROP DEFAULT",
-        "ALTER TABLE tasks DROP CONSTRAINT tasks_project_id_fkey, ALTER points TYPE bigint",
+        "ALTER TABLE tasks ALTER points TYPE bigint",
+        "CREATE INDEX by_points ON tasks (points); DROP INDEX by_points",
         "ALTER TABLE tasks ADD token uuid DEFAULT gen_random_uuid()"
       })
   void additiveBlockCommitsBesideWriters(String ending) {

@@ -31,6 +31,7 @@ class TableLockRuleTest extends TwoClientTestBase {
         CREATE TABLE projects (id int PRIMARY KEY, name text);
         CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE SET NULL ON UPDATE CASCADE, points int);
         CREATE TABLE versions (number int);
+        CREATE FUNCTION count_tasks() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM tasks';
         INSERT INTO projects SELECT generate_series(0, 9);
         INSERT INTO tasks SELECT n, n % 10, n FROM generate_series(1, 100) n""");
     otherClient.query("SET lock_timeout = '1s'");
@@ -47,6 +48,8 @@ class TableLockRuleTest extends TwoClientTestBase {
     return List.of(
         "SELECT count(*) FROM tasks",
         "SELECT (SELECT max(points) FROM tasks)",
+        "SELECT count_tasks()",
+        "INSERT INTO versions VALUES (count_tasks())",
         "WITH copy AS (SELECT id FROM tasks) INSERT INTO versions SELECT id FROM copy",
         "DECLARE open_tasks CURSOR FOR SELECT id FROM tasks",
         "EXPLAIN ANALYZE SELECT FROM tasks",
@@ -82,7 +85,9 @@ class TableLockRuleTest extends TwoClientTestBase {
         "UPDATE tasks SET first = 1 WHERE id = 5",
         "UPDATE tasks SET first = 1 RETURNING id",
         "ALTER TABLE tasks ADD owner_id int REFERENCES projects; UPDATE tasks SET owner_id = p.id FROM projects p WHERE p.id = project_id",
-        "SELECT FROM versions;" + FIRST_BACKFILL + "INSERT INTO versions VALUES (1)",
+        "INSERT INTO versions VALUES (1);" + FIRST_BACKFILL + "INSERT INTO versions VALUES (2)",
+        "UPDATE versions SET number = 1;" + FIRST_BACKFILL + "UPDATE versions SET number = 2",
+        FIRST_BACKFILL + "SELECT FROM versions; DELETE FROM versions",
         FIRST_BACKFILL
             + "ALTER TABLE tasks ALTER first SET NOT NULL, DROP second; CREATE INDEX ON tasks (first)",
         FIRST_BACKFILL + "ANALYZE tasks; EXPLAIN SELECT FROM tasks; EXPLAIN DELETE FROM tasks",
@@ -99,7 +104,17 @@ class TableLockRuleTest extends TwoClientTestBase {
 
   @ParameterizedTest
   @MethodSource("listAccesses")
-  @ValueSource(strings = "ALTER TABLE tasks RENAME project_id TO owner_id;" + FIRST_BACKFILL)
+  @ValueSource(
+      strings = {
+        "ALTER TABLE tasks RENAME project_id TO owner_id;" + FIRST_BACKFILL,
+        "ALTER TABLE tasks ALTER first SET DEFAULT 1;" + FIRST_BACKFILL,
+        "CREATE OR REPLACE FUNCTION count_tasks() RETURNS bigint LANGUAGE sql AS 'SELECT 0::bigint';"
+            + FIRST_BACKFILL,
+        "SELECT FROM versions",
+        "INSERT INTO versions SELECT id FROM projects",
+        "UPDATE projects SET name = 'a'",
+        "DO 'BEGIN PERFORM count_tasks(); END'"
+      })
   void otherFirstAccessLocksTheTable(String access) {
     client.query(BEGIN + access);
     assertWaits(UPDATE);
@@ -127,6 +142,48 @@ class TableLockRuleTest extends TwoClientTestBase {
     client.query(ending);
     assertWaits(UPDATE);
     client.query("COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM versions",
+        "SELECT FROM versions",
+        "TRUNCATE versions",
+        "DROP TABLE versions",
+        "LOCK TABLE versions; DELETE FROM versions",
+        "ALTER TABLE tasks DROP points; DELETE FROM versions"
+      })
+  void writeToATableThatTheBackfillHasReadIsDetected(String ending) {
+    client.query(BEGIN + "UPDATE tasks SET first = number FROM versions WHERE number = id");
+    otherClient.query("INSERT INTO versions VALUES (2)");
+    assertLockIsTooLate(ending);
+  }
+
+  @Test
+  void readAfterTheBackfillSeesNoPartOfAMissedTransaction() {
+    client.query(BEGIN + FIRST_BACKFILL);
+    otherClient.query("INSERT INTO versions VALUES (2);" + UPDATE);
+    assertLockIsTooLate("SELECT FROM versions");
+  }
+
+  @Test
+  void readOfAChangedTableLocksAnUnchangedBackfill() {
+    client.query(BEGIN + FIRST_BACKFILL);
+    otherClient.query("INSERT INTO versions VALUES (2)");
+    assertThat(client.query("SELECT FROM versions")).hasSize(1);
+    assertWaits(UPDATE);
+    client.query("COMMIT");
+  }
+
+  @Test
+  void firstReadOfAnotherTableWaitsForTheWritersOfTheAlteredOne() {
+    cluster.waitUntilLatestVersionIsActive();
+    otherClient.query("BEGIN; INSERT INTO versions VALUES (2);" + UPDATE);
+    Promise<SqlResult> read = client.execute(BEGIN + "SELECT FROM versions");
+    simulation.runFor(1_000);
+    otherClient.query("COMMIT");
+    assertThat(simulation.await(read).requireSuccess().rows()).hasSize(1);
   }
 
   @Test

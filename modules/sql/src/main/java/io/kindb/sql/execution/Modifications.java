@@ -34,6 +34,20 @@ public final class Modifications {
     };
   }
 
+  /** Returns whether the plan with this {@code root} is an INSERT of VALUES, or a COPY FROM. */
+  public static boolean insertsValues(Operator root) {
+    return switch (root) {
+      case Project returning -> insertsValues(returning.input());
+      case Insert insert -> isValueList(insert.input());
+      case CopyFrom _ -> true;
+      default -> false;
+    };
+  }
+
+  private static boolean isValueList(Operator input) {
+    return input instanceof Project project ? isValueList(project.input()) : input instanceof Values;
+  }
+
   private static TableAccess.Modification describeDelete(TableSchema table) {
     return new TableAccess.Modification(TableAccess.Kind.DELETE, table, _ -> true);
   }

@@ -2,6 +2,7 @@ package io.kindb.sql.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Routine;
 import io.kindb.catalog.Grant;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
@@ -121,7 +122,8 @@ public record Plan(
         : new TableAccess(
             access.listReachableTableIds().stream().map(requireNonNull(schema)::getTable).toList(),
             new TableAccess.Modification(
-                TableAccess.Kind.COMBINED, change.table(), change.isAssigned()));
+                TableAccess.Kind.COMBINED, change.table(), change.isAssigned()),
+            access.reads());
   }
 
   private TableAccess describeOwnAccess() {
@@ -130,13 +132,24 @@ public record Plan(
           case EXPLAIN, EXPLAIN_WRITE_PLAN, VACUUM, ANALYZE -> root instanceof ExplainAnalyze;
           default -> true;
         };
-    if ((root instanceof ExplainAnalyze explain ? explain.root() : root)
-        instanceof CombinedWrites writes) {
-      return CombinedWritesPlanner.describeAccess(writes, tables, requireNonNull(schema));
+    if (!accessesRows) {
+      return TableAccess.NONE;
     }
-    return accessesRows
-        ? new TableAccess(tables, Modifications.findModification(root))
-        : TableAccess.NONE;
+    TableAccess access =
+        (root instanceof ExplainAnalyze explain ? explain.root() : root)
+                instanceof CombinedWrites writes
+            ? CombinedWritesPlanner.describeAccess(writes, tables, requireNonNull(schema))
+            : new TableAccess(tables, Modifications.findModification(root));
+    return new TableAccess(access.tables(), access.modification(), describeReads());
+  }
+
+  private TableAccess.Reads describeReads() {
+    if (routines != null && (routines.access() != Routine.Access.NONE || routines.needsBlock())) {
+      return TableAccess.Reads.ANY_TABLE;
+    }
+    return subplans.isEmpty() && Modifications.insertsValues(root)
+        ? TableAccess.Reads.NONE
+        : TableAccess.Reads.NAMED_TABLES;
   }
 
   /**

@@ -2,6 +2,7 @@ package io.kindb.transaction.migration;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.runtime.Parallel;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
@@ -28,28 +29,37 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The altered tables whose rows a block has accessed, and so may have copied data from. They are
+ * The existing tables whose rows a block has accessed, and so may have copied data from. They are
  * identified by their ids before the block.
  *
- * <p>An online backfill, or a REPEATABLE READ snapshot, reads them before they are locked. Once
- * they are, this class verifies that no row is newer than that snapshot, apart from the backfill's
- * own versions, and that none has been deleted.
+ * <p>An online backfill, or a REPEATABLE READ snapshot, reads them before the altered tables are
+ * locked. Once those are, this class verifies that no row is newer than that snapshot, apart from
+ * the backfill's own versions, and that none has been deleted.
  */
 final class CopySources {
+  private static final int NO_TABLE_ID = 0;
+
   private final TransactionState state;
   private final long backfillStamp;
-  private final SortedSet<Integer> tableIds = new TreeSet<>();
-  private final SortedMap<Integer, Snapshot> unverifiedSnapshotsByTableId = new TreeMap<>();
 
-  /** The tables in which a backfill has replaced a version that is newer than their snapshot. */
+  /** The accessed tables that are altered. */
+  private final SortedSet<Integer> tableIds = new TreeSet<>();
+
+  /** The tables, altered or not, that the block has read as they were at {@link #snapshot}. */
+  private final SortedSet<Integer> snapshotTableIds = new TreeSet<>();
+
+  /** The tables in which a backfill has replaced a version that is newer than the snapshot. */
   private final Set<Integer> overwrittenTableIds = new TreeSet<>();
 
-  /**
-   * The tables that are read-only for other sessions, and unchanged since the block's snapshots.
-   */
+  /** The tables that are read-only for other sessions, and unchanged since the block's snapshot. */
   private final Set<Integer> unchangedTableIds = new TreeSet<>();
 
   private Map<Integer, Integer> baseIdsByTableId = Map.of();
+
+  /** A pinned global snapshot, until it is verified. */
+  private @Nullable Snapshot snapshot;
+
+  private int backfilledTableId = NO_TABLE_ID;
 
   CopySources(TransactionState state) {
     this.state = state;
@@ -73,70 +83,120 @@ final class CopySources {
   /** Follows {@link SchemaStaging#setCatalog}. A table whose DDL was rolled back is no source. */
   void setTables(Map<Integer, Integer> newBaseIdsByTableId) {
     baseIdsByTableId = newBaseIdsByTableId;
-    for (int tableId : List.copyOf(tableIds)) {
-      if (!baseIdsByTableId.containsKey(tableId)) {
-        tableIds.remove(tableId);
-        overwrittenTableIds.remove(tableId);
-        releaseSnapshot(tableId);
-      }
+    tableIds.retainAll(baseIdsByTableId.keySet());
+    if (state.getTransactionSchema().hasRepeatableSnapshot()) {
+      snapshotTableIds.retainAll(tableIds);
+    } else if (!baseIdsByTableId.containsKey(backfilledTableId)) {
+      close();
     }
-    if (!state.getTransactionSchema().hasRepeatableSnapshot()) {
-      baseIdsByTableId.values().stream()
-          .filter(id -> !unverifiedSnapshotsByTableId.containsKey(id))
-          .forEach(unchangedTableIds::add);
+    if (snapshot == null && !state.getTransactionSchema().hasRepeatableSnapshot()) {
+      unchangedTableIds.addAll(baseIdsByTableId.values());
     }
     unchangedTableIds.removeIf(id -> !isReadOnlyForOthers(id));
   }
 
-  /**
-   * Adds the altered ones among {@code viewedIds}, of the block's catalog, and returns their ids.
-   */
-  List<Integer> recordAccess(Set<Integer> viewedIds) {
-    List<Integer> sourceIds =
-        viewedIds.stream().flatMap(id -> Stream.ofNullable(baseIdsByTableId.get(id))).toList();
-    tableIds.addAll(sourceIds);
-    if (state.getTransactionSchema().hasRepeatableSnapshot()) {
-      sourceIds.stream()
-          .filter(id -> !unchangedTableIds.contains(id))
-          .forEach(id -> setSnapshot(id, requireNonNull(state.getRepeatableSnapshot())));
-    }
-    return sourceIds;
+  /** Returns the ids before the block of those of {@code viewedIds} that existed then. */
+  SortedSet<Integer> listExistingTableIds(Set<Integer> viewedIds) {
+    var baseIds = new TreeSet<Integer>();
+    viewedIds.forEach(id -> baseIds.add(baseIdsByTableId.getOrDefault(id, id)));
+    baseIds.removeIf(id -> state.getTransactionSchema().getBase().findTable(id) == null);
+    return baseIds;
   }
 
-  /** Pins a copy of the global {@code snapshot}, at which the block reads the table. */
-  void setSnapshot(int tableId, Snapshot snapshot) {
-    releaseSnapshot(tableId);
-    unverifiedSnapshotsByTableId.put(tableId, snapshot.createCopy());
+  /** Adds the altered ones among {@code baseIds}. */
+  void recordAccess(Set<Integer> baseIds) {
+    List<Integer> sourceIds = baseIds.stream().filter(baseIdsByTableId::containsKey).toList();
+    tableIds.addAll(sourceIds);
+    if (state.getTransactionSchema().hasRepeatableSnapshot()
+        && !unchangedTableIds.containsAll(sourceIds)) {
+      setSnapshot(requireNonNull(state.getRepeatableSnapshot()));
+      snapshotTableIds.addAll(sourceIds);
+    }
+  }
+
+  /** Pins a copy of the global {@code readSnapshot}, at which an online backfill reads. */
+  void recordBackfill(int targetTableId, Set<Integer> readTableIds, Snapshot readSnapshot) {
+    backfilledTableId = targetTableId;
+    setSnapshot(readSnapshot);
+    snapshotTableIds.addAll(readTableIds);
+  }
+
+  boolean areReadOnlyForOthers(Set<Integer> baseIds) {
+    return baseIds.stream().allMatch(this::isReadOnlyForOthers);
+  }
+
+  boolean hasSnapshot() {
+    return snapshot != null;
   }
 
   /** Notes the version that a backfill replaces, which the verification cannot see any more. */
   void recordReplacedRow(int tableId, Row row) {
-    if (isConcurrentWrite(tableId, row)) {
+    if (isConcurrentWrite(row)) {
       overwrittenTableIds.add(tableId);
     }
   }
 
   /**
-   * Fails with SQLSTATE 40001 if another session has written a source since its snapshot. All
-   * sources must be locked.
+   * Fails with SQLSTATE 40001 if another session has written a table since the block read it at the
+   * snapshot. All altered tables must be locked.
    */
-  Promise<Unit> verifyTables(Cancellation cancellation) {
-    unchangedTableIds.forEach(this::releaseSnapshot);
-    if (unverifiedSnapshotsByTableId.isEmpty()) {
-      return Promise.done();
-    }
-    TableSchema table =
-        state.getTransactionSchema().getBase().getTable(unverifiedSnapshotsByTableId.firstKey());
-    return ReadRetries.runReads(state, cancellation, () -> verifyTable(table, cancellation))
-        .then(
-            _ -> {
-              unchangedTableIds.add(table.getId());
-              return verifyTables(cancellation);
+  Promise<Unit> verifySnapshot(Cancellation cancellation) {
+    return verifyTables(snapshotTableIds, cancellation)
+        .map(
+            unit -> {
+              close();
+              return unit;
             });
   }
 
+  /**
+   * Lets the block read the locked {@code lockedTableIds} as a part of the snapshot, if it has one.
+   * Fails with SQLSTATE 40001 if another session has written one of them since.
+   */
+  Promise<Unit> extendSnapshot(Set<Integer> lockedTableIds, Cancellation cancellation) {
+    if (snapshot == null) {
+      return Promise.done();
+    }
+    return verifyTables(lockedTableIds, cancellation)
+        .map(
+            unit -> {
+              snapshotTableIds.addAll(lockedTableIds);
+              return unit;
+            });
+  }
+
+  /** Releases the snapshot. */
   void close() {
-    tableIds.forEach(this::releaseSnapshot);
+    if (snapshot != null) {
+      snapshot.close();
+      snapshot = null;
+    }
+    snapshotTableIds.clear();
+    overwrittenTableIds.clear();
+  }
+
+  private void setSnapshot(Snapshot readSnapshot) {
+    if (snapshot != null) {
+      snapshot.close();
+    }
+    snapshot = readSnapshot.createCopy();
+  }
+
+  private Promise<Unit> verifyTables(Set<Integer> baseIds, Cancellation cancellation) {
+    return Parallel.forEach(
+        baseIds.stream().filter(id -> !unchangedTableIds.contains(id)).toList(),
+        1,
+        tableId -> {
+          TableSchema table = state.getTransactionSchema().getBase().getTable(tableId);
+          return ReadRetries.runReads(state, cancellation, () -> verifyTable(table, cancellation))
+              .map(
+                  unit -> {
+                    if (isReadOnlyForOthers(tableId)) {
+                      unchangedTableIds.add(tableId);
+                    }
+                    return unit;
+                  });
+        });
   }
 
   private Promise<Unit> verifyTable(TableSchema table, Cancellation cancellation) {
@@ -145,7 +205,7 @@ final class CopySources {
     }
     Consumer<Row> rowCheck =
         row -> {
-          if (isConcurrentWrite(table.getId(), row)) {
+          if (isConcurrentWrite(row)) {
             throw createError(table);
           }
         };
@@ -156,7 +216,7 @@ final class CopySources {
   /** Each remaining row existed at the snapshot, so equal counts exclude a delete. */
   private Promise<Unit> verifyRowCount(
       TableSchema table, long rowCount, Cancellation cancellation) {
-    KeyReader keys = createReader(unverifiedSnapshotsByTableId.get(table.getId()), cancellation);
+    KeyReader keys = createReader(requireNonNull(snapshot), cancellation);
     return TableScan.countRows(keys, table.getId())
         .handle(
             firstCount ->
@@ -172,17 +232,16 @@ final class CopySources {
         : failure;
   }
 
-  /** Reads at {@code snapshot} or, for null, the newest rows. */
-  private KeyReader createReader(@Nullable Snapshot snapshot, Cancellation cancellation) {
+  /** Reads at {@code readSnapshot} or, for null, the newest rows. */
+  private KeyReader createReader(@Nullable Snapshot readSnapshot, Cancellation cancellation) {
     return new KeyReader(
         state.getGateway(),
         state.getTransactionSchema().selectSchema(CompletionMode.IN_BLOCK),
-        snapshot,
+        readSnapshot,
         state.createCancellationCheck(cancellation));
   }
 
-  private boolean isConcurrentWrite(int tableId, Row row) {
-    Snapshot snapshot = unverifiedSnapshotsByTableId.get(tableId);
+  private boolean isConcurrentWrite(Row row) {
     return snapshot != null
         && row.version() > snapshot.getTimestamp()
         && row.backfillStamp() != backfillStamp;
@@ -193,13 +252,6 @@ final class CopySources {
     return published != null && published.getTable().state() == ElementState.READ_ONLY;
   }
 
-  private void releaseSnapshot(int tableId) {
-    Snapshot snapshot = unverifiedSnapshotsByTableId.remove(tableId);
-    if (snapshot != null) {
-      snapshot.close();
-    }
-  }
-
   private static SqlException createError(TableSchema table) {
     return new SqlException(
             SqlState.SERIALIZATION_FAILURE,
@@ -207,7 +259,7 @@ final class CopySources {
                 .formatted(table.getTable().name()))
         .withField(
             SqlException.Field.DETAIL,
-            "This transaction alters the table, and could lose that write or see only part of it.")
+            "This transaction changes the schema, and could lose that write or see only part of it.")
         .withField(SqlException.Field.HINT, "Begin the transaction with LOCK TABLE.");
   }
 }

@@ -218,6 +218,11 @@ public final class Migration implements SchemaStaging {
   }
 
   @Override
+  public boolean holdsRowLocks() {
+    return state.holdsLocks();
+  }
+
+  @Override
   public Set<Integer> listRepointedTableIds() {
     var tableIds = new TreeSet<Integer>();
     for (RowChange change : state.getBuffer().listChanges()) {

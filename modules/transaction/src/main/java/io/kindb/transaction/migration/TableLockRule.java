@@ -1,5 +1,7 @@
 package io.kindb.transaction.migration;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.ColumnBackfill;
@@ -10,19 +12,26 @@ import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.TableAccess;
 import io.kindb.transaction.execution.TransactionState;
-import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Decides when a block locks the existing tables that it has named in DDL, its <i>altered</i>
- * tables.
+ * tables. PostgreSQL locks them at once. Here the first statement that reads an existing table
+ * does, with these exceptions:
  *
- * <p>Invariant: other sessions' writes to those tables either precede all of the block's accesses
- * to their rows, or the block is additive and its only access is one {@link ColumnBackfill}. A
- * write that such a statement has missed can be ordered after the block.
+ * <ul>
+ *   <li>One {@link ColumnBackfill} of an additive block locks nothing. A write that it has missed
+ *       is ordered after the block.
+ *   <li>A later statement that names only other tables locks those instead, provided that they are
+ *       unchanged since the backfill's snapshot.
+ *   <li>So does the update of a table without foreign keys, such as that of a tool's version table.
+ * </ul>
  *
- * <p>Transitions: NO_ACCESS to ONLINE (the backfill of an additive block) or to LOCKING (any other
- * access); ONLINE to LOCKING (any access, or DDL that is not additive). No rollback reverses one.
+ * <p>Invariant: the block sees all or none of each transaction that uses an altered table.
+ *
+ * <p>Transitions: NO_ACCESS to ONLINE (the backfill) or to LOCKING; ONLINE to LOCKING. No rollback
+ * reverses one.
  */
 final class TableLockRule {
   private enum Phase {
@@ -35,6 +44,10 @@ final class TableLockRule {
   private final MigrationJob job;
   private final CopySources sources;
   private final BackfillColumns backfillColumns;
+
+  /** The tables that were locked instead of the altered ones. That lock has altered them too. */
+  private final Set<Integer> readLockedTableIds = new TreeSet<>();
+
   private Phase phase = Phase.NO_ACCESS;
 
   TableLockRule(TransactionState state, MigrationJob job) {
@@ -59,22 +72,48 @@ final class TableLockRule {
   /** See {@link SchemaStaging#lockForDdl}. */
   Promise<Unit> lockForDdl(Set<Integer> tableIds, boolean isAdditive, StatementSettings settings) {
     return phase == Phase.LOCKING || (phase == Phase.ONLINE && !isAdditive)
-        ? lockTables(tableIds, settings)
+        ? lockAlteredTables(tableIds, settings)
         : Promise.done();
   }
 
   /** See {@link Migration#prepareStatement}. */
   <T> Promise<StatementBody<T>> prepareStatement(
       StatementBody<T> body, TableAccess access, StatementSettings settings) {
-    List<Integer> sourceIds = sources.recordAccess(access.listReachableTableIds());
-    if (sourceIds.isEmpty()) {
+    Set<Integer> alteredIds = sources.listAlteredTableIds();
+    Set<Integer> accessedIds = sources.listExistingTableIds(access.listReachableTableIds());
+    boolean readsAnyTable = access.reads() == TableAccess.Reads.ANY_TABLE;
+    sources.recordAccess(readsAnyTable ? alteredIds : accessedIds);
+    TableAccess.Modification update = access.modification();
+    if (update != null && backfillColumns.isBackfill(update)) {
+      return prepareBackfill(body, update, accessedIds, settings);
+    }
+    readLockedTableIds.retainAll(alteredIds);
+    boolean accessesAlteredTable =
+        readsAnyTable
+            || accessedIds.stream()
+                .anyMatch(id -> alteredIds.contains(id) && !readLockedTableIds.contains(id));
+    boolean readsExistingTable = access.reads() != TableAccess.Reads.NONE && !accessedIds.isEmpty();
+    if (alteredIds.isEmpty() || !(accessesAlteredTable || readsExistingTable)) {
       return Promise.of(body);
     }
-    TableAccess.Modification update = access.modification();
-    Set<Integer> alteredTableIds = sources.listAlteredTableIds();
-    if (update == null || !backfillColumns.isBackfill(update)) {
-      return lockTables(alteredTableIds, settings).map(_ -> body);
-    }
+    boolean isExempt =
+        switch (phase) {
+          case NO_ACCESS ->
+ access.modifiesIsolatedTable() && !sources.areReadOnlyForOthers(alteredIds);
+          case ONLINE -> sources.hasSnapshot();
+          case LOCKING -> false;
+        };
+    return (isExempt && !accessesAlteredTable
+            ? lockReadTables(accessedIds, settings)
+            : lockAlteredTables(alteredIds, settings))
+        .map(_ -> body);
+  }
+
+  private <T> Promise<StatementBody<T>> prepareBackfill(
+      StatementBody<T> body,
+      TableAccess.Modification update,
+      Set<Integer> readTableIds,
+      StatementSettings settings) {
     StatementBody<T> backfill =
         rows ->
             body.runBackfill(
@@ -87,30 +126,52 @@ final class TableLockRule {
                     job.createBackfillCatalog(),
                     settings.cancellation()));
     if (phase != Phase.NO_ACCESS || !job.isAdditive()) {
-      return lockTables(alteredTableIds, settings).map(_ -> backfill);
+      return lockAlteredTables(sources.listAlteredTableIds(), settings).map(_ -> backfill);
     }
     phase = Phase.ONLINE;
-    return Promise.of(rows -> runOnline(backfill, sourceIds, rows));
+    return Promise.of(rows -> runOnline(backfill, update.table().getId(), readTableIds, rows));
   }
 
   private <T> Promise<T> runOnline(
-      StatementBody<T> backfill, List<Integer> sourceIds, RowAccess rows) {
+      StatementBody<T> backfill, int targetTableId, Set<Integer> readTableIds, RowAccess rows) {
     return rows.getReads()
         .copyGlobalSnapshot()
         .then(
             snapshot -> {
-              sourceIds.forEach(tableId -> sources.setSnapshot(tableId, snapshot));
+              sources.recordBackfill(targetTableId, readTableIds, snapshot);
               snapshot.close();
               return backfill.run(rows);
             });
   }
 
-  private Promise<Unit> lockTables(Set<Integer> tableIds, StatementSettings settings) {
+  /**
+   * If one of {@code tableIds} has changed since the backfill, the tables that the backfill has read
+   * may still be unchanged. The block then continues as if it had locked them from the start.
+   */
+  private Promise<Unit> lockReadTables(Set<Integer> tableIds, StatementSettings settings) {
+    readLockedTableIds.addAll(tableIds);
+    return job.lockTables(tableIds, settings)
+        .then(
+            _ ->
+                Promise.start(() -> sources.extendSnapshot(tableIds, settings.cancellation()))
+                    .recover(
+                        failure ->
+                            isSerializationFailure(failure)
+                                ? lockAlteredTables(sources.listAlteredTableIds(), settings)
+                                : Promise.failed(failure)));
+  }
+
+  private Promise<Unit> lockAlteredTables(Set<Integer> tableIds, StatementSettings settings) {
     return job.lockTables(tableIds, settings)
         .then(
             _ -> {
               phase = Phase.LOCKING;
-              return sources.verifyTables(settings.cancellation());
+              return sources.verifySnapshot(settings.cancellation());
             });
+  }
+
+  private static boolean isSerializationFailure(RuntimeException failure) {
+    return failure instanceof SqlException error
+        && error.getSqlState() == SqlState.SERIALIZATION_FAILURE;
   }
 }
