@@ -15,6 +15,7 @@ import io.kindb.kvclient.RetryException;
 import io.kindb.partition.PartitionHost;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.sql.activity.ClusterLoad;
 import io.kindb.sql.activity.StatementStatistics;
 import io.kindb.sql.session.SessionFactory;
@@ -117,6 +118,11 @@ public final class StatusCollector {
   public Promise<Optional<Role>> findRole(EventLoop loop, String name) {
     SessionFactory factory = engines.get(loop.getIndex()).sessionFactory();
     return Promise.of(Optional.ofNullable(factory.findRole(name)));
+  }
+
+  /** Called on {@code loop}. See {@link SessionFactory#prepareLogin}. */
+  public Promise<Unit> prepareLogin(EventLoop loop, String roleName) {
+    return engines.get(loop.getIndex()).sessionFactory().prepareLogin(roleName);
   }
 
   /** Asks the metadata group. Called on {@code loop}, once the node serves SQL. */

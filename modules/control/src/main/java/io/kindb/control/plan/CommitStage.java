@@ -1,18 +1,13 @@
 package io.kindb.control.plan;
 
-import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
-import io.kindb.catalog.CheckConstraint;
-import io.kindb.catalog.Column;
 import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
-import io.kindb.catalog.Index;
 import io.kindb.catalog.Table;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;

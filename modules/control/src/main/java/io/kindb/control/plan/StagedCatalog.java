@@ -50,7 +50,8 @@ public record StagedCatalog(
     boolean additive) {
   /** Returns the catalogs of a block that has not changed {@code base}. */
   public static StagedCatalog create(Catalog base) {
-    return new StagedCatalog(base, base, base, Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), true);
+    return new StagedCatalog(
+        base, base, base, Set.of(), Set.of(), Set.of(), Map.of(), Set.of(), true);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.kindb.server.admin;
 
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import io.kindb.catalog.Role;
 import io.kindb.sql.role.ScramSecret;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +23,18 @@ import org.jspecify.annotations.Nullable;
  * password.
  *
  * @param passwords absent if none is required
+ * @param roleConfirmer brings the role of a name up to date, and is false if it cannot
  */
 record AccessPolicy(
     @Nullable Supplier<List<String>> passwords,
     boolean requiresTls,
-    Function<String, Optional<Role>> roleFinder) {
+    Function<String, Optional<Role>> roleFinder,
+    Predicate<String> roleConfirmer) {
   /** What a request may read. */
   enum Access {
     NONE,
+    /** Nothing, since the role may have been revoked without the node's knowledge. */
+    UNCONFIRMED,
     /** Excludes constants, keys and the details of errors. */
     MONITOR,
     FULL
@@ -47,10 +53,17 @@ record AccessPolicy(
       return Response.createText(
           HTTP_FORBIDDEN, "use https:// on this port; only /health and /ready answer plain HTTP");
     }
-    return access != Access.NONE
-        ? null
-        : Response.createText(
-            HTTP_UNAUTHORIZED, "this path needs the cluster's password, or a member of pg_monitor");
+    return switch (access) {
+      case NONE ->
+          Response.createText(
+              HTTP_UNAUTHORIZED,
+              "this path needs the cluster's password, or a member of pg_monitor");
+      case UNCONFIRMED ->
+          Response.createText(
+              HTTP_UNAVAILABLE,
+              "the node cannot confirm that its roles are current; use the cluster's password");
+      case MONITOR, FULL -> null;
+    };
   }
 
   /** Blocks. {@code authorization} is the header of that name. */
@@ -69,7 +82,18 @@ record AccessPolicy(
                     MessageDigest.isEqual(
                         offeredPassword, password.getBytes(StandardCharsets.UTF_8)))
         ? Access.FULL
-        : isMonitor(credentials[0], credentials[1]) ? Access.MONITOR : Access.NONE;
+        : authenticateRole(credentials[0], credentials[1]);
+  }
+
+  /** Only a request that the node's own catalog accepts causes a request to another node. */
+  private Access authenticateRole(String userName, String password) {
+    if (!isMonitor(userName, password)) {
+      return Access.NONE;
+    }
+    if (!roleConfirmer.test(userName)) {
+      return Access.UNCONFIRMED;
+    }
+    return isMonitor(userName, password) ? Access.MONITOR : Access.NONE;
   }
 
   private boolean isMonitor(String userName, String password) {

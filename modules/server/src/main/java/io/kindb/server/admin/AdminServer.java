@@ -42,7 +42,9 @@ public final class AdminServer implements AutoCloseable {
       @Nullable SslContext tlsContext,
       StatusSource source) {
     var handler =
-        new AdminHandler(source, new AccessPolicy(passwords, tlsContext != null, source::findRole));
+        new AdminHandler(
+            source,
+            new AccessPolicy(passwords, tlsContext != null, source::findRole, source::confirmRole));
     var initializer =
         new ChannelInitializer<>() {
           @Override

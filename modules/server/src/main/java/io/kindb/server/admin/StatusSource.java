@@ -106,7 +106,16 @@ public final class StatusSource {
     return load.awaitValue();
   }
 
-  /** Needs no other node, so that a monitor can see an outage. */
+  /** Returns whether the node has every acknowledged change of the existing role {@code name}. */
+  boolean confirmRole(String name) {
+    EventLoop loop = runtime.getEventLoop(0);
+    return awaitResult(
+            LoopFutures.startOperation(loop, () -> collector.prepareLogin(loop, name)),
+            System.nanoTime())
+        .isPresent();
+  }
+
+  /** Asks no other node. */
   Optional<Role> findRole(String name) {
     EventLoop loop = runtime.getEventLoop(0);
     return awaitResult(

@@ -2,14 +2,14 @@ package io.kindb.simulator.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
-import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.runtime.Simulation;
-import io.kindb.partition.state.Effect;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,7 +73,10 @@ class CommitVisibilityTest {
             DELETE,
             "archive"),
         new Case(
-            "", "ALTER TABLE invoices ALTER amount SET DEFAULT 2", INSERT, "invoices WHERE amount = 2"),
+            "",
+            "ALTER TABLE invoices ALTER amount SET DEFAULT 2",
+            INSERT,
+            "invoices WHERE amount = 2"),
         new Case(
             "",
             "ALTER TABLE invoices ADD rate int DEFAULT 1; ALTER TABLE invoices ALTER rate SET DEFAULT 2",

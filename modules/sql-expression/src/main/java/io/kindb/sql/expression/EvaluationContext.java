@@ -45,6 +45,11 @@ public interface EvaluationContext {
   /** Returns the id of the session's role in the catalog, or 0 for an administrator. */
   int getRoleId();
 
+  /** Returns the catalog that has the role's privileges. It may be newer than the statement's. */
+  default Catalog getRoleCatalog() {
+    return getCatalog();
+  }
+
   String getDatabaseName();
 
   default NameScope getNameScope() {

@@ -8,16 +8,13 @@ import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.catalog.View;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.DdlCommand.RoleCommand.SetPrivileges;
 import io.kindb.sql.ast.QualifiedName;
-import java.util.HashMap;
+import io.kindb.sql.role.GrantRenames;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Binds GRANT and REVOKE on relations, and keeps the grants in step with their relations. */
@@ -120,54 +117,16 @@ record GrantCommands(CatalogDraft draft) {
     if (roles.isEmpty()) {
       return;
     }
-    Map<Integer, Grant> namesById = mapNames(draft.getClusterCatalog());
-    var newNamesByName = new HashMap<Grant, Optional<Grant>>();
-    mapNames(base)
-        .forEach(
-            (id, name) -> {
-              if (!name.equals(namesById.get(id))) {
-                newNamesByName.put(name, Optional.ofNullable(namesById.get(id)));
-              }
-            });
-    if (newNamesByName.isEmpty()) {
+    var renames = new GrantRenames(base, draft.getClusterCatalog());
+    if (renames.isEmpty()) {
       return;
     }
     for (Role role : roles) {
       draft.putObject(
           role.withGrants(
               role.grants().stream()
-                  .flatMap(
-                      grant ->
-                          newNamesByName
-                              .getOrDefault(withKind(grant, Grant.Kind.SELECT), Optional.of(grant))
-                              .stream()
-                              .map(renamed -> withKind(renamed, grant.kind())))
+                  .flatMap(grant -> renames.renameGrant(grant).stream())
                   .toList()));
     }
-  }
-
-  private static Grant withKind(Grant grant, Grant.Kind kind) {
-    return new Grant(grant.namespace(), grant.relationName(), kind);
-  }
-
-  /** Returns the name of each relation by its id, as its SELECT grant. */
-  private static Map<Integer, Grant> mapNames(Catalog catalog) {
-    var namesById = new HashMap<Integer, Grant>();
-    CatalogRelation.streamTables(catalog)
-        .forEach(table -> namesById.put(table.id(), Grant.of(table, Grant.Kind.SELECT)));
-    catalog
-        .sequences()
-        .forEach(
-            sequence ->
-                namesById.put(
-                    sequence.id(),
-                    new Grant(sequence.namespace(), sequence.name(), Grant.Kind.SELECT)));
-    catalog
-        .streamObjects(View.class)
-        .forEach(
-            view ->
-                namesById.put(
-                    view.id(), new Grant(view.namespace(), view.name(), Grant.Kind.SELECT)));
-    return namesById;
   }
 }

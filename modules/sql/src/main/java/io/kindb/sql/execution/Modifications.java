@@ -45,7 +45,9 @@ public final class Modifications {
   }
 
   private static boolean isValueList(Operator input) {
-    return input instanceof Project project ? isValueList(project.input()) : input instanceof Values;
+    return input instanceof Project project
+        ? isValueList(project.input())
+        : input instanceof Values;
   }
 
   private static TableAccess.Modification describeDelete(TableSchema table) {

@@ -21,6 +21,9 @@ public interface SessionContext extends SessionInputs {
   /** Returns the id of the session's role in the catalog, or 0 for an administrator. */
   int getRoleId();
 
+  /** Returns the node's newest catalog, which has the role's privileges. */
+  Catalog getRoleCatalog();
+
   String getDatabaseName();
 
   /** Returns the number that identifies this session in the cluster. */

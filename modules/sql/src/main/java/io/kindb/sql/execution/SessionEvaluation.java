@@ -85,6 +85,11 @@ public class SessionEvaluation implements EvaluationContext {
   }
 
   @Override
+  public Catalog getRoleCatalog() {
+    return session.getRoleCatalog();
+  }
+
+  @Override
   public String getDatabaseName() {
     return session.getDatabaseName();
   }

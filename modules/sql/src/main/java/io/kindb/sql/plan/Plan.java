@@ -2,8 +2,8 @@ package io.kindb.sql.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.Routine;
 import io.kindb.catalog.Grant;
+import io.kindb.catalog.Routine;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.sql.bind.OutputColumn;

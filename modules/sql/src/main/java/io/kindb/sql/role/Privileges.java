@@ -27,11 +27,18 @@ public final class Privileges {
   public static final String HIDDEN_TEXT = "<insufficient privilege>";
 
   private final Set<Privilege> granted = EnumSet.noneOf(Privilege.class);
+  private final Catalog catalog;
   private final List<Grant> grants;
   private @Nullable Set<Grant> grantSet;
 
+  /** Leads to {@link #catalog} from the one with {@link #renamesVersion}. */
+  private @Nullable GrantRenames renames;
+
+  private long renamesVersion;
+
   /** A role that has been dropped has no privilege. */
   public Privileges(Catalog catalog, int roleId) {
+    this.catalog = catalog;
     Optional<Role> role =
         catalog.streamObjects(Role.class).filter(other -> other.id() == roleId).findAny();
     grants = role.map(Role::grants).orElse(List.of());
@@ -43,7 +50,7 @@ public final class Privileges {
   }
 
   public static Privileges of(EvaluationContext context) {
-    return new Privileges(context.getCatalog(), context.getRoleId());
+    return new Privileges(context.getRoleCatalog(), context.getRoleId());
   }
 
   /** Returns the privilege that membership in a built-in role gives, or null for another name. */
@@ -85,23 +92,53 @@ public final class Privileges {
         && grants.stream().anyMatch(grant -> grant.namespace().databaseId() == databaseId);
   }
 
-  /** Returns whether the user has {@code required}, for its relation or for all. */
-  public boolean hasGrant(Grant required) {
-    if (grantSet == null) {
-      grantSet = Set.copyOf(grants);
+  /**
+   * Returns whether the user has {@code required}, for its relation or for all.
+   *
+   * @param statementCatalog the catalog in which {@code required} names that relation
+   * @throws SqlException with SQLSTATE 40001 if the relation's grants have ended with it
+   */
+  public boolean hasGrant(Grant required, Catalog statementCatalog) {
+    if (statementCatalog.version() == catalog.version()
+        || grants.isEmpty()
+        || hasGrantOnAllTables(required)) {
+      return hasGrant(required);
     }
-    return hasPrivilege(
-            required.kind() == Grant.Kind.SELECT ? Privilege.READ_DATA : Privilege.WRITE_DATA)
-        || grantSet.contains(required);
+    if (renames == null || renamesVersion != statementCatalog.version()) {
+      renames = new GrantRenames(statementCatalog, catalog);
+      renamesVersion = statementCatalog.version();
+    }
+    return hasGrant(
+        renames
+            .renameGrant(required)
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "relation \"%s\" was dropped or replaced after catalog version %d"
+                            .formatted(required.relationName(), statementCatalog.version()))));
   }
 
-  public void checkGrant(Grant required) {
-    if (!hasGrant(required)) {
+  /** Throws 42501 unless {@link #hasGrant(Grant, Catalog)} holds. */
+  public void checkGrant(Grant required, Catalog statementCatalog) {
+    if (!hasGrant(required, statementCatalog)) {
       throw new SqlException(
               SqlState.INSUFFICIENT_PRIVILEGE,
               "permission denied for relation " + required.relationName())
           .withField(SqlException.Field.HINT, "It requires the privilege " + required.kind() + ".");
     }
+  }
+
+  private boolean hasGrant(Grant required) {
+    if (grantSet == null) {
+      grantSet = Set.copyOf(grants);
+    }
+    return hasGrantOnAllTables(required) || grantSet.contains(required);
+  }
+
+  private boolean hasGrantOnAllTables(Grant required) {
+    return hasPrivilege(
+        required.kind() == Grant.Kind.SELECT ? Privilege.READ_DATA : Privilege.WRITE_DATA);
   }
 
   /** Removes the values of a row that the user may not read from a constraint's {@code error}. */

@@ -269,6 +269,16 @@ final class ReplicationCommands implements SessionSlots {
             });
   }
 
+  /** As {@link #checkPrivilege}, with every revocation that was acknowledged before the call. */
+  Promise<Unit> confirmPrivilege() {
+    return (state.getRole().isAdministrator() ? Promise.done() : engine.confirmCatalog())
+        .map(
+            unit -> {
+              checkPrivilege();
+              return unit;
+            });
+  }
+
   void checkPrivilege() {
     state.getRole().getPrivileges().checkPrivilege(Role.Privilege.REPLICATION, "replication slots");
   }

@@ -97,8 +97,16 @@ final class ReplicationStream {
   private Promise<Unit> sendTransactions() {
     state.getReplication().checkPrivilege();
     state.getClient().flushOutput();
+    boolean[] isConfirmed = {false};
     return reader
-        .readTransactions(this::sendTransaction)
+        .readTransactions(
+            transaction -> {
+              // The call has read all its transactions, which may follow a revocation.
+              Promise<Unit> confirmation =
+                  isConfirmed[0] ? Promise.done() : state.getReplication().confirmPrivilege();
+              isConfirmed[0] = true;
+              return confirmation.then(_ -> sendTransaction(transaction));
+            })
         .map(
             lsn -> {
               sentLsn = lsn;

@@ -10,6 +10,7 @@ import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.execution.SessionLocks;
 import io.kindb.transaction.Database;
 import io.kindb.transaction.IsolationLevel;
+import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
@@ -51,6 +52,7 @@ final class SessionBlock {
       long cumulativeBytes) {}
 
   private final Database database;
+  private final SessionRole role;
   private final SessionSettings settings;
   private final SessionMemory memory;
   private final SessionLocks advisoryLocks;
@@ -66,12 +68,17 @@ final class SessionBlock {
   private long lastSavepointNumber;
   private boolean hasFixedModes;
 
+  /** Whether {@link #transaction} retains its catalog, whatever the setting is by now. */
+  private boolean hasRetainedCatalog;
+
   SessionBlock(
       Database database,
+      SessionRole role,
       SessionSettings settings,
       SessionMemory memory,
       SessionLocks advisoryLocks) {
     this.database = database;
+    this.role = role;
     this.settings = settings;
     this.memory = memory;
     this.advisoryLocks = advisoryLocks;
@@ -177,9 +184,16 @@ final class SessionBlock {
   <T> Promise<T> executeStatement(StatementSettings statementSettings, StatementBody<T> body) {
     // The end of an autocommit statement resets this too.
     hasFixedModes = true;
-    return mode == Mode.NONE
-        ? database.executeAutocommit(statementSettings, body)
-        : getTransaction().executeStatement(statementSettings, body);
+    if (mode == Mode.NONE) {
+      return database.executeAutocommit(statementSettings, body);
+    }
+    Transaction current = getTransaction();
+    // No fence refuses a retained catalog, so none would reveal a revocation.
+    return hasRetainedCatalog && !role.isAdministrator()
+        ? database
+            .executeAutocommit(statementSettings, RowAccess::confirmCatalog)
+            .then(_ -> current.executeStatement(statementSettings, body))
+        : current.executeStatement(statementSettings, body);
   }
 
   /** Returns the block's transaction, which starts on first use. */
@@ -188,7 +202,8 @@ final class SessionBlock {
       transaction = database.beginTransaction(parseIsolationLevel(getIsolation()));
       // Only a new transaction can retain its catalog.
       hasFixedModes |= settings.getCurrent().getValue(Setting.RETAIN_CATALOG).equals("on");
-      if (retainsCatalog()) {
+      hasRetainedCatalog = retainsCatalog();
+      if (hasRetainedCatalog) {
         transaction.retainCatalog();
       }
     }

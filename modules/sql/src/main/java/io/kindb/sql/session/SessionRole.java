@@ -78,7 +78,11 @@ final class SessionRole {
                 : Role.Privilege.SIGNAL_SESSIONS);
   }
 
-  private Catalog getCatalog() {
+  boolean isAdministrator() {
+    return roleId == Privileges.ADMINISTRATOR_ID;
+  }
+
+  Catalog getCatalog() {
     return requireNonNull(schemas.findLatestSchema()).getCatalog();
   }
 }

@@ -1,5 +1,7 @@
 package io.kindb.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.Grant;
@@ -107,7 +109,7 @@ final class SessionState implements SessionContext {
     }
     settings = new SessionSettings(initial, this::reportParameter, memory);
     advisoryLocks = new SessionLocks(database, processId, account);
-    block = new SessionBlock(database, settings, memory, advisoryLocks);
+    block = new SessionBlock(database, role, settings, memory, advisoryLocks);
   }
 
   /** Returns the client, or throws if the session is closed. */
@@ -351,14 +353,15 @@ final class SessionState implements SessionContext {
     Privileges privileges = role.getPrivileges();
     if (privileges.hasPrivilege(Role.Privilege.WRITE_DATA)
         || privileges.hasGrant(
-            new Grant(sequence.namespace(), sequence.name(), Grant.Kind.UPDATE))) {
+            new Grant(sequence.namespace(), sequence.name(), Grant.Kind.UPDATE), catalog)) {
       return;
     }
     TableColumn owner = TableColumn.findOwner(catalog, sequence.id());
     if (!isNextValue
-        || !(privileges.hasGrant(new Grant(sequence.namespace(), sequence.name(), Grant.Kind.USAGE))
+        || !(privileges.hasGrant(
+                new Grant(sequence.namespace(), sequence.name(), Grant.Kind.USAGE), catalog)
             || (owner != null
-                && privileges.hasGrant(Grant.of(owner.table(), Grant.Kind.INSERT))))) {
+                && privileges.hasGrant(Grant.of(owner.table(), Grant.Kind.INSERT), catalog)))) {
       privileges.checkPrivilege(Role.Privilege.WRITE_DATA, operation);
     }
   }
@@ -378,7 +381,9 @@ final class SessionState implements SessionContext {
     getAccess().checkTables(plan.tables(), plan.command().isWrite());
     Privileges privileges = role.getPrivileges();
     if (privileges.hasGrants(databaseEntry.id())) {
-      plan.requiredGrants().forEach(privileges::checkGrant);
+      for (Grant grant : plan.requiredGrants()) {
+        privileges.checkGrant(grant, requireNonNull(plan.schema()).getCatalog());
+      }
       return;
     }
     privileges.checkDatabaseAccess(getDatabaseName(), !plan.tables().isEmpty());
@@ -406,6 +411,11 @@ final class SessionState implements SessionContext {
   @Override
   public int getRoleId() {
     return role.getId();
+  }
+
+  @Override
+  public Catalog getRoleCatalog() {
+    return role.getCatalog();
   }
 
   @Override

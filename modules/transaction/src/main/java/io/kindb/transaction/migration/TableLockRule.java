@@ -99,7 +99,7 @@ final class TableLockRule {
     boolean isExempt =
         switch (phase) {
           case NO_ACCESS ->
- access.modifiesIsolatedTable() && !sources.areReadOnlyForOthers(alteredIds);
+              access.modifiesIsolatedTable() && !sources.areReadOnlyForOthers(alteredIds);
           case ONLINE -> sources.hasSnapshot();
           case LOCKING -> false;
         };
@@ -145,8 +145,8 @@ final class TableLockRule {
   }
 
   /**
-   * If one of {@code tableIds} has changed since the backfill, the tables that the backfill has read
-   * may still be unchanged. The block then continues as if it had locked them from the start.
+   * If one of {@code tableIds} has changed since the backfill, the tables that the backfill has
+   * read may still be unchanged. The block then continues as if it had locked them from the start.
    */
   private Promise<Unit> lockReadTables(Set<Integer> tableIds, StatementSettings settings) {
     readLockedTableIds.addAll(tableIds);
