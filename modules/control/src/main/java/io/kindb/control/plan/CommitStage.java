@@ -1,6 +1,5 @@
 package io.kindb.control.plan;
 
-
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.ElementState;

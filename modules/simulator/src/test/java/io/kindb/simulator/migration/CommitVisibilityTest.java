@@ -25,7 +25,7 @@ class CommitVisibilityTest {
       "CREATE TRIGGER archive AFTER DELETE ON invoices FOR EACH ROW EXECUTE FUNCTION archive_invoice()";
 
   /** {@code source} has one row if {@code statement} has run under {@code change}. */
-  private record Case(String setup, String change, String statement, String source) {}
+  record Case(String setup, String change, String statement, String source) {}
 
   private final SimulatedCluster cluster = SimulatedCluster.start(1, NODE_COUNT, 2);
   private final Simulation simulation = cluster.getSimulation();
