@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns all columns ever added, dropped ones included, indexed by column id
  * @param state {@link ElementState#PUBLIC} if statements can name the table
  * @param customNamespace null for the default namespace
- * @param customStreamProperties null until logical replication needs them
+ * @param customStreamProperties null until logical replication or new storage needs them
  * @param triggers in the order of their names, in which they fire
  */
 public record Table(
@@ -137,6 +137,11 @@ public record Table(
 
   public NamespaceKey namespace() {
     return Objects.requireNonNullElse(customNamespace, NamespaceKey.DEFAULT);
+  }
+
+  /** Returns the identifier that clients see. Unlike {@link #id}, it survives new storage. */
+  public int getOid() {
+    return streamProperties().id();
   }
 
   public StreamProperties streamProperties() {

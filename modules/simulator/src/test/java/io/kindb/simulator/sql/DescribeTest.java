@@ -1,10 +1,12 @@
 package io.kindb.simulator.sql;
 
+import io.kindb.sql.type.SqlType;
 import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kindb.catalog.SqlState;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +60,28 @@ class DescribeTest extends TwoSessionTestBase {
     other.executeQuery("ALTER TABLE t ALTER amount TYPE numeric(10, 4)");
 
     assertThatCode(() -> client.executePrepared("amount", true)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void namesTheOidOfARewrittenTable() {
+    client.executeQuery("ALTER TABLE t ALTER id TYPE numeric");
+    client.prepare("id", "SELECT id FROM t");
+    int oid = client.session.describeStatement("id").columns().getFirst().tableId();
+
+    assertThat(client.executeQuery("SELECT " + oid + "::regclass")).containsExactly(List.of("t"));
+  }
+
+  /** JDBC declares the outputs of a CallableStatement so. */
+  @Test
+  void parameterOfTheTypeVoidIsNoArgument() {
+    client.executeQuery("CREATE FUNCTION get_next(int) RETURNS int LANGUAGE sql AS 'SELECT $1 + 1'");
+    int[] typeOids = {SqlType.VOID.getOid(), SqlType.INTEGER.getOid()};
+    simulation.await(client.session.prepare("call", "SELECT * FROM get_next($1, $2), abs($1, $2)", typeOids));
+    client.clearResults("");
+
+    client.executePrepared("call", true, null, -5L);
+
+    assertThat(client.rows).containsExactly(List.of("-4", "5"));
   }
 
   private void confirmResultColumns() {

@@ -42,7 +42,14 @@ final class NumericCasts {
     }
     if (target == SqlType.OID && (source.isInteger() || source.isObjectReference())) {
       return new Cast(
-          CastContext.IMPLICIT, (value, _) -> Integers.checkRange(target, getOid(value)));
+          CastContext.IMPLICIT,
+          (value, _) -> {
+            // Only the types of 32 bits or fewer wrap around.
+            if (source == SqlType.BIGINT && (Long) value < 0) {
+              throw TypeErrors.createOutOfRange(target);
+            }
+            return Integers.checkRange(target, getOid(value));
+          });
     }
     if ((source == SqlType.OID || source.isObjectReference())
         && (target == SqlType.INTEGER || target == SqlType.BIGINT)) {

@@ -98,6 +98,10 @@ public final class ParameterTypes {
             SqlException.Field.DETAIL, first.getSqlName() + " versus " + second.getSqlName());
   }
 
+  public boolean isVoid(int number) {
+    return number >= 1 && number <= types.size() && types.get(number - 1) == SqlType.VOID;
+  }
+
   public boolean hasEnumType() {
     return types.stream().anyMatch(type -> type.findEnumType() != null);
   }

@@ -235,6 +235,14 @@ final class TimestampTemplateParser {
 
   /** As in PostgreSQL, a month or a day of 0 counts as absent. */
   private LocalDateTime getLocalTime() {
+    if (getField("TZH") < 0
+        || getField("TZH") > 15
+        || getField("TZM") < 0
+        || getField("TZM") > 59) {
+      throw new SqlException(
+          SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
+          "time zone displacement out of range: \"%s\"".formatted(text));
+    }
     int hour = getField("HH");
     if (hasTwelveHours) {
       if (hour < 1 || hour > 12) {
@@ -260,19 +268,12 @@ final class TimestampTemplateParser {
   }
 
   private long getInstant(ZoneId sessionZone) {
+    LocalDateTime localTime = getLocalTime();
     ZoneId zone = sessionZone;
     if (fields.containsKey("TZH") || fields.containsKey("TZM")) {
-      if (getField("TZH") < 0
-          || getField("TZH") > 15
-          || getField("TZM") < 0
-          || getField("TZM") > 59) {
-        throw new SqlException(
-            SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
-            "time zone displacement out of range: \"%s\"".formatted(text));
-      }
       zone = ZoneOffset.ofHoursMinutes(offsetSign * getField("TZH"), offsetSign * getField("TZM"));
     }
-    return DateTimes.convertToInstant(DateTimes.fromLocalDateTime(getLocalTime()), zone);
+    return DateTimes.convertToInstant(DateTimes.fromLocalDateTime(localTime), zone);
   }
 
   private SqlException createValueError(String keyword) {

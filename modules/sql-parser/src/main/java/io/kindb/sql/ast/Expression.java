@@ -160,12 +160,17 @@ public sealed interface Expression {
         List<SortKey> orderBy,
         @Nullable WindowFrame<Expression> frame) {}
 
-    /** Returns a call with no aggregate or window clauses. */
+    public FunctionCall withArguments(List<Expression> newArguments) {
+      return new FunctionCall(
+          name, newArguments, star, distinct, orderBy, withinGroup, filter, window);
+    }
+
     public FunctionCall withName(QualifiedName newName) {
       return new FunctionCall(
           newName, arguments, star, distinct, orderBy, withinGroup, filter, window);
     }
 
+    /** Returns a call with no aggregate or window clauses. */
     public static FunctionCall of(String name, List<Expression> arguments) {
       return new FunctionCall(
           QualifiedName.of(name), arguments, false, false, List.of(), false, null, null);

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts DO, and the statements on functions. */
@@ -44,6 +45,16 @@ final class RoutineConverter extends ClauseReader {
       throw converter.createSyntaxError();
     }
     return new DdlStatement(new DdlCommand.OfRoutine(command), converter.getTextFrom(0));
+  }
+
+  /** Converts a function's name and its optional argument types. */
+  static Reference convertSignature(List<SqlToken> tokens) {
+    var converter = new RoutineConverter(tokens);
+    Reference reference = converter.readReference();
+    if (converter.hasNext()) {
+      throw converter.createSyntaxError();
+    }
+    return reference;
   }
 
   private Statement readDo() {
@@ -101,7 +112,7 @@ final class RoutineConverter extends ClauseReader {
       parameters.addAll(readEnclosedList(() -> readParameter("table")));
     } else if (acceptWord("returns")) {
       returnsSet = acceptWord("setof");
-      returnType = readType(OPTION_WORDS);
+      returnType = readDeclaredType(OPTION_WORDS);
     }
     return new RoutineCommand.CreateFunction(
         name, replaces, parameters, returnType, returnsSet, readOptions());
@@ -125,13 +136,17 @@ final class RoutineConverter extends ClauseReader {
   }
 
   private TypeName readParameterType() {
+    return readDeclaredType(",", ")", "default", "=");
+  }
+
+  private TypeName readDeclaredType(String... terminators) {
     int startIndex = tokenIndex;
-    readText(",", ")", "default", "=", "%");
+    readText(Stream.concat(Stream.of("%"), Stream.of(terminators)).toArray(String[]::new));
     if (isWord("%")) {
-      throw SqlException.createUnsupported("%TYPE in a parameter");
+      throw SqlException.createUnsupported("%TYPE in a parameter or a result");
     }
     tokenIndex = startIndex;
-    return readType(",", ")", "default", "=");
+    return readType(terminators);
   }
 
   private String readMode(String defaultMode) {

@@ -2,6 +2,7 @@ package io.kindb.sql.parser;
 
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Query;
+import io.kindb.sql.ast.RoutineCommand;
 import io.kindb.sql.ast.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,14 +72,24 @@ public final class SqlParser {
 
   /** Parses one expression, such as a stored default or CHECK condition. */
   public static Expression parseExpression(String sql) {
+    List<SqlToken> tokens = scanSoleStatement(sql);
+    TokenRewriter.rewriteExpression(tokens);
+    return SyntaxNode.readTree(
+        GrammarParser.parseExpression(tokens), ExpressionConverter::convertExpression);
+  }
+
+  /** Parses a function's name with optional argument types, as in {@code f(int, text)}. */
+  public static RoutineCommand.Reference parseFunctionSignature(String sql) {
+    return RoutineConverter.convertSignature(scanSoleStatement(sql));
+  }
+
+  private static List<SqlToken> scanSoleStatement(String sql) {
     var scanner = new StatementScanner(sql, MAX_QUERY_TOKEN_COUNT);
     List<SqlToken> tokens = scanner.scanStatement();
-    TokenRewriter.rewriteExpression(tokens);
     if (scanner.skipToStatement()) {
       throw tokens.getLast().createSyntaxError();
     }
-    return SyntaxNode.readTree(
-        GrammarParser.parseExpression(tokens), ExpressionConverter::convertExpression);
+    return tokens;
   }
 
   /** Returns the grammar's keywords in lower case and alphabetical order. */

@@ -5,9 +5,11 @@ import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.RoutineCommand;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
 
 /** Converts CREATE, ALTER and DROP of triggers. */
 final class TriggerConverter extends ClauseReader {
@@ -106,6 +108,15 @@ final class TriggerConverter extends ClauseReader {
             isDeferrable || isDeferred,
             isDeferred);
     return new RoutineCommand.CreateTrigger(
-        name, table, replaces, firing, readQualifiedName(), readEnclosedList(this::readName));
+        name, table, replaces, firing, readQualifiedName(), readEnclosedList(this::readArgument));
+  }
+
+  /** PostgreSQL stores the value of a 32-bit integer, and any other argument as it is written. */
+  private String readArgument() {
+    boolean isNumber = hasNext() && tokens.get(tokenIndex).getType() == SQLParser.Integer;
+    String text = readName();
+    return isNumber && new BigInteger(text).bitLength() < Integer.SIZE
+        ? new BigInteger(text).toString()
+        : text;
   }
 }

@@ -133,6 +133,7 @@ final class ClauseBinder {
                   value,
                   0,
                   0,
+                  0,
                   item.expression() instanceof Expression.Cast cast
                       && findDomain(cast.type()) == null
                       && ModifiedType.resolve(cast.type(), getContext()::getEnumTypes).modifier()
@@ -164,6 +165,13 @@ final class ClauseBinder {
           scope.resolveRow(star, star.table()).value();
       case Expression.Parameter(int number) when scope.environment().variables() != null ->
           scope.environment().variables().variables().findVariable(null, "$" + number);
+      case Expression.FunctionCall call
+          when call.arguments().stream().anyMatch(this::isVoidParameter) ->
+          binder.bind(
+              call.withArguments(
+                  call.arguments().stream()
+                      .filter(argument -> !isVoidParameter(argument))
+                      .toList()));
       case Expression.FunctionCall call -> callBinder.bindCall(call, binder);
       case Expression.Cast cast -> bindDomainCast(cast);
       case Expression.Exists(Query query) ->
@@ -181,6 +189,13 @@ final class ClauseBinder {
           throw SqlException.createUnsupported(ROW_SUBQUERY_COMPARISON);
       default -> null;
     };
+  }
+
+  /** JDBC declares each output of a call as such a parameter, which is no argument. */
+  private boolean isVoidParameter(Expression argument) {
+    return argument instanceof Expression.Parameter(int number)
+        && scope.environment().variables() == null
+        && getContext().getParameterTypes().isVoid(number);
   }
 
   /** Returns null for a cast to any other type. */

@@ -11,14 +11,20 @@ import java.util.List;
  * A named value: a column of a FROM item or of a result.
  *
  * @param tableId the table that the value is read from unchanged, or 0
+ * @param tableOid that table's identifier for clients, or 0
  * @param columnNumber the column's number in that table, from 1, or 0
  * @param dropsModifier whether the value is a cast to a type without a modifier, which is bound as
  *     its operand if that has the type
  */
 public record OutputColumn(
-    String name, BoundExpression value, int tableId, int columnNumber, boolean dropsModifier) {
+    String name,
+    BoundExpression value,
+    int tableId,
+    int tableOid,
+    int columnNumber,
+    boolean dropsModifier) {
   public static OutputColumn of(String name, BoundExpression value) {
-    return new OutputColumn(name, value, 0, 0, false);
+    return new OutputColumn(name, value, 0, 0, 0, false);
   }
 
   /**
@@ -33,6 +39,7 @@ public record OutputColumn(
                     column.name(),
                     BoundColumn.of(column, offset),
                     table.id(),
+                    table.getOid(),
                     column.id() + 1,
                     false))
         .toList();
@@ -47,11 +54,11 @@ public record OutputColumn(
   }
 
   OutputColumn withName(String newName) {
-    return new OutputColumn(newName, value, tableId, columnNumber, dropsModifier);
+    return new OutputColumn(newName, value, tableId, tableOid, columnNumber, dropsModifier);
   }
 
   OutputColumn withValue(BoundExpression newValue) {
-    return new OutputColumn(name, newValue, tableId, columnNumber, dropsModifier);
+    return new OutputColumn(name, newValue, tableId, tableOid, columnNumber, dropsModifier);
   }
 
   /** Returns this column as it is read from {@code index} of a row. */

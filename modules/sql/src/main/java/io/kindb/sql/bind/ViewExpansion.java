@@ -72,6 +72,7 @@ final class ViewExpansion {
                 view.attributes().get(columns.size()).name(),
                 column.value(),
                 view.id(),
+                view.id(),
                 columns.size() + 1,
                 column.dropsModifier()));
       }

@@ -97,6 +97,7 @@ final class CatalogDraft {
   }
 
   SchemaChange buildChange() {
+    preserveOids();
     return new SchemaChange(
         getClusterCatalog(),
         List.copyOf(truncatedTableIds),
@@ -104,6 +105,20 @@ final class CatalogDraft {
         List.copyOf(lockedTableIds),
         List.copyOf(exclusiveTableIds),
         List.copyOf(namedTableIds));
+  }
+
+  /** A table with new storage gets a new id, so it must store its OID. */
+  private void preserveOids() {
+    for (Table old : base.tables()) {
+      Table table = tables.get(old.id());
+      if (table != null
+          && (truncatedTableIds.contains(old.id())
+              || conversionsByTableId.containsKey(old.id())
+              || !table.primaryKeyColumnIds().equals(old.primaryKeyColumnIds()))
+          && isFeatureActive.test(ClusterFeature.LOGICAL_REPLICATION)) {
+        putTable(table.withStreamProperties(table.streamProperties()));
+      }
+    }
   }
 
   int allocateId() {

@@ -44,7 +44,7 @@ public record RoutineResolver(
    * Returns whether {@code name} is that of a function of KinDB or PostgreSQL, which no stored
    * function can have.
    */
-  boolean isBuiltIn(String name) {
+  public boolean isBuiltIn(String name) {
     return KEYWORD_NAMES.contains(name)
         || functions.hasFunction(name)
         || PostgresList.FUNCTIONS.containsName(name)
@@ -52,7 +52,7 @@ public record RoutineResolver(
   }
 
   /** Returns the functions that {@code name} can mean, in the order of the search path. */
-  List<Routine> listCandidates(QualifiedName name) {
+  public List<Routine> listCandidates(QualifiedName name) {
     return isBuiltIn(name.name())
         ? List.of()
         : (name.schema() == null ? scope.searchPath() : List.of(name.schema()))

@@ -133,7 +133,7 @@ public final class Programs {
         Variable.create("tg_when", SqlType.TEXT, trigger.isBefore() ? "BEFORE" : "AFTER"));
     scope.addVariable(Variable.create("tg_level", SqlType.TEXT, "ROW"));
     scope.addVariable(Variable.create("tg_op", SqlType.TEXT, firing.event().name()));
-    scope.addVariable(Variable.create("tg_relid", SqlType.OID, (long) table.id()));
+    scope.addVariable(Variable.create("tg_relid", SqlType.OID, (long) table.getOid()));
     scope.addAlias(
         "tg_relname",
         scope.addVariable(Variable.create("tg_table_name", SqlType.NAME, table.name())));

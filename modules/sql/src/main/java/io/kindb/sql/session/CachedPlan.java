@@ -47,7 +47,7 @@ record CachedPlan(
         column.name(),
         column.type(),
         column.typeModifier(),
-        column.tableId(),
+        column.tableOid(),
         column.columnNumber());
   }
 }

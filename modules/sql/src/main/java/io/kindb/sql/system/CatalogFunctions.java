@@ -20,6 +20,7 @@ import io.kindb.sql.ddl.ChangedExpressions;
 import io.kindb.sql.ddl.DumpMarkers;
 import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.expression.Arguments;
+import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.Signature;
 import io.kindb.sql.parser.Identifiers;
@@ -29,6 +30,7 @@ import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that describe catalog objects. Most return NULL for an unknown OID. */
@@ -52,6 +54,13 @@ public final class CatalogFunctions {
   private static void registerDefinitions(FunctionRegistry registry) {
     registry.addNullAccepting(
         Signature.of("format_type", TEXT, OID, INTEGER), CatalogFunctions::formatType);
+    registry.addStable(
+        Signature.of("oidvectortypes", TEXT, OIDVECTOR),
+        arguments ->
+            ((List<?>) arguments.getValue(0))
+                .stream()
+                    .map(oid -> formatType(arguments.getContext(), (Long) oid))
+                    .collect(Collectors.joining(", ")));
     registry.addImmutable(
         Signature.of("pg_get_expr", TEXT, TEXT, OID), arguments -> arguments.getText(0));
     registry.addImmutable(
@@ -87,7 +96,7 @@ public final class CatalogFunctions {
         Signature.of("pg_type_is_visible", BOOLEAN, OID),
         arguments ->
             (findType(arguments) == null
-                    && DomainCatalogs.findByOid(arguments.getContext(), arguments.getLong(0))
+                    && TypeCatalogs.findOtherType(arguments.getContext(), arguments.getLong(0))
                         .isEmpty())
                 ? null
                 : true);
@@ -109,7 +118,6 @@ public final class CatalogFunctions {
             Signature.of("shobj_description", TEXT, OID, NAME),
             Signature.of("col_description", TEXT, OID, INTEGER),
             Signature.of("pg_get_partkeydef", TEXT, OID),
-            Signature.of("oidvectortypes", TEXT, OIDVECTOR),
             Signature.of("pg_get_statisticsobjdef_columns", TEXT, OID))) {
       registry.addImmutable(signature, _ -> null);
     }
@@ -145,14 +153,16 @@ public final class CatalogFunctions {
       return null;
     }
     SqlType type = findType(arguments);
-    if (type == null) {
-      return DomainCatalogs.findByOid(arguments.getContext(), arguments.getLong(0))
-          .map(ObjectReference::name)
-          .orElse("???");
-    }
-    return arguments.findValue(1) == null
-        ? type.getSqlName()
+    return type == null || arguments.findValue(1) == null
+        ? formatType(arguments.getContext(), arguments.getLong(0))
         : new ModifiedType(type, arguments.getInt(1)).formatDeclaration();
+  }
+
+  private static String formatType(EvaluationContext context, long oid) {
+    SqlType type = SqlType.findByOid((int) oid, () -> context.getCatalog().listEnumTypes());
+    return type != null
+        ? type.getSqlName()
+        : TypeCatalogs.findOtherType(context, oid).map(ObjectReference::name).orElse("???");
   }
 
   private static @Nullable String formatConstraint(Arguments arguments, boolean pretty) {
@@ -213,7 +223,8 @@ public final class CatalogFunctions {
     if (column == null) {
       throw TableColumn.createUndefinedError(table, arguments.getText(1));
     }
-    RelationEntry sequence = RelationEntry.findByOid(catalog, column.sequenceId());
+    RelationEntry sequence =
+        RelationEntry.findByOid(catalog, Oids.getSequenceOid(catalog, column.sequenceId()));
     return sequence == null ? null : sequence.formatQualifiedName();
   }
 

@@ -67,7 +67,7 @@ final class ConstraintCatalogs {
   private static RelationDefinition<?> defineIndexes() {
     return defineCatalog("pg_index", ConstraintCatalogs::streamIndexes)
         .addColumn("indexrelid", OID, Oids::getRelationOid)
-        .addColumn("indrelid", OID, index -> index.table().id())
+        .addColumn("indrelid", OID, index -> index.table().getOid())
         .addColumn(
             "indnatts",
             SMALLINT,
@@ -134,13 +134,13 @@ final class ConstraintCatalogs {
             BOOLEAN,
             constraint -> getTiming(constraint) == ForeignKey.Timing.INITIALLY_DEFERRED)
         .addColumn("convalidated", BOOLEAN, ConstraintCatalogs::isValidated)
-        .addColumn("conrelid", OID, constraint -> constraint.table().id())
+        .addColumn("conrelid", OID, constraint -> constraint.table().getOid())
         .addConstants(OID, 0, "contypid", "conparentid")
         .addColumn("conindid", OID, ConstraintCatalogs::getIndexOid)
         .addColumn(
             "confrelid",
             OID,
-            constraint -> constraint instanceof OfForeignKey key ? key.parent().id() : 0)
+            constraint -> constraint instanceof OfForeignKey key ? key.parent().getOid() : 0)
         .addColumn(
             "confupdtype",
             INTERNAL_CHAR,

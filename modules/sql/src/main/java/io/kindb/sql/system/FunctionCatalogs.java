@@ -72,14 +72,7 @@ final class FunctionCatalogs {
         Signature.of("pg_function_is_visible", SqlType.BOOLEAN, OID),
         arguments ->
             findFunction(arguments)
-                .map(
-                    routine ->
-                        isBuiltIn(routine)
-                            || arguments
-                                .getContext()
-                                .getNameScope()
-                                .searchPath()
-                                .contains(routine.namespace().schemaName()))
+                .map(routine -> FunctionReferences.isVisible(routine, arguments.getContext()))
                 .orElse(null));
     addProperty(registry, "pg_get_function_result", RoutineDefinitions::formatResult);
     addProperty(
@@ -110,16 +103,18 @@ final class FunctionCatalogs {
   }
 
   private static Optional<Routine> findFunction(Arguments arguments) {
-    return streamFunctions(arguments.getContext().getCatalog())
-        .filter(routine -> routine.id() == arguments.getLong(0))
-        .findFirst();
+    return findFunction(arguments.getContext().getCatalog(), arguments.getLong(0));
+  }
+
+  static Optional<Routine> findFunction(Catalog catalog, long oid) {
+    return streamFunctions(catalog).filter(routine -> routine.id() == oid).findFirst();
   }
 
   private static Stream<Routine> streamFunctions(Catalog catalog) {
     return Stream.concat(BUILT_IN_FUNCTIONS.stream(), catalog.streamObjects(Routine.class));
   }
 
-  private static boolean isBuiltIn(Routine routine) {
+  static boolean isBuiltIn(Routine routine) {
     return routine.namespace().schemaName().equals(NameScope.SYSTEM_SCHEMA_NAME);
   }
 

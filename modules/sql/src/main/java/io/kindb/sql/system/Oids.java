@@ -1,5 +1,6 @@
 package io.kindb.sql.system;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.Sequence;
@@ -11,8 +12,8 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCategory;
 
 /**
- * Object identifiers. A table, index, constraint or sequence has its catalog id as its OID. System
- * objects that PostgreSQL also has keep PostgreSQL's OIDs where clients rely on them.
+ * Object identifiers. An object has its catalog id as its OID, and a table or sequence its first
+ * one. System objects that PostgreSQL also has keep PostgreSQL's OIDs where clients rely on them.
  */
 final class Oids {
   private static final long FIRST_BUILT_IN_DATABASE = 5;
@@ -39,15 +40,24 @@ final class Oids {
 
   static long getRelationOid(CatalogRelation relation) {
     return switch (relation) {
-      case CatalogRelation.OfTable(Table table) -> table.id();
+      case CatalogRelation.OfTable(Table table) -> table.getOid();
       case CatalogRelation.OfIndex(Table table, Index index) -> getIndexOid(table, index.id());
-      case CatalogRelation.OfSequence(Sequence sequence) -> sequence.id();
+      case CatalogRelation.OfSequence(Sequence sequence) -> sequence.originalId();
       case CatalogRelation.OfView(View view) -> view.id();
     };
   }
 
   static long getIndexOid(Table table, int indexId) {
-    return indexId == table.id() ? PRIMARY_KEY_OFFSET + indexId : indexId;
+    return indexId == table.id() ? PRIMARY_KEY_OFFSET + table.getOid() : indexId;
+  }
+
+  /** Returns 0 if no sequence has the id. */
+  static long getSequenceOid(Catalog catalog, int sequenceId) {
+    return catalog.sequences().stream()
+        .filter(sequence -> sequence.id() == sequenceId)
+        .mapToLong(Sequence::originalId)
+        .findFirst()
+        .orElse(0);
   }
 
   static long getConstraintOid(CatalogConstraint constraint) {

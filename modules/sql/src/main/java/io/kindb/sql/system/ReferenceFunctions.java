@@ -22,7 +22,6 @@ import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.ObjectReference;
-import io.kindb.sql.type.PostgresList;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.time.ZoneOffset;
@@ -36,13 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts names and OIDs to the {@code reg} types, such as {@code regclass}. */
 final class ReferenceFunctions {
-  /** The only functions that pg_type names. Drivers recognize an array type by the first. */
-  private static final List<ObjectReference> FUNCTIONS =
-      List.of(new ObjectReference(750, "array_in"), ObjectReference.createUnnamed(0));
-
-  private static final ObjectReference ARRAY_INPUT =
-      new ObjectReference(FUNCTIONS.getFirst().oid(), "array_in(cstring,oid,integer)");
-
   /** Finds an object by a key, which is its OID or the text of its name. */
   private interface Lookup<K> {
     @Nullable ObjectReference findObject(K key, EvaluationContext context);
@@ -71,13 +63,14 @@ final class ReferenceFunctions {
         (text, context) ->
             Optional.ofNullable(UserTypes.findDomain(context::getCatalog, parseTypeName(text)))
                 .map(DomainCatalogs::describeDomain)
+                .or(() -> PseudoType.findByName(text))
                 .orElseGet(() -> describeType(findType(text, context))),
         (oid, context) ->
             Optional.ofNullable(
                     describeType(
                         SqlType.findByOid(
                             oid.intValue(), () -> context.getCatalog().listEnumTypes())))
-                .or(() -> DomainCatalogs.findByOid(context, oid))
+                .or(() -> TypeCatalogs.findOtherType(context, oid))
                 .orElse(null));
     addListedType(
         registry,
@@ -100,27 +93,20 @@ final class ReferenceFunctions {
                 .map(
                     role ->
                         new ObjectReference(role.id(), Identifiers.quoteIdentifier(role.name()))));
-    addListedType(
-        registry, REGPROC, "function", SqlState.UNDEFINED_FUNCTION, _ -> FUNCTIONS.stream());
+    addType(
+        registry,
+        REGPROC,
+        "function",
+        SqlState.UNDEFINED_FUNCTION,
+        FunctionReferences::findByName,
+        FunctionReferences::findNameByOid);
     addType(
         registry,
         REGPROCEDURE,
         "function",
         SqlState.UNDEFINED_FUNCTION,
-        (text, _) -> findProcedure(text),
-        (oid, _) -> oid == ARRAY_INPUT.oid() ? ARRAY_INPUT : null);
-  }
-
-  private static @Nullable ObjectReference findProcedure(String signature) {
-    if (signature.replace(" ", "").equals(ARRAY_INPUT.name())) {
-      return ARRAY_INPUT;
-    }
-    refuseUnsupportedObject(REGPROC, signature.replaceFirst("(?s)\\(.*", ""));
-    return null;
-  }
-
-  static ObjectReference getInputFunction(SqlType type) {
-    return type.getInternalName().startsWith("_") ? FUNCTIONS.getFirst() : FUNCTIONS.getLast();
+        FunctionReferences::findBySignature,
+        FunctionReferences::findSignatureByOid);
   }
 
   private static void addListedType(
@@ -179,7 +165,7 @@ final class ReferenceFunctions {
           }
           ObjectReference object = byName.findObject(text, arguments.getContext());
           if (object == null) {
-            refuseUnsupportedObject(type, text);
+            checkMissingObject(type, text, arguments.getContext());
             throw new SqlException(
                 undefinedState, "%s \"%s\" does not exist".formatted(noun, text));
           }
@@ -187,14 +173,14 @@ final class ReferenceFunctions {
         });
   }
 
-  private static void refuseUnsupportedObject(SqlType type, String text) {
+  /** Throws if {@code text} found no object for another reason than its absence. */
+  private static void checkMissingObject(SqlType type, String text, EvaluationContext context) {
     if (type == REGCLASS) {
       SystemRelations.refuseUnsupportedRelation(Identifiers.parseQualifiedName(text));
     } else if (type == REGTYPE) {
       ModifiedType.resolve(parseTypeName(text), List::of);
-    } else if (type == REGPROC
-        && PostgresList.FUNCTIONS.containsName(Identifiers.parseQualifiedName(text).name())) {
-      throw SqlException.createUnsupported("a reference to the function " + text);
+    } else if (type == REGPROC) {
+      FunctionReferences.checkUnambiguous(text, context);
     }
   }
 

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 
 /** Defines the pg_catalog relations that describe tables, columns and sequences. */
 final class RelationCatalogs {
-  private record ClassRow(RelationEntry entry, boolean hasForeignKeys) {}
+  private record ClassRow(RelationEntry entry, boolean hasTriggers) {}
 
   private RelationCatalogs() {}
 
@@ -56,12 +56,7 @@ final class RelationCatalogs {
         .addColumn("relam", OID, row -> getAccessMethod(row.entry()))
         .addConstants(INTEGER, 0, "relpages", "relallvisible")
         .addConstants(REAL, -1.0, "reltuples")
-        .addColumn(
-            "relhasindex",
-            BOOLEAN,
-            row ->
-                row.entry().userRelation() instanceof CatalogRelation.OfTable(Table table)
-                    && hasIndexes(table))
+        .addColumn("relhasindex", BOOLEAN, RelationCatalogs::hasIndexes)
         .addConstants(INTERNAL_CHAR, "p", "relpersistence")
         .addColumn("relkind", INTERNAL_CHAR, row -> row.entry().getKindCode())
         .addColumn("relnatts", SMALLINT, row -> row.entry().listAttributes().size())
@@ -72,13 +67,7 @@ final class RelationCatalogs {
                 row.entry().userRelation() instanceof CatalogRelation.OfTable(Table table)
                     ? table.checks().size()
                     : 0)
-        .addColumn(
-            "relhastriggers",
-            BOOLEAN,
-            row ->
-                row.hasForeignKeys
-                    || (row.entry.userRelation() instanceof CatalogRelation.OfTable(Table table)
-                        && !table.triggers().isEmpty()))
+        .addColumn("relhastriggers", BOOLEAN, ClassRow::hasTriggers)
         .addConstants(
             BOOLEAN,
             false,
@@ -151,7 +140,7 @@ final class RelationCatalogs {
 
   private static RelationDefinition<?> defineSequences() {
     return defineCatalog("pg_sequence", catalog -> catalog.sequences().stream())
-        .addColumn("seqrelid", OID, Sequence::id)
+        .addColumn("seqrelid", OID, Sequence::originalId)
         .addColumn("seqtypid", OID, sequence -> sequence.dataType().getOid())
         .addColumn("seqstart", BIGINT, Sequence::start)
         .addColumn("seqincrement", BIGINT, Sequence::increment)
@@ -191,10 +180,14 @@ final class RelationCatalogs {
                 TableColumn.streamColumns(catalog)
                     .filter(owner -> owner.column().sequenceId() != 0))
         .addConstants(OID, Oids.PG_CLASS, "classid")
-        .addColumn("objid", OID, owner -> owner.column().sequenceId())
+        .addComputedColumn(
+            "objid",
+            OID,
+            (owner, context) ->
+                Oids.getSequenceOid(context.getCatalog(), owner.column().sequenceId()))
         .addConstants(INTEGER, 0, "objsubid")
         .addConstants(OID, Oids.PG_CLASS, "refclassid")
-        .addColumn("refobjid", OID, owner -> owner.table().id())
+        .addColumn("refobjid", OID, owner -> owner.table().getOid())
         .addColumn(
             "refobjsubid",
             INTEGER,
@@ -206,27 +199,37 @@ final class RelationCatalogs {
   }
 
   private static RelationDefinition<?> defineTables() {
-    return defineCatalog("pg_tables", CatalogRelation::streamTables)
-        .addColumn("schemaname", NAME, table -> table.namespace().schemaName())
-        .addColumn("tablename", NAME, Table::name)
+    return defineCatalog(
+            "pg_tables", catalog -> streamClasses(catalog).filter(row -> row.entry.isTable()))
+        .addColumn("schemaname", NAME, row -> row.entry.namespace().name())
+        .addColumn("tablename", NAME, row -> row.entry.name())
         .addContextColumn("tableowner", NAME, RoleCatalogs::getOwnerName)
         .addConstants(NAME, null, "tablespace")
         .addColumn("hasindexes", BOOLEAN, RelationCatalogs::hasIndexes)
-        .addConstants(BOOLEAN, false, "hasrules", "hastriggers", "rowsecurity");
+        .addConstants(BOOLEAN, false, "hasrules")
+        .addColumn("hastriggers", BOOLEAN, ClassRow::hasTriggers)
+        .addConstants(BOOLEAN, false, "rowsecurity");
   }
 
   private static Stream<ClassRow> streamClasses(Catalog catalog) {
-    Set<Long> connectedTableOids = new HashSet<>();
+    Set<Integer> connectedTableIds = new HashSet<>();
     for (ForeignKey key : catalog.foreignKeys()) {
-      connectedTableOids.add((long) key.childTableId());
-      connectedTableOids.add((long) key.parentTableId());
+      connectedTableIds.add(key.childTableId());
+      connectedTableIds.add(key.parentTableId());
     }
     return RelationEntry.streamEntries(catalog)
-        .map(entry -> new ClassRow(entry, connectedTableOids.contains(entry.oid())));
+        .map(
+            entry ->
+                new ClassRow(
+                    entry,
+                    entry.userRelation() instanceof CatalogRelation.OfTable(Table table)
+                        && (connectedTableIds.contains(table.id())
+                            || !table.triggers().isEmpty())));
   }
 
-  private static boolean hasIndexes(Table table) {
-    return CatalogRelation.streamIndexes(table).findAny().isPresent();
+  private static boolean hasIndexes(ClassRow row) {
+    return row.entry.userRelation() instanceof CatalogRelation.OfTable(Table table)
+        && CatalogRelation.streamIndexes(table).findAny().isPresent();
   }
 
   private static long getAccessMethod(RelationEntry entry) {

@@ -40,6 +40,9 @@ final class RelationDefinition<R> {
   /** Produces the objects of one scan from its catalog, each time in the same order. */
   private record CatalogSource<R>(Function<Catalog, Stream<R>> objects) implements Origin<R> {}
 
+  /** A row of {@link #appendRows}. */
+  record CombinedRow<R, S>(@Nullable R own, @Nullable S appended) {}
+
   private final QualifiedName name;
   private final Origin<R> source;
   private final List<VirtualColumn> columns = new ArrayList<>();
@@ -142,19 +145,19 @@ final class RelationDefinition<R> {
    * Returns this catalog relation followed by the rows of {@code other}. A column that {@code
    * other} lacks has its value for the object that {@code fallback} gives, or is NULL without one.
    */
-  <S> RelationDefinition<?> appendRows(
+  <S> RelationDefinition<CombinedRow<R, S>> appendRows(
       RelationDefinition<S> other, Function<S, @Nullable R> fallback) {
-    record Row<R, S>(@Nullable R own, @Nullable S appended) {}
     var combined =
-        new RelationDefinition<Row<R, S>>(
+        new RelationDefinition<CombinedRow<R, S>>(
             name,
             new CatalogSource<>(
                 catalog ->
                     Stream.concat(
-                        streamObjects(catalog).map(object -> new Row<R, S>(object, null)),
+                        streamObjects(catalog).map(object -> new CombinedRow<R, S>(object, null)),
                         other
                             .streamObjects(catalog)
-                            .map(object -> new Row<R, S>(fallback.apply(object), object)))));
+                            .map(
+                                object -> new CombinedRow<R, S>(fallback.apply(object), object)))));
     for (int index = 0; index < columns.size(); index++) {
       BiFunction<R, EvaluationContext, @Nullable Object> accessor = accessors.get(index);
       int otherIndex = other.columns.indexOf(columns.get(index));

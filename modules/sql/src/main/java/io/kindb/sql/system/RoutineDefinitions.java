@@ -138,7 +138,7 @@ final class RoutineDefinitions {
                 ")"));
   }
 
-  private static String formatName(NamespaceKey namespace, String name) {
+  static String formatName(NamespaceKey namespace, String name) {
     return Identifiers.quoteIdentifier(namespace.schemaName())
         + "."
         + Identifiers.quoteIdentifier(name);

@@ -38,7 +38,7 @@ final class SizeFunctions {
               CatalogRelation.streamTables(context.getCatalog())
                   .filter(
                       found ->
-                          found.id() == oid
+                          found.getOid() == oid
                               || found.indexes().stream().anyMatch(index -> index.id() == oid))
                   .findAny();
           if (table.isEmpty()) {
@@ -48,9 +48,10 @@ final class SizeFunctions {
                     .findAny()
                     .map(_ -> 0L));
           }
+          boolean isTable = table.get().getOid() == oid;
+          long ownId = isTable ? table.get().id() : oid;
           IntPredicate isCounted =
-              relationId ->
-                  relationId == oid ? includesOwn : includesIndexes && table.get().id() == oid;
+              relationId -> relationId == ownId ? includesOwn : includesIndexes && isTable;
           return sources
               .sizeEstimator()
               .apply(table.get().id())

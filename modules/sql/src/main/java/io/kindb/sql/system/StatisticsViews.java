@@ -28,7 +28,7 @@ final class StatisticsViews {
 
   private static RelationDefinition<?> defineTables(String name) {
     return RelationDefinition.defineCatalog(name, CatalogRelation::streamTables)
-        .addColumn("relid", OID, table -> table.id())
+        .addColumn("relid", OID, table -> table.getOid())
         .addColumn("schemaname", NAME, table -> table.namespace().schemaName())
         .addColumn("relname", NAME, table -> table.name());
   }
@@ -37,7 +37,7 @@ final class StatisticsViews {
     return new RelationDefinition<>(
             Namespace.PG_CATALOG, "pg_stat_user_indexes", StatisticsViews::listIndexUsage)
         .allowMonitors()
-        .addColumn("relid", OID, row -> row.index.table().id())
+        .addColumn("relid", OID, row -> row.index.table().getOid())
         .addColumn("indexrelid", OID, row -> Oids.getRelationOid(row.index))
         .addColumn("schemaname", NAME, row -> row.index.table().namespace().schemaName())
         .addColumn("relname", NAME, row -> row.index.table().name())

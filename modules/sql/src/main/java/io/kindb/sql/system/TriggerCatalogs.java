@@ -31,7 +31,7 @@ final class TriggerCatalogs {
     return List.of(
         RelationDefinition.defineCatalog("pg_trigger", TriggerCatalogs::streamTriggers)
             .addColumn("oid", OID, entry -> entry.trigger.id())
-            .addColumn("tgrelid", OID, entry -> entry.table.id())
+            .addColumn("tgrelid", OID, entry -> entry.table.getOid())
             .addConstants(OID, 0, "tgparentid")
             .addColumn("tgname", NAME, entry -> entry.trigger.name())
             .addColumn("tgfoid", OID, entry -> entry.trigger.routineId())

@@ -12,8 +12,11 @@ import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.UNKNOWN;
 
 import io.kindb.catalog.EnumType;
+import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.type.ObjectReference;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,9 +29,24 @@ final class TypeCatalogs {
   static List<RelationDefinition<?>> defineRelations() {
     return List.of(
         defineTypes()
-            .appendRows(DomainCatalogs.defineTypes(), domain -> SqlType.of(domain.baseType())),
+            .appendRows(PseudoType.defineTypes(), PseudoType::representative)
+            .appendRows(
+                DomainCatalogs.defineTypes(),
+                domain ->
+                    new RelationDefinition.CombinedRow<>(SqlType.of(domain.baseType()), null)),
         defineLabels(),
         DomainCatalogs.defineDomainView());
+  }
+
+  /** Finds a row of pg_type that is no {@link SqlType}. */
+  static Optional<ObjectReference> findOtherType(EvaluationContext context, long oid) {
+    return PseudoType.findByOid(oid).or(() -> DomainCatalogs.findByOid(context, oid));
+  }
+
+  private static int getArrayOid(SqlType type) {
+    SqlType arrayType =
+        type == SqlType.RECORD ? PseudoType.RECORD_ARRAY.representative() : type.findArrayType();
+    return arrayType == null ? 0 : arrayType.getOid();
   }
 
   static Namespace getNamespace(SqlType type) {
@@ -50,11 +68,8 @@ final class TypeCatalogs {
         .addConstants(INTERNAL_CHAR, ",", "typdelim")
         .addConstants(OID, 0, "typrelid", "typbasetype")
         .addColumn("typelem", OID, type -> type.isArray() ? type.getElementType().getOid() : 0)
-        .addColumn(
-            "typarray",
-            OID,
-            type -> type.findArrayType() == null ? 0 : type.getArrayType().getOid())
-        .addColumn("typinput", REGPROC, ReferenceFunctions::getInputFunction)
+        .addColumn("typarray", OID, TypeCatalogs::getArrayOid)
+        .addColumn("typinput", REGPROC, FunctionReferences::getInputFunction)
         .addConstants(INTERNAL_CHAR, "p", "typstorage")
         .addConstants(BOOLEAN, false, "typnotnull")
         .addConstants(INTEGER, -1, "typtypmod")

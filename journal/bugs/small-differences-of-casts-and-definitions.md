@@ -1,0 +1,12 @@
+# Four small differences of casts and definitions
+
+**Found by** independent model testers of drivers, writes and the planner.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A negative `bigint` wrapped into an `oid` | The cast applied the rule of `integer` | It gives 22003 |
+| A trigger's argument `007` stayed `007` | It was stored as written | A 32-bit integer is stored as its value |
+| `RETURNS tasks.code%TYPE` gave a false 3F000 | Only parameters refused `%TYPE` | Results refuse it too, with 0A000 |
+| `to_date` accepted a `TZM` above 59 | Only `to_timestamp` checked the offset | Both check it |
+
+**Test.** `object_references.test`, `rare_forms_refused.test` and `date_templates.test`.
