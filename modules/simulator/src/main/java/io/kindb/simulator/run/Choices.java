@@ -4,12 +4,12 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Random choices among listed alternatives. An alternative is repeated to give it more weight. */
-record Choices(RandomGenerator random) {
+public record Choices(RandomGenerator random) {
   <T> T drawElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }
 
-  String drawText(String... texts) {
+  public String drawText(String... texts) {
     return texts[random.nextInt(texts.length)];
   }
 
@@ -18,11 +18,11 @@ record Choices(RandomGenerator random) {
   }
 
   /** Returns true in {@code percent} of the calls. */
-  boolean drawChance(int percent) {
+  public boolean drawChance(int percent) {
     return random.nextInt(100) < percent;
   }
 
-  int drawIndex(int count) {
+  public int drawIndex(int count) {
     return random.nextInt(count);
   }
 }

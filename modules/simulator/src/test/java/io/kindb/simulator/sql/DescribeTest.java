@@ -1,11 +1,11 @@
 package io.kindb.simulator.sql;
 
-import io.kindb.sql.type.SqlType;
 import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.SqlType;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,9 +74,11 @@ class DescribeTest extends TwoSessionTestBase {
   /** JDBC declares the outputs of a CallableStatement so. */
   @Test
   void parameterOfTheTypeVoidIsNoArgument() {
-    client.executeQuery("CREATE FUNCTION get_next(int) RETURNS int LANGUAGE sql AS 'SELECT $1 + 1'");
+    client.executeQuery(
+        "CREATE FUNCTION get_next(int) RETURNS int LANGUAGE sql AS 'SELECT $1 + 1'");
     int[] typeOids = {SqlType.VOID.getOid(), SqlType.INTEGER.getOid()};
-    simulation.await(client.session.prepare("call", "SELECT * FROM get_next($1, $2), abs($1, $2)", typeOids));
+    simulation.await(
+        client.session.prepare("call", "SELECT * FROM get_next($1, $2), abs($1, $2)", typeOids));
     client.clearResults("");
 
     client.executePrepared("call", true, null, -5L);

@@ -3,8 +3,6 @@ package io.kindb.sql.system;
 import io.kindb.catalog.Routine;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.sql.ast.DdlCommand;
-import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.RoutineCommand;
 import io.kindb.sql.ddl.RoutineResolver;
@@ -48,7 +46,10 @@ final class FunctionReferences {
   }
 
   static void checkUnambiguous(String text, EvaluationContext context) {
-    if (listVisibleFunctions(Identifiers.parseQualifiedName(text, context.getDatabaseName()), context).size() > 1) {
+    if (listVisibleFunctions(
+                Identifiers.parseQualifiedName(text, context.getDatabaseName()), context)
+            .size()
+        > 1) {
       throw new SqlException(
           SqlState.AMBIGUOUS_FUNCTION, "more than one function named \"%s\"".formatted(text));
     }
@@ -64,7 +65,9 @@ final class FunctionReferences {
     }
     List<Integer> typeOids =
         reference.parameters().stream()
-            .map(input -> RoutineTypes.resolveType(input.type(), context::getCatalog).type().getOid())
+            .map(
+                input ->
+                    RoutineTypes.resolveType(input.type(), context::getCatalog).type().getOid())
             .toList();
     return listVisibleFunctions(reference.name(), context).stream()
         .filter(routine -> routine.listInputTypeOids().equals(typeOids))
@@ -85,7 +88,9 @@ final class FunctionReferences {
         .orElse(oid == ARRAY_INPUT.oid() ? ARRAY_INPUT_SIGNATURE : null);
   }
 
-  /** Returns whether the name and the argument types of {@code routine} find it without a schema. */
+  /**
+   * Returns whether the name and the argument types of {@code routine} find it without a schema.
+   */
   static boolean isVisible(Routine routine, EvaluationContext context) {
     return FunctionCatalogs.isBuiltIn(routine)
         || listVisibleFunctions(QualifiedName.of(routine.name()), context).contains(routine);
@@ -93,7 +98,8 @@ final class FunctionReferences {
 
   /** Omits a function that one with equal argument types in an earlier schema hides. */
   private static List<Routine> listVisibleFunctions(QualifiedName name, EvaluationContext context) {
-    var resolver = new RoutineResolver(BUILT_IN_FUNCTIONS, context::getCatalog, context.getNameScope());
+    var resolver =
+        new RoutineResolver(BUILT_IN_FUNCTIONS, context::getCatalog, context.getNameScope());
     // PostgreSQL has other overloads of most built-in functions, so no answer would be its own.
     if (resolver.isBuiltIn(name.name())) {
       throw SqlException.createUnsupported("a reference to the built-in function " + name.name());
@@ -107,7 +113,8 @@ final class FunctionReferences {
   private static ObjectReference describeName(Routine routine, EvaluationContext context) {
     boolean needsNoSchema =
         FunctionCatalogs.isBuiltIn(routine)
-            || listVisibleFunctions(QualifiedName.of(routine.name()), context).equals(List.of(routine));
+            || listVisibleFunctions(QualifiedName.of(routine.name()), context)
+                .equals(List.of(routine));
     return new ObjectReference(routine.id(), formatName(routine, needsNoSchema));
   }
 
@@ -116,7 +123,9 @@ final class FunctionReferences {
         routine.id(),
         routine.listInputTypeOids().stream()
             .map(oid -> RoutineTypes.getType(oid, context::getCatalog).getSqlName())
-            .collect(Collectors.joining(",", formatName(routine, isVisible(routine, context)) + "(", ")")));
+            .collect(
+                Collectors.joining(
+                    ",", formatName(routine, isVisible(routine, context)) + "(", ")")));
   }
 
   private static String formatName(Routine routine, boolean needsNoSchema) {

@@ -14,14 +14,19 @@ record PseudoType(int oid, String internalName, String sqlName, SqlType represen
       new PseudoType(ROW_ARRAY.getOid(), "_record", "record[]", ROW_ARRAY);
 
   static final List<PseudoType> ALL =
-      List.of(RECORD_ARRAY, new PseudoType(Routine.TRIGGER_TYPE_OID, "trigger", "trigger", SqlType.VOID));
+      List.of(
+          RECORD_ARRAY,
+          new PseudoType(Routine.TRIGGER_TYPE_OID, "trigger", "trigger", SqlType.VOID));
 
   static Optional<ObjectReference> findByOid(long oid) {
     return ALL.stream().filter(type -> type.oid == oid).findFirst().map(PseudoType::describe);
   }
 
   static Optional<ObjectReference> findByName(String name) {
-    return ALL.stream().filter(type -> type.sqlName.equals(name)).findFirst().map(PseudoType::describe);
+    return ALL.stream()
+        .filter(type -> type.sqlName.equals(name))
+        .findFirst()
+        .map(PseudoType::describe);
   }
 
   /** The other columns of pg_type are those of {@link #representative}. */
